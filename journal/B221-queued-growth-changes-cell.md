@@ -9,13 +9,15 @@ Only 256 results move with an allocation, so the new cell could not tell that an
 ## Fix
 
 The source cell names its waiting requests when it commits the move, and the new cell stores that they have not run. The entry
-holds only for that import. If the first commit message is lost, those requests have left the source cell and still get `UNKNOWN`.
+holds only for that import. The source cell stores their keys after the commit, because the requests leave it at once, and the
+first commit message can be lost. A request that the committing leader has not received, as just after a failover, is not named.
 
 ## Test
 
 `test_queued_growth_follows_an_allocation_with_many_later_results` in
 `tests/faults/test_requests_during_moves.py` fails without the fix. It also checks that a late copy does not run again.
+`MoveTest.AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover` fails without the stored keys.
 
 ## Cost
 
-One short entry for each such request.
+One short entry for each such request in both cells.

@@ -3,6 +3,7 @@
 
 #include "allocator/fleet_fixture.h"
 #include "allocator/ledger_format.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
@@ -178,6 +179,37 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   for (uint32_t cell = 0; cell < 3; ++cell) {
     EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(cell) + "allocations/"), 0);
   }
+}
+
+TEST(MoveTest, AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  fleet.Create(kStageWords / 2, kStageCount);
+  const proto::Allocation allocation = fleet.Create(1, kStageCount);
+  proto::CellRequest growth = MakeResize(allocation, {kStageWords});
+  growth.mutable_resize()->set_queue_timeout_ms(25'000);
+  growth.set_request_time_ms(fleet.GetUnixTimeMs());
+  const auto call = fleet.Submit(growth);
+  for (size_t index = 0; index <= kMaxExportedResults; ++index) {
+    proto::CellRequest request = MakeMove(allocation, 1);
+    request.set_request_time_ms(fleet.GetUnixTimeMs());
+    fleet.RunChange(request);
+  }
+
+  bool has_lost_commit = false;
+  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
+    const bool is_commit = message.kind() == proto::CellMessage::KIND_COMMIT;
+    has_lost_commit |= is_commit;
+    return !is_commit;
+  };
+  proto::CellRequest move = MakeMove(allocation, 2);
+  move.set_destination_cell(1);
+  fleet.Submit(move);
+  ASSERT_TRUE(fleet.RunUntil([&] { return has_lost_commit; }));
+  fleet.KillReplica(fleet.FindLeader().value_or(0));
+  fleet.cell_message_filter = nullptr;
+
+  EXPECT_EQ(GetStatus(fleet.Wait(call)), absl::OkStatus());
+  EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), kStageWords);
 }
 
 TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {

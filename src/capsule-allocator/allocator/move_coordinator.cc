@@ -229,11 +229,13 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     record.set_forwarding_cell(record.move().peer_cell());
     record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
     *record.mutable_spec()->mutable_tables() = record.move().tables();
-  } else {
-    *record.mutable_primary() = record.move().destination();
-    *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();
-    record.clear_move();
+    state_.StoreAllocation(record);
+    // After the record: without that, a later leader could still run those requests.
+    return requests_.StorePendingRequests(record);
   }
+  *record.mutable_primary() = record.move().destination();
+  *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();
+  record.clear_move();
   state_.StoreAllocation(std::move(record));
 }
 

@@ -43,6 +43,11 @@ std::string MakeQueueDeadlineKey(const std::string& key) { return absl::StrCat("
 constexpr std::string_view kPendingPrefix = "pending/";
 std::string MakePendingKey(const std::string& key) { return std::string(kPendingPrefix) + key; }
 
+// The `response` of this entry is the key of a request that waited when the move was committed.
+std::string MakeExportedKey(const Record& record, size_t index) {
+  return fmt::format("exported/{}/{}/{}", record.id(), record.move().version(), index);
+}
+
 // It names one import, because the request may run in another cell before the next.
 std::string MakeImportedKey(const Record& record, std::string_view pending_key) {
   return fmt::format("imported/{}/{}/{}", record.id(), record.export_sequence(), pending_key);
@@ -274,15 +279,30 @@ void RequestLog::ImportResults(const proto::CellMessage& message) {
   }
 }
 
-void RequestLog::ExportPendingRequests(const Record& record, proto::CellMessage& message) const {
+void RequestLog::StorePendingRequests(const Record& record) {
   absl::btree_map<std::string, int64_t> times_ms;
   for (const auto& [key, request] : in_progress_) {
-    if (request.identity.allocation_id == record.id() && key != record.operation().request_key() &&
-        request.identity.time_ms < message.results_complete_since_unix_ms()) {
+    if (request.identity.allocation_id == record.id() && key != record.operation().request_key()) {
       times_ms[key] = request.identity.time_ms;
     }
   }
+  size_t index = 0;
   for (const auto& [key, time_ms] : times_ms) {
+    proto::RequestResult entry =
+        EncodeResult({.key = MakeExportedKey(record, index++), .time_ms = time_ms}, {});
+    entry.set_response(key);
+    Mutation mutation;
+    results_.Add(entry, mutation);
+    ledger_.Append(std::move(mutation));
+  }
+}
+
+void RequestLog::ExportPendingRequests(const Record& record, proto::CellMessage& message) const {
+  for (size_t index = 0; const auto entry = results_.Find(MakeExportedKey(record, index));
+       ++index) {
+    const std::string& key = entry->response();
+    const int64_t time_ms = entry->request_time_ms();
+    if (time_ms >= message.results_complete_since_unix_ms()) continue;
     *message.add_results() = EncodeResult({.key = MakePendingKey(key), .time_ms = time_ms}, {});
     if (auto deadline = results_.Find(MakeQueueDeadlineKey(key)))
       *message.add_results() = *deadline;

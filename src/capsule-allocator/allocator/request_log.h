@@ -95,8 +95,10 @@ class RequestLog {
   // `record` is that of `message.allocation_id()`, or null.
   void ExportResults(const proto::AllocationRecord* record, proto::CellMessage& message) const;
   void ImportResults(const proto::CellMessage& message);
-  // After those two: the requests that wait in the source cell have not run, however old they are.
-  // `record` is as each cell stores it.
+  // The requests that wait in the source cell when it commits the move have not run, however old
+  // they are. They leave at once, so it stores their keys for every copy of the commit message.
+  // Call the other two after the two above. `record` is as each cell stores it.
+  void StorePendingRequests(const proto::AllocationRecord& record);
   void ExportPendingRequests(const proto::AllocationRecord& record,
                              proto::CellMessage& message) const;
   void ImportPendingRequests(const proto::AllocationRecord& record,
