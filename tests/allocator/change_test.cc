@@ -385,5 +385,30 @@ TEST(EvictionCacheTest, DropsTheOldestListsPastItsLimit) {
   for (const char* key : {"b", "c"}) EXPECT_THAT(cache.Find(key)->key_hashes(), ElementsAre(7, 7));
 }
 
+TEST(ChangeTest, AnotherTenantsResultsDisplaceNoRecentOne) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::CellRequest request = MakeCreate(1, 1, /*tenant_id=*/2);
+  request.set_request_time_ms(fleet.GetUnixTimeMs());
+  const AllocationId first_id = fleet.RunChange(request).allocation().id();
+  const TimePoint start_time = fleet.now();
+
+  proto::CellRequest create = MakeCreate(1);
+  // Each result takes 5 KiB.
+  auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
+  racks.Add(fleet.GetSwitch(1).spec.rack());
+  racks.Resize(kMaxAllowedRacks, UINT32_MAX);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int index = 1; index <= 7000; ++index) {
+    const auto call = fleet.Submit(MakeMove(allocation, 1));
+    if (index % 50 == 0) fleet.Wait(call);
+  }
+
+  const absl::Status status = GetStatus(fleet.Run(request));
+  ASSERT_LT(fleet.now(), start_time + seconds(12));
+  EXPECT_TRUE(status.ok()) << status;
+  fleet.KillReplica(fleet.FindLeader().value_or(0));
+  EXPECT_EQ(fleet.RunChange(request).allocation().id(), first_id);
+}
+
 }  // namespace
 }  // namespace capsule::allocator

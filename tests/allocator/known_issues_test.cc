@@ -2,34 +2,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
-
-// K28.
-TEST(KnownIssueTest, AnotherTenantsResultsDisplaceNoRecentOne) {
-  RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest request = MakeCreate(1, 1, /*tenant_id=*/2);
-  request.set_request_time_ms(fleet.GetUnixTimeMs());
-  fleet.RunChange(request);
-  const TimePoint start_time = fleet.now();
-
-  proto::CellRequest create = MakeCreate(1);
-  // Each result takes 5 KiB.
-  auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
-  racks.Add(fleet.GetSwitch(1).spec.rack());
-  racks.Resize(kMaxAllowedRacks, UINT32_MAX);
-  const proto::Allocation allocation = fleet.RunChange(create).allocation();
-  for (int index = 1; index <= 7000; ++index) {
-    const auto call = fleet.Submit(MakeMove(allocation, 1));
-    if (index % 50 == 0) fleet.Wait(call);
-  }
-
-  const absl::Status status = GetStatus(fleet.Run(request));
-  ASSERT_LT(fleet.now(), start_time + seconds(12));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
-}
 
 // B227.
 TEST(KnownIssueTest, AnIdleAllocationExpiresOnASwitchThatReportsNoIdleTime) {

@@ -13,6 +13,12 @@ namespace {
 // A page is rewritten by each transaction that adds to it, and a new leader reads every page. One
 // holds about 8 results.
 constexpr size_t kPageBytes = 2048;
+constexpr size_t kMaxByteCount = kMaxResultPageCount * kPageBytes;
+constexpr size_t kMaxResultsCopiedPerTick = 256;
+
+// See MakeRequestKey: a tenant ID, or empty for the operator. A word for an entry that is no
+// result.
+std::string GetCaller(const std::string& key) { return key.substr(0, key.find('/')); }
 
 }  // namespace
 
@@ -37,12 +43,37 @@ void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
   *addition.add_results() = result;
   addition.AppendToString(&newest_page_);
   IndexResult(result);
-  while (byte_count_ > kMaxResultPageCount * kPageBytes) DropOldestPage(mutation);
+  while (byte_count_ > kMaxByteCount) DropOldestPage(mutation);
   mutation.writes.push_back(
       {GetResultPageKey(context_.options.cell, pages_.back().number), newest_page_});
 }
 
+void ResultStore::CopyRecentResults() {
+  next_copy_number_ = std::max(next_copy_number_, first_entry_number_);
+  for (size_t copy_count = 0; copy_count < kMaxResultsCopiedPerTick &&
+                              next_copy_number_ < first_entry_number_ + entries_.size();
+       ++next_copy_number_) {
+    const Entry& entry = entries_[next_copy_number_ - first_entry_number_];
+    if (added_byte_count_ - entry.byte_offset < kMaxByteCount * 3 / 4) return;
+    const std::string caller = GetCaller(entry.key);
+    // An entry that says that a request has not run must be dropped before the request's result.
+    const bool is_result = caller.find_first_not_of("0123456789") == std::string::npos;
+    if (!is_result || context_.now >= entry.expiry_time ||
+        entry_numbers_.at(entry.key) != next_copy_number_ ||
+        caller_byte_counts_.at(caller) > kMaxByteCount / 2 / caller_byte_counts_.size()) {
+      continue;
+    }
+    const TimePoint expiry_time = entry.expiry_time;
+    Mutation mutation;
+    Add(ParseResult(entry), mutation);
+    entries_.back().expiry_time = expiry_time;
+    ledger_.Append(std::move(mutation));
+    ++copy_count;
+  }
+}
+
 void ResultStore::Tick() {
+  CopyRecentResults();
   const size_t min_byte_count =
       kPageBytes *
       std::max(kMinFleetResultPageCount / context_.options.cell_count, kMinCellResultPageCount);
@@ -117,8 +148,13 @@ void ResultStore::IndexResult(const proto::RequestResult& result) {
                                              result.allocation_id(), result.request_time_ms()});
   max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
   // The map's key must not point into the older page, which is dropped first.
-  entry_numbers_.erase(entry.key);
+  if (const auto older = entry_numbers_.find(entry.key); older != entry_numbers_.end()) {
+    EraseKey(entries_[older->second - first_entry_number_]);
+  }
   entry_numbers_.emplace(entry.key, number);
+  caller_byte_counts_[GetCaller(entry.key)] += entry.result.size();
+  entry.byte_offset = added_byte_count_;
+  entry.expiry_time = context_.now + kRetryWindow;
   if (entry.allocation_id != 0) {
     entry.previous_number = std::exchange(newest_entry_numbers_[entry.allocation_id], number);
   }
@@ -126,7 +162,15 @@ void ResultStore::IndexResult(const proto::RequestResult& result) {
   if (page.entry_count++ == 0) {
     page.byte_count = std::max(kPageBytes, entry.result.size());
     byte_count_ += page.byte_count;
+    added_byte_count_ += page.byte_count;
   }
+}
+
+void ResultStore::EraseKey(const Entry& entry) {
+  entry_numbers_.erase(entry.key);
+  const auto caller = caller_byte_counts_.find(GetCaller(entry.key));
+  caller->second -= entry.result.size();
+  if (caller->second == 0) caller_byte_counts_.erase(caller);
 }
 
 void ResultStore::DropOldestPage(Mutation& mutation) {
@@ -137,8 +181,7 @@ void ResultStore::DropOldestPage(Mutation& mutation) {
   }
   for (size_t index = 0; index < page.entry_count; ++index, ++first_entry_number_) {
     const Entry& entry = entries_.front();
-    const auto number = entry_numbers_.find(entry.key);
-    if (number->second == first_entry_number_) entry_numbers_.erase(number);
+    if (entry_numbers_.at(entry.key) == first_entry_number_) EraseKey(entry);
     const auto newest = newest_entry_numbers_.find(entry.allocation_id);
     if (newest != newest_entry_numbers_.end() && newest->second == first_entry_number_) {
       newest_entry_numbers_.erase(newest);
