@@ -8,14 +8,14 @@ Lost allocations were placed greedily in ID order, although their former assignm
 
 ## Fix
 
-A new epoch tries its former switch first. The leader keeps that switch in memory only, so the placement is greedy as before
-after a failover between the loss and the placement. It also is for a switch that is still down, and for a lost affinity group.
+A new epoch tries its former switch first. The record names that switch, and a new leader waits up to 375 ms for its first
+heartbeat. The placement is still greedy if that switch is down, and for a lost affinity group.
 
 ## Test
 
 `test_allocations_that_fitted_return_after_a_power_loss` in `tests/faults/test_refusals_with_free_memory.py` fails without
-the fix.
+the fix. `RelocationTest.ANewLeaderReturnsLostAllocationsToTheirFormerSwitch` fails if only the leader's memory has the switch.
 
 ## Cost
 
-None measured.
+One field in the record, and that wait.

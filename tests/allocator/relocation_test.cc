@@ -284,5 +284,34 @@ TEST(RelocationTest, ADrainAvoidsADestinationThatItCannotReachOrGivesTheReason) 
   }
 }
 
+TEST(RelocationTest, ANewLeaderReturnsLostAllocationsToTheirFormerSwitch) {
+  RunningFleet fleet;
+  std::vector<proto::Allocation> allocations(200);
+  for (proto::Allocation& allocation : allocations) allocation = fleet.CreateOn(6, 1);
+  fleet.KillSwitch(6);
+  fleet.RestartSwitch(6);
+  // Their new epochs take several transactions, and the leader fails after the first.
+  const auto is_placed_again = [](const auto& entry) {
+    proto::AllocationRecord record;
+    return entry.first.starts_with(GetCellPrefix(0) + "allocations/") &&
+           record.ParseFromString(entry.second) && record.epoch() == 2 && record.has_primary();
+  };
+  const auto count_placed = [&] {
+    return std::ranges::count_if(fleet.store.values, is_placed_again);
+  };
+  ASSERT_TRUE(fleet.RunUntil([&] { return count_placed() > 0; }));
+  ASSERT_LT(count_placed(), std::ssize(allocations));
+  fleet.KillReplica(fleet.FindLeader().value_or(0));
+  // The new leader hears the other switches first.
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  fleet.GetSwitch(6).is_paused = true;
+  fleet.RunFor(milliseconds(100));
+  fleet.GetSwitch(6).is_paused = false;
+
+  for (const proto::Allocation& allocation : allocations) {
+    ASSERT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 6);
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

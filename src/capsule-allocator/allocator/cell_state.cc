@@ -165,7 +165,6 @@ void CellState::RecordChange(const Record& record) {
     entry.traffic.activity_time = context_.now;
   }
   entry.primary_generation = record.primary().generation();
-  if (record.has_primary()) entry.last_switch_id = record.primary().host().switch_id();
   entry.is_moving = record.has_move();
 }
 
@@ -305,7 +304,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());
     if (entry == allocation_traffic_.end()) continue;
-    auto& [primary_generation, is_moving, suspends_ttl, last_switch_id, traffic] = entry->second;
+    auto& [primary_generation, is_moving, suspends_ttl, traffic] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
     traffic.AddAllocationSample(context_.now, generation, sample);

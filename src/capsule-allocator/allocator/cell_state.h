@@ -102,10 +102,6 @@ class CellState {
   void ApplyNewestPolicy(Record& record) const { policies_.ApplyNewest(record); }
 
   void RecordTraffic(const proto::Report& report);
-  // The newest primary of an existing allocation in this term. 0: none.
-  SwitchId GetLastSwitchId(AllocationId id) const {
-    return allocation_traffic_.at(id).last_switch_id;
-  }
   // Restarts the idle time of an existing allocation.
   void RecordActivity(AllocationId id) {
     allocation_traffic_[id].traffic.activity_time = context_.now;
@@ -131,7 +127,6 @@ class CellState {
     bool is_moving = false;
     // A request is in progress, or the tenant is suspended. The idle time restarts afterwards.
     bool suspends_ttl = false;
-    SwitchId last_switch_id = 0;
     Traffic traffic;
   };
 

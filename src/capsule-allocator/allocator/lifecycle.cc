@@ -62,6 +62,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
   }
+  if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
   RevokePrimary(record, true);
   RevokeDestination(record, true);
   if (record.move().has_peer()) {

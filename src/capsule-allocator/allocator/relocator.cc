@@ -27,11 +27,17 @@ bool IsChangingInPlace(const Record& record) {
 absl::StatusOr<placement::Plan> PlanNewEpoch(const CellState& state, const Record& record,
                                              const placement::Demand& demand) {
   placement::Demand former = demand;
-  former.switch_id = state.GetLastSwitchId(record.id());
+  former.switch_id = record.former_switch_id();
   if (state.IsHealthy(*former.switch_id)) {
     if (auto plan = placement::PlanCreate(state.memory(), former); plan.ok()) return plan;
   }
   return placement::PlanCreate(state.memory(), demand);
+}
+
+bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
+  const proto::SwitchRecord* host = state.FindSwitch(record.former_switch_id());
+  return !record.has_primary() && host != nullptr && host->state() == proto::SWITCH_STATE_UP &&
+         !state.IsHealthy(record.former_switch_id());
 }
 
 // A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
@@ -43,6 +49,7 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
 }  // namespace
 
 void Relocator::Tick() {
+  heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   placement_budget_ = kMaxPlacementsPerTick;
   step_budget_ = kMaxRelocationStepsPerTick;
   RefuseCreatesInSilentCell();
@@ -133,6 +140,7 @@ void Relocator::Relocate(AllocationId id) {
     return;
   }
   if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
+  if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
   auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
   // The first member to be placed decides the rack of all.

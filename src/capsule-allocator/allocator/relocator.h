@@ -115,6 +115,8 @@ class Relocator {
   // What is left of this tick's work.
   size_t placement_budget_ = 0;
   size_t step_budget_ = 0;
+  // By then a new leader has heard every healthy switch.
+  TimePoint heartbeat_deadline_ = TimePoint::max();
   TimePoint cleanup_time_;
   TimePoint next_event_time_;
 };
