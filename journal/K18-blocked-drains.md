@@ -10,12 +10,13 @@ No step moved a group as a whole, or took an allocation with a quota out of its 
 ## Fix
 
 As a last resort an allocation with a quota goes to another cell, and [the home cell counts it
-there](B50-stale-word-count.md). The affinity group stays open: moving it was built and
+there](B50-stale-word-count.md). The affinity group stays open: moving it was built twice and
 [undone](B163-split-affinity-group.md). Its drain is blocked, and the reason names the group.
 
 Moving a group so that it never serves in two racks is an atomic commit of all its handovers: every source must stop
 before the first destination starts. If the deciding node fails then, every member stays stopped, although healthy switches
-must serve without an allocator and a move must end without one. So the drain waits, which loses nothing and keeps the constraint.
+must serve without an allocator and a move must end without one. So the drain waits, which loses nothing and keeps the constraint:
+the promise of a shared rack (A13) comes before that of a finished drain (O10).
 
 ## Test
 
