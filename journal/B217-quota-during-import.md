@@ -1,4 +1,4 @@
-# B217: a quota counted a moving allocation twice (partly fixed)
+# B217: a quota counted a moving allocation twice
 
 **Found by** the independent tester who checks recorded histories. A create far within the quota was refused during a drain.
 
@@ -11,14 +11,14 @@ The home cell counted the allocation that it was importing, and the source cell 
 The home cell cannot tell whether the other cells' count includes an import. If the refusal depends on that, it stores none, and the
 front end repeats the request. The end of the import causes a new count.
 
-A move between two cells of which neither is the home cell is still counted in both. That needs three cells.
-`test_quota_counts_an_allocation_between_two_other_cells_once` is the expected failure. Reporting each cell's importing words
-with its count would extend the fix, and was not tried.
+For a move between two other cells, each cell names the allocations in its count that are changing cells, and the front end
+counts each once. Its block padding can still count twice, as can a move that starts between the answers of the two cells.
 
 ## Test
 
 `test_quota_counts_an_allocation_between_two_cells_once` in
-`tests/faults/test_requests_during_moves.py` fails without the fix.
+`tests/faults/test_requests_during_moves.py` fails without the fix, as does
+`test_quota_counts_an_allocation_between_two_other_cells_once`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# B237: a refused growth moved its allocation (partly fixed)
+# B237: a refused growth moved its allocation
 
 **Found by** the independent tester who checks recorded histories. The growth was far beyond the quota.
 
@@ -8,16 +8,16 @@ An allocation outside its tenant's home cell moved home before any check of the 
 
 ## Fix
 
-The cell first checks the quota against the tenant's words that it holds itself.
-
-A growth that only the home cell can refuse still moves first, with its contents. Adding the home cell's count was rejected without
-a trial: it counts a moving allocation twice, and would turn a needless move into a wrong refusal.
+The cell first checks the quota against the tenant's words in all cells, which the front end counts.
+An allocation that counted twice would turn a needless move into a wrong refusal. So [a moving one counts once](B217-quota-during-import.md), and
+the front end takes each cell's lower answer of two counts. The home cell still decides after the move, so a growth that
+loses its quota to a concurrent request, or finds no memory there, has moved.
 
 ## Test
 
 `test_growth_beyond_the_quota_does_not_move_its_allocation` in `tests/faults/test_requests_during_moves.py` fails without
-the fix. The next test there is the expected failure.
+the fix. So does the next test there.
 
 ## Cost
 
-None.
+Two more reads of every cell for each resize of a tenant that has a quota and memory outside its home cell.

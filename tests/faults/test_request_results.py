@@ -204,6 +204,24 @@ def test_repeated_change_of_a_switch_gets_its_result_on_every_replica():
     assert apis[0].try_call("ChangeSwitch", action="ACTION_ADD", spec=spec).code == "ALREADY_EXISTS"
 
 
+def test_refusal_of_the_front_end_is_repeated_after_its_reason_is_gone():
+    operator = start_fleet(SWITCH_COUNT, cell_count=2).connect_api()
+    spec = {"id": 9, "node_address": "127.78.0.1:7501", "data_address": "127.78.0.1:7500"}
+    requests = {
+        "ChangeSwitch": make_request(action="ACTION_REMOVE", spec={"id": 9}, force=True),
+        "CreateAllocation": make_request(tenant="late", spec=make_spec()),
+    }
+    for method, request in requests.items():
+        assert operator.try_call(method, **request).code == "NOT_FOUND"
+    operator.call("ChangeSwitch", action="ACTION_ADD", spec=spec)
+    operator.call("CreateTenant", name="late")
+
+    for method, request in requests.items():
+        repeat = operator.try_call(method, **request)
+        check_promise(repeat.code == "NOT_FOUND", f"the repeat of {method} got {repeat}")
+    assert not operator.list_allocations()
+
+
 def test_operator_cancels_only_its_own_queued_request_after_a_failover():
     fleet = start_fleet(3)
     leader = fleet.wait_for_leader()

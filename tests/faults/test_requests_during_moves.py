@@ -6,7 +6,6 @@ import time
 from harness import (
     add_filter_rules,
     check_promise,
-    known_bug,
     make_request_id,
     make_spec,
     poll_until,
@@ -68,7 +67,6 @@ def test_quota_counts_an_allocation_between_two_cells_once():
     assert excessive_create.wait_for_result().code == "RESOURCE_EXHAUSTED"
 
 
-@known_bug("B217")
 def test_quota_counts_an_allocation_between_two_other_cells_once():
     fleet = start_fleet(3, cell_count=3)
     tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
@@ -102,7 +100,6 @@ def test_growth_beyond_the_quota_does_not_move_its_allocation():
     check_refused_growth_does_not_move(50_000)
 
 
-@known_bug("B237")
 def test_growth_that_only_the_home_cell_can_refuse_does_not_move_its_allocation():
     check_refused_growth_does_not_move(500)
 

@@ -1,6 +1,7 @@
 #include "allocator/change_handler.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "allocator/lifecycle.h"
 #include "allocator/queries.h"
@@ -44,6 +45,14 @@ Tables TakeLargerRowCounts(Tables tables, const Tables& other) {
     tables[index].set_row_count(std::max(tables[index].row_count(), other[index].row_count()));
   }
   return tables;
+}
+
+// `cell` has `own_word_count` now. What it has gained since the count came from the other cells.
+uint64_t CountWordsOutsideCell(const Request& request, uint32_t cell, uint64_t own_word_count) {
+  const auto& word_counts = request.cell_word_counts();
+  if (std::cmp_greater_equal(cell, word_counts.size())) return 0;
+  const uint64_t total = std::reduce(word_counts.begin(), word_counts.end());
+  return total - std::clamp(own_word_count, word_counts[static_cast<int>(cell)], total);
 }
 
 }  // namespace
@@ -393,8 +402,11 @@ AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
   Record record = *state_.allocations().Find(change.identity.allocation_id);
   state_.ApplyNewestPolicy(record);
   const Tables& tables = record.spec().tables();
+  const uint64_t other_word_count = CountWordsOutsideCell(
+      change.request, context_.options.cell,
+      state_.allocations().GetTenantUsage(record.tenant().id()).CountQuotaWords());
   CAPSULE_RETURN_IF_ERROR(
-      CheckQuota(state_, record.tenant(), 0, tables,
+      CheckQuota(state_, record.tenant(), other_word_count, tables,
                  ReplaceRowCounts(tables, change.request.resize().row_counts())));
   if (!record.has_primary() || std::exchange(change.has_moved_first, true)) {
     return MakeError(absl::StatusCode::kResourceExhausted,

@@ -125,7 +125,7 @@ proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests
   const absl::Status refusal = response.has_allocation()
                                    ? MakeWrongEpochError(epoch, response.allocation())
                                    : absl::NotFoundError(response.status_message());
-  const absl::Status status = requests.FailInAdvance(identity, refusal);
+  const absl::Status status = requests.FailInAdvance(identity, MakeResponse(refusal));
   return MakeResponse(status.ok() ? refusal : status);
 }
 
@@ -145,6 +145,12 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   response.set_sequence(sequence);
   response.set_last_allocation_id(state.GetLastAllocationId());
   response.set_tenant_words(usage.CountQuotaWords());
+  for (const AllocationId id : index.moving_ids()) {
+    const RecordPointer record = index.Find(id);
+    if (request.has_home_cell() && usage.ids.contains(id) && record->move().has_peer_cell()) {
+      (*response.mutable_moving_word_counts())[id] = CountChargedWords(*record, CountWords);
+    }
+  }
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;
   size_t byte_count = 0;

@@ -233,10 +233,12 @@ void RequestLog::Fail(const std::string& key, const absl::Status& status) {
 }
 
 absl::Status RequestLog::FailInAdvance(const RequestIdentity& identity,
-                                       const absl::Status& status) {
+                                       const proto::CellResponse& error) {
   if (MayHaveDroppedResult(identity, nullptr)) return requests::MakeExpiredRequestError();
   in_progress_[identity.key].identity = identity;
-  Fail(identity.key, status);
+  Mutation mutation;
+  Finish(identity.key, error, mutation);
+  ledger_.Append(std::move(mutation));
   return absl::OkStatus();
 }
 

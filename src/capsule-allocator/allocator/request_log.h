@@ -75,9 +75,9 @@ class RequestLog {
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
 
-  // Makes `status` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
+  // Makes `error` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
   // may have run and its result been dropped.
-  absl::Status FailInAdvance(const RequestIdentity& identity, const absl::Status& status);
+  absl::Status FailInAdvance(const RequestIdentity& identity, const proto::CellResponse& error);
 
   // Like Finish, but answers at once, so that `mutation` can be deferred.
   // For a request whose success or failure follows from committed

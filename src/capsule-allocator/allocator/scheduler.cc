@@ -71,8 +71,10 @@ proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
   const bool was_queued = requests_.FindQueueDeadline(key).has_value();
   if (running == nullptr && !stored) {
     // The request may still be on its way.
+    proto::CellResponse tombstone = MakeResponse(cancellation);
+    if (request.has_refusal()) *tombstone.mutable_refusal() = request.refusal();
     proto::CellResponse response = MakeResponse(
-        requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()}, cancellation));
+        requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()}, tombstone));
     response.set_knows_request(was_queued);
     return response;
   }

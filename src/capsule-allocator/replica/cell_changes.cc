@@ -1,18 +1,38 @@
 #include "replica/cell_changes.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "allocator/context.h"
 #include "requests/request_id.h"
 
 namespace capsule::replica {
 
-ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
-                                               TimePoint deadline) {
+ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
+                                                   TimePoint deadline) {
   // An empty page still has the count.
   change.mutable_list()->set_after_id(UINT64_MAX);
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
                               co_await router.CollectFromEveryCell(change, deadline));
+  std::vector<uint64_t> word_counts(responses.size());
+  absl::flat_hash_map<AllocationId, uint64_t> counted_words;
+  for (size_t distance = 1; distance <= responses.size(); ++distance) {
+    const size_t cell = (change.home_cell() + distance) % responses.size();
+    word_counts[cell] = responses[cell].tenant_words();
+    for (const auto& [id, word_count] : responses[cell].moving_word_counts()) {
+      word_counts[cell] -= std::min(word_count, counted_words[id]);
+      counted_words[id] = std::max(word_count, counted_words[id]);
+    }
+  }
+  co_return word_counts;
+}
+
+ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
+                                               TimePoint deadline) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto word_counts,
+                              co_await CountWordsByCell(router, change, deadline));
   uint64_t word_count = 0;
-  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
-    if (cell != change.home_cell()) word_count += responses[cell].tenant_words();
+  for (uint32_t cell = 0; cell < word_counts.size(); ++cell) {
+    if (cell != change.home_cell()) word_count += word_counts[cell];
   }
   co_return word_count;
 }
@@ -55,8 +75,10 @@ ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::st
   co_return requests::MakeExpiredRequestError();
 }
 
-Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id) {
+Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id,
+                                     absl::Status refusal) {
   proto::CellRequest request = MakeCellRequest(caller);
+  if (!refusal.ok()) *request.mutable_refusal() = allocator::MakeResponse(refusal);
   request.mutable_cancel()->set_request_id(std::move(request_id));
   allocator::CancellationSequence sequence(std::move(request), router.cell_count());
   std::optional<absl::Status> status;

@@ -7,7 +7,10 @@
 
 namespace capsule::replica {
 
-// Of the tenant of `change`, which has a `home_cell`.
+// Of the tenant of `change`, which has a `home_cell`. An allocation that is changing cells counts
+// once, and outside the home cell while another cell has it.
+ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
+                                                   TimePoint deadline);
 ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
                                                TimePoint deadline);
 
@@ -26,7 +29,9 @@ struct Cancellation {
   bool is_request_known = false;
 };
 
-// Cancels the request of `caller` itself.
-Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id);
+// Cancels the request of `caller` itself. Its later copies get `refusal`, or CANCELLED if that is
+// OK.
+Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id,
+                                     absl::Status refusal = absl::OkStatus());
 
 }  // namespace capsule::replica

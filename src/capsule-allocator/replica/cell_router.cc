@@ -28,8 +28,8 @@ bool IsStoredRefusal(const absl::Status& error) {
 }
 
 absl::Status MakeStoredRefusal(const proto::CellResponse& response) {
-  absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
-                      response.status_message());
+  const proto::CellResponse& answer = response.has_refusal() ? response.refusal() : response;
+  absl::Status status(static_cast<absl::StatusCode>(answer.status_code()), answer.status_message());
   if (!status.ok()) status.SetPayload(kRefusalPayloadUrl, absl::Cord(response.SerializeAsString()));
   return status;
 }
