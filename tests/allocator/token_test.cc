@@ -80,6 +80,13 @@ TEST_F(TokenTest, EachReplacedTokenHasItsOwnGracePeriod) {
   }
 }
 
+TEST_F(TokenTest, AcceptsFiveSecondsOfRotationsAtTheChangeRateOfAFleet) {
+  for (int count = 0; count < 5 * 40; ++count) {
+    ASSERT_OK(GetStatus(fleet_.Run(MakeRotation(seconds(60)))));
+  }
+  EXPECT_TRUE(fleet_.Increment(first_));
+}
+
 TEST_F(TokenTest, AtTheLimitOnlyARotationWithoutGracePeriodSucceedsAndRevokesEveryToken) {
   std::vector<proto::Allocation> versions = {first_};
   while (versions.size() <= kMaxReplacedTokens) versions.push_back(RunRotation(seconds(60)));

@@ -116,7 +116,7 @@ inline constexpr size_t kMaxMergedChangeCount = 128;
 inline constexpr uint64_t kQuotaPaddingWords = 65'536;
 inline constexpr int kMaxAllowedRacks = 1024;
 // Of one allocation, in their grace periods.
-inline constexpr size_t kMaxReplacedTokens = 64;
+inline constexpr size_t kMaxReplacedTokens = 256;
 // A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
 inline constexpr size_t kMaxPageRecordCount = 1024;
 inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
