@@ -26,3 +26,6 @@ A tenant whose specs average over 1,500 bytes can hold fewer than 10,752 allocat
 Many tenants together can hold as many long records, and a new leader holds them three times while it loads the ledger.
 `test_long_records_and_elections_keep_an_allocator_below_256_mib` is the expected failure. Its 40 tenants still cause a peak of
 504 MiB, so the mirror's copy was not the peak. With jemalloc returning freed pages at once it was 390 MiB. Loading page by page was not tried.
+
+Reading the store in pages of about 4 MiB instead of 4,000 keys did not help (573 MiB), and was undone. Sampled once a second, a
+follower holds 120 MiB and the first leader 288 MiB before any election, so no change to the load alone can meet the test's limit.
