@@ -8,7 +8,8 @@ source of a move also kept its last access for the 5 s in which it redirects, be
 
 **Fix.** A forward is repeated only to a current endpoint. A move carries the list of the allocation's former switches. The
 current switch sends each of them every change of the access, and the removal. It reports the change as pending until each has
-confirmed it, or its redirect has certainly ended. For that bound, a redirect counts from the seal.
+confirmed it, or its forwarding lease (B250) has certainly ended. The list is lost if the current switch crashes, so the
+switch of a new epoch completes no change until one such lease has passed.
 
 A first fix sent each update once and did not wait. Repeating nothing after a move was rejected: a forward that was lost
 just before it would time out.
@@ -16,9 +17,7 @@ just before it would time out.
 **Test.** `AtMostOnceTest.CopyIsNotForwardedToARemovedEndpoint` and
 `test_former_switch_repeats_no_forward_to_a_removed_network`, which both failed without the fix, and `RedirectTest`.
 
-**Cost.** A scan of 64 addresses for each repeated forward. If a former switch is silent, an update or a delete waits until
-6.4 s after the move. Nothing waits for a switch of 0.2.0.
+**Cost.** A scan of 64 addresses for each repeated forward, and that of B250. Nothing waits for a switch of 0.2.0.
 
-**Remaining.** The list is lost if the current switch crashes within those 5 s. Its predecessor then ends the redirects when its
-own leader reports that failure, but no call waits for this. So a predecessor in another cell, or one that is cut off from its leader, keeps the
-old access for the rest of the 5 s.
+**Remaining, by reading.** A change that completes after such a crash, while no switch has the new epoch, does not wait for
+the rest of the lease, which is at most 0.6 s.

@@ -18,5 +18,5 @@ after 1,024 clears.
 discarded a delivered answer. The rest of `test_lost_answers.py`, `MemoryCommandTest` and `SnapshotStoreTest` cover the refusal,
 the recovery and the limits. The replica's part in a forgotten request has no test.
 
-**Cost.** A `PING` and a command for each such snapshot. One snapshot over 6 MiB that nobody fetches gets its allocation's
-next ones refused until its request is repeated. A move is cancelled if the destination holds twice the limits.
+**Cost.** A `PING` and a command for each such snapshot. Snapshots that nobody fetches can get their allocation's
+next ones refused until a request is repeated (B251). A move is cancelled if the destination holds twice the limits.

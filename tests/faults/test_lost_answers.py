@@ -9,6 +9,8 @@ from harness import (
     STAGE_WORDS,
     add_filter_rules,
     check_promise,
+    control_api,
+    known_bug,
     make_request_id,
     start_fleet,
     wait_until,
@@ -29,7 +31,7 @@ write counter[index], 1
 
 
 def make_clear_fields(api, row_count=STAGE_WORDS):
-    """By default the switch can store one snapshot of the new allocation, but not two."""
+    """By default the switch can hold two snapshots of the new allocation, but not three."""
     allocation = api.create_allocation(row_count, STAGE_COUNT)
     return {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
 
@@ -82,11 +84,33 @@ def test_plain_caller_that_gets_its_snapshots_is_never_refused(row_count, call_c
     assert all(api.call("AccessMemory", **fields).arrays for _ in range(call_count))
 
 
+def check_clear_after_unconfirmed_snapshots(snapshot_count):
+    api = start_fleet().connect_api()
+    fields = make_clear_fields(api)
+    for _ in range(snapshot_count):
+        api.call("AccessMemory", hold_snapshot=True, **fields)
+    api.call("MoveAllocation", allocation_id=fields["allocation_id"])
+
+    for _ in range(3):
+        result = api.try_call("AccessMemory", **fields)
+        check_promise(result.ok, f"a later clear got {result.code}")
+
+
+def test_one_unconfirmed_snapshot_blocks_no_clear():
+    check_clear_after_unconfirmed_snapshots(1)
+
+
+@known_bug("B251")
+def test_two_unconfirmed_snapshots_block_no_clear():
+    check_clear_after_unconfirmed_snapshots(2)
+
+
 def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     fleet = start_fleet()
     api = fleet.connect_api()
     fields, request_id = make_clear_fields(api), make_request_id()
     api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
+    api.call("AccessMemory", hold_snapshot=True, **fields)
 
     refusal = api.try_call("AccessMemory", **fields)
 
@@ -94,6 +118,39 @@ def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     options = ["--clear", "--request-id", request_id, "--output", "snapshot.json"]
     fleet.run_cli("alloc", "snapshot", f"{fields['allocation_id']:016x}", *options)
     assert api.try_call("AccessMemory", **fields).ok
+
+
+@known_bug("B268")
+def test_command_line_recovers_the_snapshot_of_a_load():
+    fleet = start_fleet()
+    api, request_id = fleet.connect_api(), make_request_id()
+    fields = make_clear_fields(api, 1) | {"clear": False, "load": [{"words": [9]}] * STAGE_COUNT}
+    api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
+
+    options = ["--clear", "--request-id", request_id, "--output", "snapshot.json"]
+    result = fleet.try_cli("alloc", "snapshot", f"{fields['allocation_id']:016x}", *options)
+
+    check_promise("error" not in result, f"the command failed: {result}")
+
+
+@known_bug("B266")
+def test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held(monkeypatch):
+    fleet = start_fleet()
+    api, request_id = fleet.connect_api(), make_request_id()
+    fields = make_clear_fields(api)
+    options = dict(control_api.CHANNEL_OPTIONS) | {"grpc.max_receive_message_length": 4 << 20}
+    monkeypatch.setattr(control_api, "CHANNEL_OPTIONS", list(options.items()))
+    limited_api = fleet.connect_api()
+    answer = limited_api.try_call("AccessMemory", request_id=request_id, **fields)
+    assert answer.code == "RESOURCE_EXHAUSTED"
+    for _ in range(3):
+        time.sleep(1)
+        limited_api.list_allocations()
+        api.call("AccessMemory", **fields)
+
+    retry = api.try_call("AccessMemory", request_id=request_id, **fields)
+
+    check_promise(retry.code != "UNKNOWN", "the retry got UNKNOWN")
 
 
 def test_repeated_clear_returns_its_first_version_after_a_resize_and_a_move():

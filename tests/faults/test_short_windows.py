@@ -9,7 +9,6 @@ import pytest
 from harness import (
     INCREMENT,
     check_promise,
-    known_bug,
     start_fleet,
     try_call,
     wait_until,
@@ -34,7 +33,7 @@ def count_forwards(endpoint):
     [
         "partition",
         "crash",
-        pytest.param("crash_and_partition", marks=known_bug("B53", is_deterministic=False)),
+        "crash_and_partition",
     ],
 )
 def test_former_switch_repeats_no_forward_to_a_removed_network(fault):

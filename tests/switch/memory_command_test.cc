@@ -293,7 +293,7 @@ TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {
   proto::AccessMemoryRequest request = MakeRequest("", true, true);
   proto::AccessMemoryRequest release = MakeRequest("release", false, false);
   absl::StatusOr<proto::AccessMemoryResult> result = proto::AccessMemoryResult();
-  for (int index = 0; result.ok() && index < MemoryCommands::kHistoryCapacity; ++index) {
+  for (int index = 0; result.ok() && index <= MemoryCommands::kHistoryCapacity; ++index) {
     release.set_released_hold_id(result->hold_id());
     request.set_request_id(std::to_string(index));
     AddToCounters();

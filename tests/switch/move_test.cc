@@ -202,23 +202,23 @@ TEST_F(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
   EXPECT_FALSE(current_.FindStatus(1));
 }
 
-TEST_F(RedirectTest, AChangeIsPendingUntilTheRedirectOfAnUnreachableSourceEnds) {
+TEST_F(RedirectTest, AChangeIsPendingUntilTheLeaseOfAnUnreachableSourceEnds) {
   DisconnectFirstSwitch();
   RemoveEndpoint();
-  while (fleet_.GetSwitch(1).pipeline().FindBounds(1) != nullptr) {
+  while (fleet_.now() <= fleet_.GetSwitch(1).pipeline().FindBounds(1)->forwarding_expiry) {
     ASSERT_TRUE(current_.FindStatus(1));
     ASSERT_TRUE(current_.FindStatus(1)->is_access_pending());
     ASSERT_EQ(current_.FindStatus(1)->phase(), proto::PlacementStatus::PHASE_WORKING);
     fleet_.RunFor(100ms);
   }
-  fleet_.RunFor(2s);
+  fleet_.RunFor(100ms);
   EXPECT_FALSE(current_.FindStatus(1));
 }
 
 TEST_F(RedirectTest, ARemovalIsCompleteOnceEveryRedirectHasEnded) {
   DisconnectFirstSwitch();
   current_.Configure(current_.MakeConfigure({}));
-  fleet_.RunFor(1s);
+  fleet_.RunFor(300ms);
   EXPECT_TRUE(current_.FindStatus(1));
   fleet_.set_filter([](const OutgoingMessage& /*outgoing*/) { return true; });
   fleet_.RunFor(200ms);

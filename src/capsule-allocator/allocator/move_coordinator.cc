@@ -204,6 +204,7 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
 }
 
 void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* source) {
+  const SwitchSession* session = state_.FindCommittedSession(record.primary().host().switch_id());
   if (!record.move().cancel_at_source()) {
     Record next = record;
     next.mutable_move()->set_cancel_at_source(true);
@@ -211,7 +212,8 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
   } else if (HasPhase(source, Status::PHASE_CANCELLED)) {
     Resume(record, absl::AbortedError("the destination switch failed; nothing changed"));
   } else if (HasPhase(source, Status::PHASE_SEALED) || HasPhase(source, Status::PHASE_REJECTED) ||
-             HasPhase(source, Status::PHASE_HANDED_OVER)) {
+             HasPhase(source, Status::PHASE_HANDED_OVER) ||
+             (session != nullptr && session->HasSealedMove(record.id(), record.move().version()))) {
     lifecycle_.DeclareLost(record,
                            fmt::format("switch {} failed while taking over the allocation",
                                        DescribeAllocation(record).move_destination_switch_id()));

@@ -33,6 +33,7 @@ void SwitchSession::SetPlacement(AllocationId id, std::string placement, uint64_
 
 void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   progress_.placements.erase(id);
+  progress_.sealed_move_versions.erase(id);
   progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
   ScheduleFlush();
 }
@@ -41,6 +42,10 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
   progress_.holds_lease = heartbeat.holds_lease();
+  for (const proto::Heartbeat::SealedMove& move : heartbeat.sealed_moves()) {
+    if (progress_.placements.contains(move.allocation_id()))
+      progress_.sealed_move_versions[move.allocation_id()] = move.move_version();
+  }
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
   if (is_behind) ++progress_.lagging_heartbeat_count;
@@ -128,6 +133,11 @@ const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {
 bool SwitchSession::IsAccessPending(AllocationId id) const {
   const auto status = progress_.statuses.find(id);
   return status != progress_.statuses.end() && status->second.is_access_pending();
+}
+
+bool SwitchSession::HasSealedMove(AllocationId id, uint32_t move_version) const {
+  const auto entry = progress_.sealed_move_versions.find(id);
+  return entry != progress_.sealed_move_versions.end() && entry->second == move_version;
 }
 
 bool SwitchSession::HasConfirmedMembership() const {

@@ -41,6 +41,8 @@ class SwitchSession {
   const proto::PlacementStatus* FindStatus(AllocationId id) const;
   // As of the last report. See PlacementStatus.
   bool IsAccessPending(AllocationId id) const;
+  // According to a heartbeat, the switch has sealed the allocation for this move.
+  bool HasSealedMove(AllocationId id, uint32_t move_version) const;
 
   bool HasConfirmedMembership() const;
   // The switch answers probes, but has confirmed nothing for a while. Its stream may be broken.
@@ -66,6 +68,7 @@ class SwitchSession {
     // The sequence of each change that the switch has not confirmed.
     absl::btree_map<AllocationId, uint64_t> unconfirmed_changes;
     absl::flat_hash_map<AllocationId, proto::PlacementStatus> statuses;
+    absl::flat_hash_map<AllocationId, uint32_t> sealed_move_versions;
     uint64_t start_sequence = 0;
     uint64_t last_change_sequence = 0;
     // 0 until the switch has confirmed a complete Configure.

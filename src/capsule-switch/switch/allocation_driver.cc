@@ -29,6 +29,7 @@ absl::Status MakeRejection(fmt::format_string<Arguments...> format, Arguments&&.
 
 void ConfirmRedirectUpdate(SwitchContext& context, Address recipient, proto::TransferAck request) {
   request.set_confirms_redirect_update(true);
+  request.set_lease_request_ns(context.now.time_since_epoch() / std::chrono::nanoseconds(1));
   request.mutable_redirect_update()->clear_access();
   *context.effects.AddMessage(recipient).mutable_transfer_ack() = std::move(request);
 }
@@ -89,7 +90,8 @@ void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
 
 void AllocationDriver::HandleTransferAck(Address sender, const proto::TransferAck& ack) {
   if (ack.confirms_redirect_update()) {
-    former_switches_.HandleConfirmation(sender, ack.redirect_update());
+    const bool may_be_sealed = source_ && (is_job_running_ || source_->IsSealed());
+    former_switches_.HandleConfirmation(sender, ack, !may_be_sealed && context_.HoldsLease());
   } else if (ack.has_redirect_update()) {
     HandleRedirectUpdate(sender, ack);
   } else if (source_) {
@@ -104,20 +106,46 @@ void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::Transfe
     return ConfirmRedirectUpdate(context_, sender, request);
   }
   const std::tuple order(update.epoch(), update.version(), update.number());
-  if (order < redirect_update_order_) return;
+  // The end of a redirect may come from a predecessor of a failed switch.
+  if (update.has_access() && order < redirect_update_order_) return;
   if (is_installed_ && bounds_.state != ServingState::kMoved) return;
   if (update.has_access() && update.epoch() == bounds_.epoch) {
     absl::StatusOr<pipeline::Access> access = ParseAccess(
         update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
     if (!access.ok()) return;
-    redirect_access_ = std::make_shared<const pipeline::Access>(*std::move(access));
+    const bool is_desired_access =
+        desired_.ok() &&
+        update.access().SerializeAsString() == desired_->message.access().SerializeAsString();
+    redirect_access_ = is_desired_access
+                           ? desired_->access
+                           : std::make_shared<const pipeline::Access>(*std::move(access));
   } else if (redirect_expiry_) {
+    redirect_access_ = nullptr;
     redirect_expiry_ = context_.now;
   } else if (is_installed_) {
     return;
   }
-  redirect_update_order_ = order;
+  redirect_update_order_ = std::max(redirect_update_order_, order);
   redirect_request_.emplace(sender, request);
+}
+
+void AllocationDriver::ApplyRedirectUpdate() {
+  // Until its removal, a sealed source takes its access from its own placement.
+  if (!redirect_request_ || (is_installed_ && bounds_.access != redirect_access_)) return;
+  auto& [sender, request] = *redirect_request_;
+  if (redirect_access_ && (is_installed_ || redirect_expiry_)) {
+    pipeline::Bounds bounds = bounds_;
+    bounds.access = redirect_access_;
+    if (request.has_lease_request_ns()) {
+      const TimePoint request_time(std::chrono::nanoseconds(request.lease_request_ns()));
+      bounds.forwarding_expiry =
+          std::max(bounds.forwarding_expiry, request_time + kForwardingLeaseDuration);
+    }
+    if (bounds.access != bounds_.access || bounds.forwarding_expiry != bounds_.forwarding_expiry)
+      return StartPublication(std::move(bounds));
+  }
+  ConfirmRedirectUpdate(context_, sender, std::move(request));
+  redirect_request_.reset();
 }
 
 void AllocationDriver::HandlePeerFailure(SwitchId switch_id) {
@@ -151,11 +179,7 @@ TimePoint AllocationDriver::Poll() {
     status_.set_move_pause_us(std::chrono::ceil<std::chrono::microseconds>(pause).count());
   }
   if (!is_job_running_) RunMemoryCommand();
-  if (redirect_request_ && !is_job_running_ && !is_installed_ &&
-      !(redirect_expiry_ && redirect_access_)) {
-    ConfirmRedirectUpdate(context_, redirect_request_->first, std::move(redirect_request_->second));
-    redirect_request_.reset();
-  }
+  if (!is_job_running_) ApplyRedirectUpdate();
   const TimePoint update_time = former_switches_.Poll();
   AwaitFormerSwitches();
   if (source_) return std::min(update_time, source_->QueryIfDue());
@@ -236,10 +260,6 @@ Status::Phase AllocationDriver::ReconcileRemoval() {
                redirect_expiry_.reset();
                --context_.redirect_count;
              });
-  } else if (redirect_expiry_ && redirect_access_) {
-    pipeline::Bounds bounds = bounds_;
-    bounds.access = std::exchange(redirect_access_, nullptr);
-    StartPublication(std::move(bounds));
   }
   return is_desired_ ? Status::PHASE_WORKING : Status::PHASE_REMOVING;
 }
@@ -299,6 +319,8 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
   if (desired.role() == Placement::ROLE_RECEIVE) {
     destination_ = std::make_unique<MoveDestination>(context_, *desired_, bounds.blocks);
     destination_->PrepareBounds(bounds);
+  } else if (desired.epoch() > 1) {
+    former_switches_.AddUnknownSwitches();
   }
   StartPublication(std::move(bounds));
   return Status::PHASE_WORKING;
@@ -337,7 +359,11 @@ absl::Status AllocationDriver::CheckTransition() const {
 
 bool AllocationDriver::UpdateBounds() {
   pipeline::Bounds bounds = bounds_;
-  bounds.access = desired_->access;
+  // Clients get a new token only once its rotation is complete, so the old one stays until then.
+  const bool is_rotation_waiting = desired_->access->token != bounds.access->token &&
+                                   desired_->message.role() == Placement::ROLE_SERVE &&
+                                   former_switches_.IsUpdatePending();
+  if (!is_rotation_waiting) bounds.access = desired_->access;
   bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
   bounds.state = source_ && source_->IsSealed() ? ServingState::kMoved : ServingState::kServing;
   bounds.activation = nullptr;

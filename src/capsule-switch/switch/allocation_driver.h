@@ -51,9 +51,17 @@ class AllocationDriver {
   // Whether the phase, is_access_pending or IsListed() has changed since the last call.
   bool TakeStatusChange();
   // Whether Poll must follow every event of the switch, and not only the calls above.
-  bool IsActive() const { return IsListed() || is_job_running_ || redirect_expiry_.has_value(); }
+  bool IsActive() const {
+    return IsListed() || is_job_running_ || redirect_expiry_.has_value() ||
+           former_switches_.IsActive();
+  }
   // Nothing of the allocation remains, and this object may be destroyed.
   bool IsGone() const { return !is_desired_ && !IsActive(); }
+
+  // Present while this switch is the sealed source of a move.
+  std::optional<uint32_t> GetSealedMoveVersion() const {
+    return source_ && source_->IsSealed() ? std::optional(source_->move_version()) : std::nullopt;
+  }
 
   IdleMeter& idle_meter() { return idle_meter_; }
 
@@ -76,6 +84,8 @@ class AllocationDriver {
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
   void HandleRedirectUpdate(Address sender, const proto::TransferAck& request);
+  // Publishes and then confirms redirect_request_. Requires that no job is outstanding.
+  void ApplyRedirectUpdate();
   // Holds back the completion of a change until the former switches follow it.
   void AwaitFormerSwitches();
   // Starts a job, and returns true, unless the published access and state are the right ones.
@@ -115,7 +125,7 @@ class AllocationDriver {
   std::optional<TimePoint> redirect_expiry_;
   // The destination of the latest move.
   SwitchId successor_id_ = 0;
-  // From the latest RedirectUpdate, until it is published.
+  // From the latest RedirectUpdate. Null if that ends the redirect.
   std::shared_ptr<const pipeline::Access> redirect_access_;
   // Its epoch, version and number.
   std::tuple<uint32_t, uint32_t, uint64_t> redirect_update_order_;

@@ -15,6 +15,7 @@ using std::chrono::milliseconds;
 
 // ComputeDigest returns odd numbers.
 constexpr uint64_t kRemovedDigest = 2;
+constexpr SwitchId kUnknownSwitchId = 0;
 
 }  // namespace
 
@@ -23,8 +24,13 @@ void FormerSwitches::Import(const List& list, TimePoint arrival_time) {
     const absl::StatusOr<Address> address = Address::Parse(former.node_address());
     if (!address.ok() || former.switch_id() == context_.switch_id) continue;
     entries_[former.switch_id()] = {*address, arrival_time + milliseconds(former.lifetime_ms()),
-                                    former.access_digest()};
+                                    former.access_digest(), context_.now + kForwardingFenceDelay};
   }
+}
+
+void FormerSwitches::AddUnknownSwitches() {
+  const TimePoint fence_time = context_.now + kForwardingFenceDelay;
+  entries_[kUnknownSwitchId] = {Address{}, fence_time, access_digest_, fence_time};
 }
 
 void FormerSwitches::Export(proto::Transfer& chunk) const {
@@ -37,6 +43,12 @@ void FormerSwitches::Export(proto::Transfer& chunk) const {
     former.set_lifetime_ms(std::chrono::ceil<milliseconds>(entry.expiry - context_.now).count());
     former.set_access_digest(entry.access_digest);
   }
+}
+
+void FormerSwitches::ResumeUpdates() {
+  for (auto& [switch_id, entry] : suspended_entries_)
+    entry.fence_time = context_.now + kForwardingFenceDelay;
+  entries_.merge(suspended_entries_);
 }
 
 void FormerSwitches::SetPlacement(const proto::Placement& placement, uint32_t version,
@@ -56,18 +68,29 @@ void FormerSwitches::SetRemoved() {
 }
 
 void FormerSwitches::SetAccessDigest(uint64_t digest) {
-  if (std::exchange(access_digest_, digest) == digest) return;
+  const uint64_t previous_digest = std::exchange(access_digest_, digest);
+  if (previous_digest == digest) return;
+  for (auto& [switch_id, entry] : entries_) {
+    // The others have had no request granted since an earlier change.
+    if (entry.access_digest == previous_digest)
+      entry.fence_time = context_.now + kForwardingFenceDelay;
+  }
   update_.set_number(update_.number() + 1);
   next_send_time_ = context_.now;
 }
 
-void FormerSwitches::HandleConfirmation(Address sender, const proto::RedirectUpdate& update) {
+void FormerSwitches::HandleConfirmation(Address sender, const proto::TransferAck& ack,
+                                        bool may_renew_lease) {
+  const proto::RedirectUpdate& update = ack.redirect_update();
   if (update.epoch() != update_.epoch() || update.version() != update_.version() ||
       update.number() != update_.number()) {
     return;
   }
   for (auto& [switch_id, entry] : entries_) {
-    if (entry.address == sender) entry.access_digest = access_digest_;
+    if (entry.address != sender) continue;
+    entry.access_digest = access_digest_;
+    if (may_renew_lease && ack.has_lease_request_ns())
+      entry.lease_request_ns = ack.lease_request_ns();
   }
 }
 
@@ -76,22 +99,33 @@ void FormerSwitches::RemoveExpired() {
 }
 
 TimePoint FormerSwitches::Poll() {
-  if (!IsUpdatePending()) return TimePoint::max();
+  if (!IsActive()) return TimePoint::max();
   if (context_.now < next_send_time_) return next_send_time_;
   update_.set_unix_time_ms((context_.now - unix_origin_) / milliseconds(1));
   for (auto& [switch_id, entry] : entries_) {
-    if (entry.access_digest == access_digest_) continue;
-    entry.access_digest = 0;
+    if (switch_id == kUnknownSwitchId || !NeedsUpdate(entry)) continue;
+    if (entry.access_digest != access_digest_) entry.access_digest = 0;
     proto::TransferAck& ack = *context_.effects.AddMessage(entry.address).mutable_transfer_ack();
     ack.set_allocation_id(allocation_id_);
     *ack.mutable_redirect_update() = update_;
+    if (entry.lease_request_ns) ack.set_lease_request_ns(*entry.lease_request_ns);
   }
   return next_send_time_ = context_.now + kRedirectUpdateInterval;
 }
 
 bool FormerSwitches::IsUpdatePending() const {
-  return std::ranges::any_of(
-      entries_, [&](const auto& entry) { return entry.second.access_digest != access_digest_; });
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second.access_digest != access_digest_ && context_.now < entry.second.fence_time;
+  });
+}
+
+bool FormerSwitches::IsActive() const {
+  return std::ranges::any_of(entries_,
+                             [&](const auto& entry) { return NeedsUpdate(entry.second); });
+}
+
+bool FormerSwitches::NeedsUpdate(const Entry& entry) const {
+  return entry.access_digest != access_digest_ || !update_.access().endpoints().empty();
 }
 
 }  // namespace capsule::control

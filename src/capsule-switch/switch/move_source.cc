@@ -55,13 +55,17 @@ void MoveSource::Cancel() {
   unacknowledged_chunks_.clear();
 }
 
-std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& bounds) {
+std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds) {
   while (job_ != nullptr && !job_->IsComplete() &&
          unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     if (handover_key_) job_->EnableHandover(*handover_key_);
-    job_->Prepare(bounds, next_chunk_index_);
     // The job may seal. Its end can be handled after the destination has begun to serve.
-    if (!IsSealed()) redirect_expiry_ = context_.now + kRedirectDuration;
+    if (!IsSealed()) {
+      redirect_expiry_ = context_.now + kRedirectDuration;
+      bounds.forwarding_expiry =
+          needs_forwarding_lease_ ? context_.now + kForwardingLeaseDuration : TimePoint::max();
+    }
+    job_->Prepare(bounds, next_chunk_index_);
     if (job_->finished_pass_count() > 0) return std::move(job_);
     job_->CollectFirstPassChunk(context_.memory, context_.yield);
     HandleFinishedJob(std::move(job_));
@@ -93,6 +97,7 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
     return;
   }
   handover_key_ = ParseCipherKey(ack.handover_key());
+  needs_forwarding_lease_ = ack.grants_forwarding_lease();
   UpdateClockSample(ack);
   // The acknowledgement was sent before now.
   header_.set_max_time_offset_us(std::min<int64_t>(

@@ -42,7 +42,7 @@ class MoveSource {
 
   // Sends what the window allows of the first pass. Returns the job to run next, or null if there
   // is nothing to collect now. `bounds` are the published bounds, with track_writes set.
-  std::unique_ptr<memory::CollectJob> TakeJob(const pipeline::Bounds& bounds);
+  std::unique_ptr<memory::CollectJob> TakeJob(pipeline::Bounds bounds);
   void HandleFinishedJob(std::unique_ptr<memory::CollectJob> job);
 
   void HandleAck(const proto::TransferAck& ack);
@@ -83,6 +83,8 @@ class MoveSource {
   std::optional<ClockSample> clock_sample_;
   TimePoint seal_time_;
   TimePoint redirect_expiry_;
+  // False for a destination of release 0.2.0, which renews none.
+  bool needs_forwarding_lease_ = false;
   Duration pause_ = {};
 };
 

@@ -33,7 +33,7 @@ absl::Status SnapshotStore::CheckCapacity(uint32_t tenant_id, AllocationId alloc
   if (const auto found = allocations_.find(allocation_id);
       found != allocations_.end() && found->second.held_bytes > 0) {
     const std::list<Entry>& entries = found->second.entries;
-    if (found->second.held_bytes + byte_count > kMaxAllocationSnapshotBytes ||
+    if (found->second.held_bytes + byte_count > kMaxAllocationHeldSnapshotBytes ||
         std::cmp_greater_equal(std::ranges::count_if(entries, &Entry::IsHeld),
                                kMaxAllocationSnapshotCount)) {
       return make_refusal(allocation_id, *std::ranges::find_if(entries, &Entry::IsHeld));

@@ -1,6 +1,7 @@
 #include "switch/switch_core.h"
 
 #include <algorithm>
+#include <random>
 #include <utility>
 
 #include "base/status.h"
@@ -313,6 +314,20 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_report_number(report_number_);
+  auto& moves = *heartbeat.mutable_sealed_moves();
+  for (const AllocationId allocation_id : active_ids_) {
+    if (const std::optional<uint32_t> version = drivers_.at(allocation_id).GetSealedMoveVersion()) {
+      proto::Heartbeat::SealedMove& move = *moves.Add();
+      move.set_allocation_id(allocation_id);
+      move.set_move_version(*version);
+    }
+  }
+  if (moves.size() > kMaxSealedMovesPerHeartbeat) {
+    // The leader accumulates the samples.
+    std::shuffle(moves.pointer_begin(), moves.pointer_end(),
+                 std::minstd_rand(context_.now.time_since_epoch().count()));
+    moves.erase(moves.begin() + kMaxSealedMovesPerHeartbeat, moves.end());
+  }
   return heartbeat;
 }
 

@@ -73,10 +73,16 @@ inline constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 
 // The source of a move, once removed, redirects clients until this long after its seal.
 inline constexpr Duration kRedirectDuration = std::chrono::seconds(5);
-// How long after the handover a change of the access waits for the source. One that is paused for
-// the whole difference resumes without a lease.
+// How long after the handover the source gets updates. One that is paused for the whole difference
+// resumes without a lease.
 inline constexpr Duration kRedirectUpdateDuration = kRedirectDuration + kFenceDelay;
 inline constexpr Duration kRedirectUpdateInterval = std::chrono::milliseconds(100);
+// A former switch forwards and relays for this long after its seal or its last granted request.
+inline constexpr Duration kForwardingLeaseDuration = std::chrono::milliseconds(600);
+// How long a change of the access waits for a former switch. The margin is that of kFenceDelay.
+inline constexpr Duration kForwardingFenceDelay = kForwardingLeaseDuration * 112 / 100;
+// Keeps a Heartbeat within one datagram.
+inline constexpr int kMaxSealedMovesPerHeartbeat = 32;
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 
@@ -92,8 +98,10 @@ inline constexpr std::chrono::milliseconds kStoredSnapshotLifetime = std::chrono
 // A command for which held snapshots leave no space waits while one of its tenant's is younger than
 // this, and is then refused.
 inline constexpr Duration kMaxSnapshotReleaseDelay = std::chrono::seconds(3);
-// Holds the largest snapshot, and fits a bus message.
+// Beyond this an allocation's released snapshots are dropped. It exceeds the largest snapshot.
 inline constexpr size_t kMaxAllocationSnapshotBytes = size_t{12} << 20;
+// Holds two of the largest snapshots, and fits a bus message.
+inline constexpr size_t kMaxAllocationHeldSnapshotBytes = size_t{21} << 20;
 inline constexpr size_t kMaxAllocationSnapshotCount = 1024;
 inline constexpr size_t kMaxTenantHeldSnapshotBytes = size_t{24} << 20;
 // Half of it is reserved for tenants that have no held snapshot. Moves can take this limit and the

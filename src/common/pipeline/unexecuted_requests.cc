@@ -29,6 +29,10 @@ wire::ReplyHeader MakeReplyHeader(const wire::RequestHeader& request, ReplyStatu
           .request_id = request.request_id};
 }
 
+bool MayForward(const Bounds& bounds, TimePoint now) {
+  return bounds.state != ServingState::kMoved || now < bounds.forwarding_expiry;
+}
+
 }  // namespace
 
 bool Pipeline::TryAcquireOverhead(AllocationEntry* entry) {
@@ -135,7 +139,7 @@ bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEn
     // The sender may have changed the request since its first copy, and the endpoint may have been
     // removed or have left the allowed networks.
     if (!std::exchange(has_forwarded, true) &&
-        forward.allocation_id == entry->bounds.allocation_id &&
+        forward.allocation_id == entry->bounds.allocation_id && MayForward(entry->bounds, now_) &&
         std::ranges::count(entry->bounds.endpoints, wire::UnpackAddress(forward.endpoint)) > 0 &&
         request.arguments.size() <= kMaxArgumentWords &&
         request.payload.size() <= kMaxPayloadBytes) {
@@ -162,7 +166,7 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   }
   const Address client = wire::UnpackAddress(arguments[0]);
   if (!entry.bounds.IsAllowedAddress(client)) return Count(&entry, &CapsuleCounts::rejected);
-  if (!TryAcquireOverhead(&entry)) return;
+  if (!MayForward(entry.bounds, now_) || !TryAcquireOverhead(&entry)) return;
   reply.flags = (request.header->flags & ~wire::kTraceFlag) | wire::kEndpointFlag;
   reply.epoch = request.target->epoch;
   reply.version = arguments[1];
