@@ -13,3 +13,6 @@ or refuse, and it refuses. The error names the request to repeat.
 **Test.** `test_one_unconfirmed_snapshot_blocks_no_clear`. `test_two_unconfirmed_snapshots_block_no_clear` is expected to fail.
 
 **Cost.** 9 MiB more for an allocation. The limits of a tenant and of a switch are unchanged.
+
+**Upgrade order.** Allocators of 0.2.0 release no snapshot. If switches are upgraded before them, against the documented order,
+the snapshots of 0.2.0 callers fill that space too.

@@ -29,3 +29,5 @@ gives the switch no CPU time. So the benchmark keeps two sessions, as `capsule u
 
 **Cost.** One more process for each switch. A 0.2.0 leader ignores the reports. A hang that begins during starvation is
 reported only once the liveness thread has run often enough to see it.
+
+**Remaining, by a reviewer's reading.** A killed `capsule-monitor` is not restarted, and a running one learns no new allocator addresses.
