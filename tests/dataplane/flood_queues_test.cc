@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "dataplane/flood_detector.h"
+#include "pipeline/handover.h"
 #include "pipeline/test_switch.h"
 
 namespace capsule::dataplane {
@@ -120,8 +121,24 @@ TEST_F(FloodDetectorTest, ListsCurrentAndPreviousTokensUpToTheLimit) {
   EXPECT_EQ(ListKnownTokens(*pipeline_), std::nullopt);
 }
 
-TEST_F(FloodDetectorTest, MalformedDatagramsFormNoClass) {
-  EXPECT_EQ(FeedBacklog({Bytes(), Bytes(100), MakeDatagram(1)}), std::nullopt);
+TEST_F(FloodDetectorTest, MalformedDatagramsFormOneClass) {
+  EXPECT_THAT(FeedBacklog({Bytes(), Bytes(100), MakeDatagram(1)}),
+              Optional(testing::Field(&FloodClass::sender_id, kMalformedSenderId)));
+}
+
+TEST_F(FloodDetectorTest, MergedMessagesFormAClassOnlyWithoutValidTokens) {
+  const auto find_sender_id = [&](const Bytes& bytes) -> std::optional<uint64_t> {
+    const auto flood_class =
+        FindMergedFlood(std::vector(64, wire::Datagram{{}, bytes}), *pipeline_);
+    if (!flood_class) return std::nullopt;
+    return flood_class->sender_id;
+  };
+  Bytes invalid_record = MakeDatagram(1);
+  invalid_record[sizeof(wire::DatagramHeader)] = std::byte{0xff};
+  EXPECT_EQ(find_sender_id(Bytes(100)), kMalformedSenderId);
+  EXPECT_EQ(find_sender_id(invalid_record), kUnknownTokensSenderId);
+  EXPECT_EQ(find_sender_id(MakeForgedDatagram()), kUnknownTokensSenderId);
+  EXPECT_EQ(find_sender_id(MakeDatagram(1)), std::nullopt);
 }
 
 class FloodQueuesTest : public testing::Test {
@@ -161,6 +178,25 @@ TEST_F(FloodQueuesTest, SteersOnlyTheCapsulesAndProbesOfTheClass) {
   Bytes other_magic = MakeDatagram(1);
   other_magic[3] = std::byte{'X'};
   EXPECT_FALSE(IsSteered(other_magic));
+}
+
+TEST_F(FloodQueuesTest, AggregateClassesExcludeHandoversAndFragments) {
+  queues_.SetKnownTokens(KnownTokens{GetTokenPrefix(MakeTarget(1).token)});
+  ASSERT_TRUE(queues_.AssignQueue({kMalformedSenderId, {}, UINT32_MAX}, {}));
+  EXPECT_TRUE(IsSteered(Bytes(3)));
+  EXPECT_TRUE(IsSteered(Bytes(1200)));
+  EXPECT_FALSE(IsSteered(MakeForgedDatagram()));
+  ASSERT_TRUE(queues_.AssignQueue({kUnknownTokensSenderId, {}, UINT32_MAX}, {}));
+  EXPECT_TRUE(IsSteered(MakeForgedDatagram()));
+
+  EXPECT_FALSE(IsSteered(MakeDatagram(1)));
+  Bytes fragment = MakeForgedDatagram();
+  fragment[offsetof(wire::DatagramHeader, part)] =
+      static_cast<std::byte>(wire::DatagramPart::kSecondFragment);
+  EXPECT_FALSE(IsSteered(fragment));
+  Bytes handover = pipeline::ToVector(std::as_bytes(std::span(&pipeline::kHandoverMagic, 1)));
+  handover.resize(200);
+  EXPECT_FALSE(IsSteered(handover));
 }
 
 TEST_F(FloodQueuesTest, BatchOfSeveralTenantsIsSteeredOnlyIfSuchBatchesAreTheFlood) {

@@ -3,12 +3,37 @@
 #include <algorithm>
 #include <utility>
 
+#include "pipeline/handover.h"
+#include "port/tunnel_format.h"
+
 namespace capsule::dataplane {
 namespace {
 
 constexpr uint64_t kFirstInvalidTokenId = uint64_t{1} << 32;
-// Of a datagram without a request, which counts toward the window but forms no class.
+// Of a datagram that the filter never steers. It counts toward the window but forms no class.
 constexpr uint64_t kNoSenderId = UINT64_MAX;
+
+// For a datagram in which FindFirstTarget finds nothing.
+uint64_t GetSenderIdWithoutTarget(std::span<const std::byte> datagram) {
+  std::span<const std::byte> records = datagram;
+  const auto header = port::ConsumeValue<wire::DatagramHeader>(records);
+  if (header && header->magic == pipeline::kHandoverMagic) return kNoSenderId;
+  if (!header || header->magic != wire::kMagic) return kMalformedSenderId;
+  const bool has_token_bytes = header->part == wire::DatagramPart::kWhole &&
+                               !port::IsBundle(datagram) &&
+                               records.size() >= sizeof(wire::RequestHeader) + sizeof(wire::Target);
+  return has_token_bytes ? kUnknownTokensSenderId : kNoSenderId;
+}
+
+// Returns the tenant ID if the token of `target` has the prefix of its allocation's token.
+std::optional<uint32_t> FindTenantId(const wire::Target& target,
+                                     const pipeline::Pipeline& pipeline) {
+  const pipeline::Bounds* bounds = pipeline.FindBounds(target.allocation_id);
+  if (bounds == nullptr || GetTokenPrefix(bounds->access->token) != GetTokenPrefix(target.token)) {
+    return std::nullopt;
+  }
+  return bounds->tenant_id;
+}
 
 }  // namespace
 
@@ -21,6 +46,29 @@ std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline) {
     for (const auto& replaced : replaced_tokens) prefixes.push_back(GetTokenPrefix(replaced.token));
   }
   return prefixes;
+}
+
+std::optional<FloodClass> FindMergedFlood(std::span<const wire::Datagram> datagrams,
+                                          const pipeline::Pipeline& pipeline) {
+  constexpr size_t kSampleCount = 8;
+  if (datagrams.size() < kSampleCount) return std::nullopt;
+  std::array<uint64_t, kSampleCount> sender_ids;
+  for (size_t index = 0; index < kSampleCount; ++index) {
+    const std::span bytes = datagrams[index * datagrams.size() / kSampleCount].bytes;
+    const wire::Target* target = FindFirstTarget(bytes);
+    sender_ids[index] = target == nullptr                 ? GetSenderIdWithoutTarget(bytes)
+                        : FindTenantId(*target, pipeline) ? kNoSenderId
+                                                          : kUnknownTokensSenderId;
+  }
+  for (const uint64_t sender_id : {kMalformedSenderId, kUnknownTokensSenderId}) {
+    if (std::cmp_greater_equal(std::ranges::count(sender_ids, sender_id), kSampleCount / 4)) {
+      std::optional<FloodClass> result(std::in_place);
+      result->sender_id = sender_id;
+      result->max_message_bytes = UINT32_MAX;
+      return result;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagram> datagrams,
@@ -39,18 +87,22 @@ std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagr
 FloodDetector::Sample FloodDetector::MakeSample(std::span<const std::byte> datagram,
                                                 const pipeline::Pipeline& pipeline) {
   const wire::Target* target = FindFirstTarget(datagram);
-  if (target == nullptr) return {kNoSenderId, 0, 0};
+  if (target == nullptr) {
+    const uint64_t sender_id = GetSenderIdWithoutTarget(datagram);
+    return {sender_id,
+            sender_id == kMalformedSenderId ? UINT32_MAX : static_cast<uint32_t>(datagram.size()),
+            0};
+  }
   const uint32_t prefix = GetTokenPrefix(target->token);
-  const pipeline::Bounds* bounds = pipeline.FindBounds(target->allocation_id);
-  const bool is_valid = bounds != nullptr && GetTokenPrefix(bounds->access->token) == prefix;
-  return {is_valid ? bounds->tenant_id : kFirstInvalidTokenId + prefix,
+  const std::optional<uint32_t> tenant_id = FindTenantId(*target, pipeline);
+  return {tenant_id ? *tenant_id : kFirstInvalidTokenId + prefix,
           static_cast<uint32_t>(datagram.size()), prefix};
 }
 
 std::optional<FloodClass> FloodDetector::EvaluateWindow() {
   if (std::optional<FloodClass> result = FindHeavyClass()) return result;
   for (Sample& sample : samples_) {
-    if (sample.sender_id >= kFirstInvalidTokenId && sample.sender_id != kNoSenderId) {
+    if (sample.sender_id >= kFirstInvalidTokenId && sample.sender_id < kUnknownTokensSenderId) {
       sample.sender_id = kUnknownTokensSenderId;
     }
   }

@@ -1,4 +1,4 @@
-// Finds the sender that causes a backlog of unbatched datagrams. It does no I/O.
+// Finds the sender that causes a backlog of datagrams. It does no I/O.
 #pragma once
 
 #include <array>
@@ -13,6 +13,11 @@ namespace capsule::dataplane {
 
 // Returns nothing if there are more than kMaxKnownTokenCount.
 std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline);
+
+// Takes a full receive of merged messages. Returns the aggregate class that has a quarter of its
+// datagrams, if any. The scheduler deals with the merged messages of tenants.
+std::optional<FloodClass> FindMergedFlood(std::span<const wire::Datagram> datagrams,
+                                          const pipeline::Pipeline& pipeline);
 
 // It goes by shares of the queue, not by rate limits: a switch that is short of cores is overloaded
 // before it has received enough to throttle. Allocates nothing. Not thread-safe.

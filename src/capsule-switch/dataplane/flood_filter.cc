@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "pipeline/handover.h"
 #include "port/tunnel_format.h"
 #include "wire/reader.h"
 
@@ -69,9 +70,19 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram) {
 FloodFilter BuildFloodFilter(std::span<const FloodClass> classes,
                              std::span<const uint32_t> known_tokens) {
   // Offsets are in the UDP payload, and a load past its end returns 0 from the program.
+  const auto malformed = std::ranges::find(classes, kMalformedSenderId, &FloodClass::sender_id);
+  const sock_filter return_malformed_queue =
+      MakeStatement(BPF_RET, malformed == classes.end() ? 0 : malformed - classes.begin() + 1);
   FloodFilter filter = {
+      MakeStatement(BPF_LD | BPF_LEN),
+      MakeJump(BPF_JGE, sizeof(wire::DatagramHeader), 0, 3),
       MakeStatement(BPF_LD | BPF_W | BPF_ABS, offsetof(wire::DatagramHeader, magic)),
-      MakeJump(BPF_JEQ, ntohl(wire::kMagic), 1, 0),
+      MakeJump(BPF_JEQ, ntohl(wire::kMagic), 2, 0),
+      MakeJump(BPF_JEQ, ntohl(pipeline::kHandoverMagic), 3, 0),
+      return_malformed_queue,
+      // A fragment has no token at the offset below.
+      MakeStatement(BPF_LD | BPF_B | BPF_ABS, offsetof(wire::DatagramHeader, part)),
+      MakeJump(BPF_JEQ, static_cast<uint32_t>(wire::DatagramPart::kWhole), 1, 0),
       kReturnSharedQueue,
       // X = the size of the sender record and the first program, or 0 without a sender record.
       MakeStatement(BPF_LDX | BPF_IMM, 0),

@@ -18,7 +18,9 @@ inline constexpr size_t kMaxFloodClassCount = 8;
 inline constexpr size_t kMaxTokensPerClass = 16;
 // The sender of all the datagrams whose token no allocation of the switch has.
 inline constexpr uint64_t kUnknownTokensSenderId = uint64_t{1} << 33;
-// The filter compares such a datagram with every known token, and the kernel limits its length.
+// The sender of all the messages that start with neither a datagram's nor a handover's magic.
+inline constexpr uint64_t kMalformedSenderId = kUnknownTokensSenderId + 1;
+// The filter compares an unknown token with every known one, and the kernel limits its length.
 inline constexpr size_t kMaxKnownTokenCount = 256;
 
 // The prefixes of the tokens of a switch. Allocates nothing for up to kMaxKnownTokenCount.
@@ -30,11 +32,13 @@ struct FloodClass {
   void AddTokenPrefix(uint32_t prefix);
   void Clear();
   bool IsEmpty() const { return max_message_bytes == 0; }
+  bool IsAggregate() const { return sender_id >= kUnknownTokensSenderId; }
   bool operator==(const FloodClass&) const = default;
 
-  // A tenant ID, 2^32 plus the prefix of an invalid token, or kUnknownTokensSenderId.
+  // A tenant ID, 2^32 plus the prefix of an invalid token, kUnknownTokensSenderId or
+  // kMalformedSenderId.
   uint64_t sender_id = 0;
-  // Empty for kUnknownTokensSenderId.
+  // Empty for the last two.
   absl::InlinedVector<uint32_t, kMaxTokensPerClass> token_prefixes;
   // Longer messages stay in the shared queue, because they may be batches of several tenants.
   uint32_t max_message_bytes = 0;
@@ -49,7 +53,7 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram);
 
 // Allocates nothing for up to kMaxFloodClassCount classes.
 using FloodFilter =
-    absl::InlinedVector<sock_filter, 18 + kMaxFloodClassCount*(kMaxTokensPerClass + 5) +
+    absl::InlinedVector<sock_filter, 32 + kMaxFloodClassCount*(kMaxTokensPerClass + 5) +
                                          2 * kMaxKnownTokenCount>;
 
 // A classic BPF program for SO_ATTACH_REUSEPORT_CBPF. It returns i + 1 for a message of classes[i],

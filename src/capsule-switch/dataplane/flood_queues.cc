@@ -25,7 +25,7 @@ bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
   }
   // Every class gets a whole interval before it may be released.
   release_check_time_ = now;
-  for (Queue& queue : queues_) queue.message_count = 0;
+  for (Queue& queue : queues_) queue.message_count = queue.datagram_count = 0;
   return SetClasses(classes);
 }
 
@@ -43,9 +43,11 @@ void FloodQueues::ReleaseIdleClasses(TimePoint now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(release_check_time_, now);
   Classes classes = classes_;
   for (uint32_t index = 0; index < classes.size(); ++index) {
-    if (queues_[index].message_count.exchange(0) < kMinMessagesPerS * elapsed.count()) {
-      classes[index].Clear();
-    }
+    const uint64_t message_count = queues_[index].message_count.exchange(0);
+    const uint64_t datagram_count = queues_[index].datagram_count.exchange(0);
+    // No tenant gains from the release of an aggregate class, so that needs no backlog to stay.
+    const uint64_t count = classes[index].IsAggregate() ? datagram_count : message_count;
+    if (count < kMinMessagesPerS * elapsed.count()) classes[index].Clear();
   }
   if (classes != classes_) SetClasses(classes);
 }
@@ -65,6 +67,7 @@ void FloodQueues::Receive(wire::ReceiveBuffer& buffer) {
   for (uint32_t offset = 0; offset < open_count; ++offset) {
     Queue& queue = queues_[(first_index + offset) % open_count];
     if (queue.socket.Receive(buffer).empty()) continue;
+    queue.datagram_count += buffer.datagram_count();
     if (buffer.message_count() >= kMinBacklogMessageCount)
       queue.message_count += buffer.message_count();
     return;

@@ -51,6 +51,8 @@ class FloodQueues final : public DatagramSource {
     wire::UdpSocket socket;
     // Received during a backlog, since the last release check.
     std::atomic<uint64_t> message_count = 0;
+    // With or without a backlog.
+    std::atomic<uint64_t> datagram_count = 0;
   };
 
   void ReleaseIdleClasses(TimePoint now);

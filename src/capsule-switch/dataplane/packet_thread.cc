@@ -134,8 +134,11 @@ class PacketThread::Loop {
 
   // Takes each receive from the queue that all tenants share.
   void DetectFlood(const wire::ReceiveBuffer& input) {
-    if (!IsUnbatchedBacklog(input)) return flood_detector_.EndBacklog();
-    const auto flood_class = flood_detector_.AddBacklog(input.datagrams(), pipeline_);
+    const bool is_unbatched = IsUnbatchedBacklog(input);
+    if (!is_unbatched) flood_detector_.EndBacklog();
+    if (!input.IsFull()) return;
+    const auto flood_class = is_unbatched ? flood_detector_.AddBacklog(input.datagrams(), pipeline_)
+                                          : FindMergedFlood(input.datagrams(), pipeline_);
     if (!flood_class || !can_isolate_floods_ || !IsReceiveQueueDeep(*socket_)) return;
     flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (flood_queues_.AssignQueue(*flood_class, pipeline_.now())) flood_threads_.WakeThread();
