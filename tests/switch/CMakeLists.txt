@@ -13,7 +13,7 @@ capsule_add_test(switch_node_test SERIAL
   SOURCES packet_thread_starvation.cc switch_node_test.cc
   DEPENDS capsule_switch_test_support capsule_switch_node capsule_fleet
   LABEL threads)
-target_link_options(switch_node_test PRIVATE LINKER:--wrap=poll,--wrap=pread)
+target_link_options(switch_node_test PRIVATE LINKER:--wrap=poll,--wrap=pread,--wrap=sched_yield)
 
 capsule_add_test(switch_program_test SOURCES program_test.cc DEPENDS capsule_fleet LABEL cluster)
 add_dependencies(switch_program_test capsule-switch)

@@ -15,6 +15,18 @@
 #include "switch/placement_builder.h"
 #include "wire/udp_socket.h"
 
+namespace {
+thread_local uint64_t yield_count = 0;
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __real_sched_yield();
+extern "C" int __wrap_sched_yield() {
+  ++yield_count;
+  return __real_sched_yield();
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace capsule::control {
 namespace {
 
@@ -166,6 +178,25 @@ void RunClient(const std::stop_token& stop, Address address, const wire::Target&
       ++answer_count;
     }
   }
+}
+
+// A packet thread on the same core would otherwise wait for the end of a time slice.
+TEST_F(SwitchNodeTest, ControlThreadYieldsWhileItZeroesALargeAllocation) {
+  const auto get_control_yield_count = [&] {
+    const auto count = std::make_shared<std::promise<uint64_t>>();
+    std::future<uint64_t> result = count->get_future();
+    asio::post(io_contexts_[1], [count] { count->set_value(yield_count); });
+    return result.get();
+  };
+  const proto::Layout layout = MakeLayout({{{.row_count = kStageWords, .array_count = 20}}});
+  Configure(2, {});
+  Configure(1, {MakePlacement(kAllocationId, layout)});
+  ASSERT_TRUE(WaitForReport(1));
+  const uint64_t earlier_count = get_control_yield_count();
+
+  Configure(1, {});
+
+  EXPECT_TRUE(WaitUntil([&] { return get_control_yield_count() > earlier_count; }));
 }
 
 TEST_F(SwitchNodeTest, LosesNoWriteWhileAnAllocationIsResizedAndMoved) {
