@@ -7,7 +7,10 @@
 **Fix.** Zeroing, the first pass of a move and the handling of its chunks yield every 150 us. After a yield that took over 1 ms, the
 next waits 20 ms, so that other busy threads cannot stall a move. A short slice for every packet thread was rejected in bystanders.md.
 
-**Test.** None, because it needs idle cores. The tester's script `measure_bystander_latency` ran only on busy ones, where p99 was 5 to 6 ms
-with and without changes. So the gain is not measured.
+**Result.** On idle cores, the tester's script gave a p99 of 0.13 to 0.21 ms without changes, 0.37 and 0.44 ms during moves, and 0.26 to 0.47 ms during
+resizes. Without the fix, moves gave 2.95 ms on both transports. Two earlier runs were void, because other processes used the cores.
+
+**Test.** `SwitchNodeTest.ControlThreadYieldsWhileItZeroesALargeAllocation` counts the thread's calls of `sched_yield`, so it needs no idle core.
+It does not cover the yields in a move's first pass.
 
 **Cost.** A clock read for each block, on the control thread.

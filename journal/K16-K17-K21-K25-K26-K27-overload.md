@@ -1,6 +1,7 @@
 # K16, K17, K21, K25, K26, K27: overload and latency
 
-These were **found by** the project's own measurements. Each got an attempt to reproduce it on one machine, and none got a fix.
+These were **found by** the project's own measurements. Each got an attempt to reproduce it on one machine. The later work on
+K17 is in [two](K17-slow-endpoint.md) [files](K17-overload-collapse.md), and that on K25 in [another](K25-floods.md).
 The tests are in `tests/faults/test_overload.py` and `test_bystander_latency.py`.
 
 | ID | Attempt | Result | Test |

@@ -53,6 +53,19 @@ while True:
     for sender in senders:
         sender.send(bytes(48000))
 """
+TENANT_FLOOD_SOURCE = """
+import sys, capsule
+allocation = capsule.Client(sys.argv[1]).create_allocation([capsule.Table(1)])
+channel, program = capsule.Channel(), capsule.Program("drop")
+print()
+while True:
+    for _ in range(128):
+        try:
+            channel.submit(allocation, program, payload=bytes(1100), expect_reply=False)
+        except capsule.CapsuleError:
+            break
+    channel.poll(0)
+"""
 
 
 @pytest.mark.parametrize("is_batch", [True, False])
@@ -109,7 +122,10 @@ def test_every_capsule_is_answered_once_at_4_percent_packet_loss():
     assert sorted(reply.results[0] for reply in replies) == list(range(1, len(replies) + 1))
 
 
-def test_flood_without_a_dominant_sender_costs_a_neighbor_no_capsule():
+@pytest.mark.parametrize(
+    "has_valid_tokens", [False, pytest.param(True, marks=known_bug("K25", is_deterministic=False))]
+)
+def test_flood_without_a_dominant_sender_costs_a_neighbor_no_capsule(has_valid_tokens):
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
     fleet = start_fleet(1)
@@ -117,7 +133,11 @@ def test_flood_without_a_dominant_sender_costs_a_neighbor_no_capsule():
     allocation = client.create_allocation([capsule.Table(1)])
     channel.call(allocation, INCREMENT)
     switch_address = fleet.connect_api().get_allocation(allocation.id).switch_address
-    senders = [start_python(FLOOD_SOURCE, *switch_address.split(":")) for _ in range(8)]
+    if has_valid_tokens:
+        profiles = [fleet.create_tenant(f"t{index}") for index in range(8)]
+        senders = [start_python(TENANT_FLOOD_SOURCE, profile) for profile in profiles]
+    else:
+        senders = [start_python(FLOOD_SOURCE, *switch_address.split(":")) for _ in range(8)]
     assert all(sender.stdout.readline() for sender in senders)
 
     for _ in range(500):
