@@ -51,7 +51,8 @@ std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline) {
 std::optional<FloodClass> FindMergedFlood(std::span<const wire::Datagram> datagrams,
                                           const pipeline::Pipeline& pipeline) {
   constexpr size_t kSampleCount = 8;
-  if (datagrams.size() < kSampleCount) return std::nullopt;
+  std::optional<FloodClass> result;
+  if (datagrams.size() < kSampleCount) return result;
   std::array<uint64_t, kSampleCount> sender_ids;
   for (size_t index = 0; index < kSampleCount; ++index) {
     const std::span bytes = datagrams[index * datagrams.size() / kSampleCount].bytes;
@@ -62,13 +63,12 @@ std::optional<FloodClass> FindMergedFlood(std::span<const wire::Datagram> datagr
   }
   for (const uint64_t sender_id : {kMalformedSenderId, kUnknownTokensSenderId}) {
     if (std::cmp_greater_equal(std::ranges::count(sender_ids, sender_id), kSampleCount / 4)) {
-      std::optional<FloodClass> result(std::in_place);
-      result->sender_id = sender_id;
+      result.emplace().sender_id = sender_id;
       result->max_message_bytes = UINT32_MAX;
-      return result;
+      break;
     }
   }
-  return std::nullopt;
+  return result;
 }
 
 std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagram> datagrams,
