@@ -146,6 +146,57 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     check_promise(value is None, f"the replaced origin returned {value}")
 
 
+def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    client = fleet.connect_client()
+    allocation = create_cache(client, ["127.0.0.1:9000"])
+    cache = capsule.Cache(allocation, timeout=5)
+    origin, address = start_origin(fleet, allocation, is_behind_nat=True)
+    nat_rule = f"udp dport 9000 udp dport set {address.split(':')[1]}"
+    add_filter_rules(nat_rule)
+    print(file=origin.stdin, flush=True)
+    assert origin.stdout.readline()
+    cache.put("key", "old")
+
+    add_filter_rules("udp dport 7410 drop")
+    time.sleep(6)
+    # To the origin, these equal the two updates of a successor at the same address.
+    for port in [9001, 9002]:
+        client.set_endpoints(allocation, ["127.0.0.1:9000", f"127.0.0.1:{port}"])
+        time.sleep(1)
+    fleet.kill(f"s{allocation.info.switch_id}")
+    clear_filter_rules()
+    add_filter_rules(nat_rule)
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+
+    value = poll_until(lambda: try_call(cache.get, "key")[0], 5)
+    check_promise(value is None, f"the origin returned {value}")
+
+
+def test_origin_resumes_after_its_own_late_takeover_record():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    first_origin, address = start_origin(fleet, allocation)
+    first_origin.kill()
+    first_origin.wait()
+    wait_until(lambda: list(allocation.info.endpoints) == [address])
+    fleet.pause("a1", "a2", "a3")
+    server = capsule.CacheServer(address)
+    server.serve(allocation, {b"key": b"value"})
+    fleet.kill(f"s{allocation.info.switch_id}")
+    time.sleep(7)
+    fleet.resume("a1", "a2", "a3")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+
+    cache = capsule.Cache(allocation, timeout=5)
+    check_promise(poll_until(lambda: try_call(cache.get, "key")[0], 30), "reads did not resume")
+
+
 def test_read_outlasts_a_switch_crash_while_the_origin_reads_its_store():
     fleet = start_fleet(3)
     client, server, store = fleet.connect_client(), capsule.CacheServer(), SlowStore(3)

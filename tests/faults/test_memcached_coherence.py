@@ -68,6 +68,11 @@ def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
 
 @pytest.mark.parametrize(("is_cut_off", "is_killed"), [(True, False), (True, True), (False, True)])
 def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_cut_off, is_killed):
+    if is_cut_off and is_killed:
+        # The origin misses the resets, so only a keepalive probe, by default after 2 h, shows it
+        # that the connections of the first front end have ended.
+        for setting in ["time=10", "intvl=1", "probes=127"]:
+            subprocess.check_call(["sysctl", f"net.ipv4.tcp_keepalive_{setting}"])
     fleet = start_fleet(2, allocator_count=1)
     start_memcached("-l", "127.0.0.2")
     first_front_end = fleet.start_cli("memcached", "--origin", f"127.0.0.2:{ORIGIN_PORT}")
@@ -88,15 +93,19 @@ def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_c
     clear_filter_rules()
     origin = Connection(ORIGIN_PORT)
     # The write of a killed process may also be discarded. Its next retransmission is due in 8 s.
-    if poll_until(lambda: origin.get_value("key") != "old", 15 if is_killed else 60, 0.002):
-        check_promise(reader.get_value("key") != "old", "the successor returned the old value")
-    else:
-        assert is_killed
+    is_applied = poll_until(
+        lambda: origin.get_value("key") != "old", 15 if is_killed else 60, 0.002
+    )
+    assert is_applied or is_killed
+    expected_value = "n" * 200 if is_applied else "old"
+    check_promise(
+        reader.get_value("key") == expected_value, "the successor differs from the origin"
+    )
     check_promise(b"STORED" not in writer.input.readline(), "the late write was acknowledged")
     assert poll_until(lambda: first_front_end.poll() is not None, 60)
-    # Otherwise the origin never learns that the connections of the first front end have ended.
-    if not (is_cut_off and is_killed):
-        wait_for_hit(reader, "key")
+    wait_for_hit(reader, "key")
+    check_promise(origin.get_value("key") == expected_value, "the write was not discarded")
+    check_promise(reader.get_value("key") == expected_value, "the cached value is stale")
 
 
 @known_bug("K2", is_deterministic=False)

@@ -51,6 +51,7 @@ bool IsInterfaceIp(uint32_t ip) {
 
 // Raises metadata_version by `count`, and then sets `done`. Gives up if the handle has no Client.
 void RaiseMetadataVersion(const Allocation& allocation, uint32_t count, uint32_t attempt_count,
+                          const std::shared_ptr<OwnVersions>& own_versions,
                           const std::shared_ptr<std::promise<void>>& done) {
   if (count == 0 || attempt_count == kMaxTakeoverRecordAttempts) return done->set_value();
   const AllocationSpec spec = allocation.GetInfo().spec;
@@ -60,16 +61,19 @@ void RaiseMetadataVersion(const Allocation& allocation, uint32_t count, uint32_t
         if (!status.ok() && !absl::IsAborted(status) && !absl::IsUnavailable(status)) {
           return done->set_value();
         }
-        RaiseMetadataVersion(allocation, count - (status.ok() ? 1 : 0), attempt_count + 1, done);
+        if (status.ok()) own_versions->AddVersion(spec.metadata_version + 1);
+        RaiseMetadataVersion(allocation, count - (status.ok() ? 1 : 0), attempt_count + 1,
+                             own_versions, done);
       });
 }
 
 // The switch's record of a takeover is lost with its epoch, and the endpoints need not have
 // changed. An origin without a lease does not resume after two updates; see TrackFirstEndpoint.
-void RecordTakeoverAtAllocator(const Allocation& allocation) {
+void RecordTakeoverAtAllocator(const Allocation& allocation,
+                               const std::shared_ptr<OwnVersions>& own_versions) {
   const auto done = std::make_shared<std::promise<void>>();
   const std::future<void> future = done->get_future();
-  RaiseMetadataVersion(allocation, /*count=*/2, /*attempt_count=*/0, done);
+  RaiseMetadataVersion(allocation, /*count=*/2, /*attempt_count=*/0, own_versions, done);
   future.wait_for(kTakeoverRecordTimeout);
 }
 
@@ -90,7 +94,9 @@ class TakeoverRun {
     if (predecessor != 0 || result_.epoch > 1) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      if ((words_[kHolderIndex] & kReleasedBit) == 0) RecordTakeoverAtAllocator(allocation_);
+      if ((words_[kHolderIndex] & kReleasedBit) == 0) {
+        RecordTakeoverAtAllocator(allocation_, result_.own_versions);
+      }
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
     }
@@ -255,6 +261,18 @@ class TakeoverRun {
 };
 
 }  // namespace
+
+void OwnVersions::AddVersion(uint64_t version) {
+  const std::scoped_lock lock(mutex_);
+  versions_.push_back(version);
+}
+
+uint64_t OwnVersions::CountForeignVersions(uint64_t base_version, uint64_t version) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(versions_, [&](uint64_t own) { return own <= base_version; });
+  return std::max(version, base_version) - base_version -
+         std::ranges::count_if(versions_, [&](uint64_t own) { return own <= version; });
+}
 
 CacheCapsule MakeControlSwap(const ControlSwap& swap) {
   static const Program& program = GetSharedProgram(R"(

@@ -5,6 +5,8 @@
 #include <absl/status/statusor.h>
 
 #include <chrono>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/timing.h"
@@ -56,6 +58,18 @@ struct ControlWord {
 // A compare-and-swap of one control word. Its result is the value that it found.
 CacheCapsule MakeControlSwap(const ControlSwap& swap);
 
+// The metadata versions that an origin's own updates have created. Thread-safe.
+class OwnVersions {
+ public:
+  void AddVersion(uint64_t version);
+  // Counts the other versions above `base_version`, up to `version`. `base_version` never falls.
+  uint64_t CountForeignVersions(uint64_t base_version, uint64_t version);
+
+ private:
+  std::mutex mutex_;
+  std::vector<uint64_t> versions_;
+};
+
 // The state with which an origin starts.
 struct Takeover {
   Word generation = 0;
@@ -72,6 +86,7 @@ struct Takeover {
   std::vector<ControlWord> inherited_slots{};
   // There may be other such writes, of any key.
   bool has_unregistered_writes = false;
+  std::shared_ptr<OwnVersions> own_versions = std::make_shared<OwnVersions>();
 };
 
 // Endpoint 0, if a socket of this host that is bound to `local_address` receives its datagrams.

@@ -227,12 +227,10 @@ bool CacheOwnership::TrackFirstEndpoint(const AllocationSpec& spec, TimePoint no
       FindRegisteredAddress(spec, takeover_.local_address)) {
     first_endpoint_ = endpoint;
   }
-  if (endpoint != first_endpoint_ ||
-      (!HoldsLease(now) && spec.metadata_version > first_endpoint_version_ + 1)) {
-    return false;
-  }
-  first_endpoint_version_ = spec.metadata_version;
-  return true;
+  if (endpoint != first_endpoint_) return false;
+  if (HoldsLease(now)) first_endpoint_version_ = spec.metadata_version;
+  return takeover_.own_versions->CountForeignVersions(first_endpoint_version_,
+                                                      spec.metadata_version) <= 1;
 }
 
 // Keeps reads working while the cache has no switch for long. A successor at another address gets
@@ -253,7 +251,10 @@ void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
   // An update that changes only the version proves that `info` is current.
   allocation_.RequestUpdate(
       {.metadata = info.spec.metadata, .expected_metadata_version = info.spec.metadata_version},
-      [lease = lease_, epoch = info.epoch, is_registered, now](const absl::Status& status) {
+      [lease = lease_, epoch = info.epoch, is_registered, now,
+       own_versions = takeover_.own_versions,
+       version = info.spec.metadata_version + 1](const absl::Status& status) {
+        if (status.ok()) own_versions->AddVersion(version);
         if (status.ok() && is_registered) lease->Renew(now);
         // A handle without a Client has only the record that its caller has given it.
         if (status.ok() || absl::IsFailedPrecondition(status)) lease->confirmed_epoch = epoch;

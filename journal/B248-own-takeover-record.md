@@ -1,0 +1,13 @@
+# B248: an origin was fenced by its own takeover record
+
+**Found by.** The independent reviewer of the fixes to the services.
+
+**Symptom.** An origin that took over during a pause of the allocators did not resume in the next epoch.
+
+**Cause.** Its two updates were stored after its lease had ended, and counted as a successor's.
+
+**Fix.** An origin records the versions that its own conditional updates create, and counts only the others.
+
+**Test.** `test_origin_resumes_after_its_own_late_takeover_record`.
+
+**Cost and limits.** An own update with an unknown outcome counts as foreign.
