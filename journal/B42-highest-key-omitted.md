@@ -28,4 +28,4 @@ failure. `HeavyHittersTest.ListsEachKeyAboveTheBoundOnceAndWhole` compares the b
 no longer finds a rival, so the test finds them with tables of the earlier layout.
 
 **Cost.** 20% more words for the same error, or 29% with 16-byte keys. Six memory accesses instead of five. Three more stages, plus
-the key's words, which also limits the growth of a sketch with long keys. A 0.2.0 library cannot open the new tables.
+the key's words, so [shapes whose growth that would limit](B245-sketch-growth.md) keep one key in a row. A 0.2.0 library cannot open the new tables.

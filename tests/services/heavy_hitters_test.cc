@@ -3,6 +3,7 @@
 #include <map>
 #include <numbers>
 
+#include "capsule/services/sizing.h"
 #include "services/count_workload.h"
 #include "services/hash.h"
 #include "services/simulated_switch.h"
@@ -91,6 +92,27 @@ TEST_P(HeavyHittersTest, GetWordCountGivesEnoughRowsWithinTheStages) {
       for (const TableSpec& table : tables)
         stage_count += (table.row_count + kStageWords - 1) / kStageWords * table.array_count;
       EXPECT_LE(stage_count, kStageCount) << key_bytes << " bytes, " << row_count << " rows";
+    }
+  }
+}
+
+TEST_P(HeavyHittersTest, RunnerUpTablesDoNotLimitGrowth) {
+  const auto fits_switch = [](const std::vector<TableSpec>& tables, uint64_t word_count) {
+    const std::vector<uint32_t> row_counts = GetRowCounts(tables, word_count).value();
+    uint32_t stage_count = 0;
+    for (size_t index = 0; index < tables.size(); ++index) {
+      stage_count +=
+          (row_counts[index] + kStageWords - 1) / kStageWords * tables[index].array_count;
+    }
+    return stage_count <= kStageCount;
+  };
+  for (uint32_t key_bytes = 0; key_bytes <= 8 * (16 - GetParam()); key_bytes += 8) {
+    const auto tables = HeavyHitters::MakeTables(20'000, GetParam(), key_bytes).value();
+    const std::vector<TableSpec> single_key_tables(tables.begin(), tables.begin() + 4);
+    for (uint64_t word_count = 20'000; fits_switch(single_key_tables, word_count);
+         word_count += 5000) {
+      ASSERT_TRUE(fits_switch(tables, word_count))
+          << key_bytes << " bytes, " << word_count << " words";
     }
   }
 }

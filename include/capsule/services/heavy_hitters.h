@@ -66,7 +66,7 @@ class HeavyHitters {
   // The largest tables within `word_count` words, with at least one row each. `depth` is the number
   // of counters for each key. `key_bytes` is the length limit of string keys: at most
   // 8 * (16 - depth), or 0 for integer keys only. A top-key row gets a second key, in the table
-  // "runner_up", if a switch has the stages for that.
+  // "runner_up", unless the stages for that would limit the growth of the sketch.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
                                                            uint32_t depth = kDefaultSketchDepth,
                                                            uint32_t key_bytes = 0);

@@ -135,10 +135,14 @@ absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_co
                            MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/false));
   CAPSULE_ASSIGN_OR_RETURN(auto tables,
                            MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/true));
-  // With one row beyond the higher count, so that the first size without runner-up keys fits too.
-  return CountStages(tables, single_key_tables.back().row_count + 1) <= kStageCount
-             ? tables
-             : single_key_tables;
+  // A resize cannot drop a table, so the runner-up keys must fit at every size that fits without
+  // them.
+  constexpr uint32_t kRowCountStep = kStageWords / kSketchRowsPerTopRow;
+  for (uint32_t row_count = kRowCountStep; CountStages(single_key_tables, row_count) <= kStageCount;
+       row_count += kRowCountStep) {
+    if (CountStages(tables, row_count) > kStageCount) return single_key_tables;
+  }
+  return tables;
 }
 
 absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint32_t depth,
