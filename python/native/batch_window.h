@@ -17,10 +17,16 @@ class BatchWindow {
   size_t size() const { return size_; }
 
   void RecordCompletion(Outcome outcome, TimePoint submit_time, TimePoint now) {
+    const bool was_alone = size_ == 1 && submit_time >= last_completion_time_;
+    last_completion_time_ = now;
+    if (outcome == Outcome::kTimeout) unloaded_latency_ = {};
     if (outcome == Outcome::kEndpointReplied) {
+      const Duration latency = now - submit_time;
       endpoint_idle_time_ = now + timeout_;
-      min_latency_ = std::min(min_latency_, now - submit_time);
-      if (now - submit_time - min_latency_ > (timeout_ - min_latency_) / kQueueingDivisor) {
+      min_latency_ = std::min(min_latency_, latency);
+      if (was_alone) unloaded_latency_ = latency;
+      const Duration base_latency = std::max(min_latency_, unloaded_latency_);
+      if (latency - base_latency > (timeout_ - base_latency) / kQueueingDivisor) {
         size_ = std::max<size_t>(size_ - 1, 1);
         return;
       }
@@ -43,6 +49,9 @@ class BatchWindow {
   size_t size_ = kInitialSize;
   // Of the replies of endpoints.
   Duration min_latency_ = Duration::max();
+  // Of the last capsule that was pending alone, which the batch cannot have delayed.
+  Duration unloaded_latency_{};
+  TimePoint last_completion_time_;
   // From then on no endpoint has replied for a whole timeout.
   TimePoint endpoint_idle_time_;
 };
