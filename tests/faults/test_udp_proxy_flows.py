@@ -184,6 +184,26 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
     check_second_proxy_agrees(clients, ["A"] * len(clients))
 
 
+def test_second_proxy_learns_the_pins_from_a_failure_of_a_server(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    balancer.start_proxy("--idle-timeout", 300)
+    balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
+    servers[1].stop()
+    # The first scans end.
+    time.sleep(5)
+    clients = create_clients(60)
+    wait_until(lambda: set(query_servers(clients)) == {"A"})
+    servers[1].start()
+    # The interval between scan requests, and the scan.
+    time.sleep(20)
+
+    add_filter_rules("udp dport 7410 drop")
+    run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
+    check_second_proxy_agrees(clients, ["A"] * len(clients))
+
+
 def test_proxy_pins_flows_in_the_epoch_of_a_recovery():
     servers = start_servers()
     balancer = create_balancer(servers[:1])

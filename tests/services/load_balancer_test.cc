@@ -5,8 +5,11 @@
 #include <set>
 
 #include "services/flow_workload.h"
+#include "services/hash.h"
+#include "services/known_pins.h"
 #include "services/load_balancer_layout.h"
 #include "services/pin_history.h"
+#include "services/pin_scanner.h"
 #include "services/pool_assignment.h"
 #include "services/route_program.h"
 #include "services/simulated_switch.h"
@@ -47,6 +50,21 @@ TEST(PinHistoryTest, MissedPoolsMatterOnlyIfTheEpochHasHadASwitch) {
                   .has_value(),
               state == AllocationState::kLost);
   }
+}
+
+TEST(PinHistoryTest, ScanAfterARemovalKeepsTheKnownPinsOfOtherBackends) {
+  PinHistory history;
+  AllocationInfo info = {
+      .spec = {.metadata = "pool1;1,1,1;"}, .state = AllocationState::kServing, .epoch = 77};
+  history.ApplyRecord(info);
+  for (const uint32_t backend : {0, 2}) {
+    RecordPin({Completion::HashAllocationId(info.id), info.epoch, HashKey(backend)}, backend);
+  }
+  info.spec = {.metadata = "pool1;0,1,0;2", .metadata_version = 1};
+  history.ApplyRecord(info);
+  history.ApplyScan({});
+  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b111), kIdleTimeout), 0);
+  EXPECT_EQ(history.FindBackend(HashKey(2), 1, BackendSet(0b111), kIdleTimeout), 1);
 }
 
 class LoadBalancerTest : public testing::Test {
@@ -92,6 +110,63 @@ class LoadBalancerTest : public testing::Test {
   const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = seconds(5)}).value();
   const LoadBalancer balancer_ = OpenBalancer();
 };
+
+TEST_F(LoadBalancerTest, ScanFindsEveryPinWhileTheTablesGrow) {
+  uint32_t row_count = 300;
+  switch_.Resize(CountWords(row_count));
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  size_t pin_count = 0;
+  for (uint64_t flow = 0; flow < 300; ++flow) {
+    pin_count += RouteFlow(flow).second == PinState::kNew ? 1 : 0;
+  }
+  PinScanner scanner;
+  scanner.SetTarget(switch_.allocation().GetEpoch(), /*pool_version=*/0);
+  std::optional<ScannedPins> pins;
+  while (!pins && row_count < 1000) {
+    switch_.Resize(CountWords(row_count += 16));
+    // The second read reaches the rows that the first has revealed.
+    for (int count = 0; count < 2 && !pins; ++count) {
+      pins = scanner.ReadRows(switch_.allocation(), *channel_);
+    }
+  }
+  EXPECT_THAT(pins, testing::Optional(testing::SizeIs(pin_count)));
+}
+
+TEST_F(LoadBalancerTest, ScanEndsAfterMissedVersionsThatChangedNoPool) {
+  ASSERT_OK(balancer_.SetPool({{1, 1}}));
+  AllocationInfo info = switch_.allocation().GetInfo();
+  info.spec.metadata_version += 3;
+  info.revision += 3;
+  switch_.allocation().Update(info);
+  const TimePoint deadline = Clock::now() + seconds(30);
+  while (!balancer_.FindBypassBackend(1)) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+TEST_F(LoadBalancerTest, WaitingOneWayPacketIsSentByALatePoll) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  const auto channel = Channel::Open({.timeout = seconds(1)}).value();
+  ASSERT_OK(balancer_.Route(*channel, 1));
+  AllocationInfo info = switch_.allocation().GetInfo();
+  const auto set_switch_available = [&, address = info.switch_address](bool is_available) {
+    info.switch_address = is_available ? address : Address();
+    ++info.revision;
+    ++info.version;
+    switch_.allocation().Update(info);
+    ASSERT_EQ(switch_.allocation().IsSwitchAvailable(), is_available);
+  };
+  set_switch_available(false);
+  const Word hash = HashKey(1);
+  ASSERT_TRUE(
+      channel->Submit(switch_.allocation(), GetForwardProgram(kIdleTimeout),
+                      {.arguments = {&hash, 1}, .expect_reply = false, .bypass = Bypass::kIfLost}));
+  channel->Flush();
+  set_switch_available(true);
+  std::this_thread::sleep_for(seconds(2));
+  EXPECT_THAT(channel->Poll(seconds(5)).front().outcome, Outcome::kSent);
+}
 
 TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   ASSERT_OK(balancer_.SetPool({{1, 0, 3}}));

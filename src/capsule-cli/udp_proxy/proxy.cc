@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "cli_limits/limits.h"
 #include "services/route_program.h"
+#include "services/stored_pool.h"
 
 namespace capsule::udp_proxy {
 namespace {
@@ -13,6 +14,7 @@ using services::Backend;
 using services::LoadBalancer;
 
 constexpr size_t kMaxPeriodsPerIdleScan = 200;
+constexpr std::chrono::seconds kScanRequestInterval{5};
 
 uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
 
@@ -187,8 +189,28 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   }
   Flow* const flow = flows_.FindFlow(renewal.client);
   if (!completion.IsOk() || flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
-  flow->pin_epoch = completion.epoch;
+  const auto server = usable_servers_.find(flow->server.peer);
+  if (std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch &&
+      server != usable_servers_.end()) {
+    RecordNewPin(renewal.client, server->second.backend);
+  }
   flow->pinned_datagram_time = renewal.last_datagram_time;
+}
+
+void Proxy::RecordNewPin(const Path& client, uint32_t backend) {
+  if (backend != services::GetHashedBackend(pool_slots_, GetFlowId(client))) {
+    *needs_scan_request_ = true;
+  }
+}
+
+void Proxy::RequestPinScan(TimePoint now) {
+  next_scan_request_time_ = now + kScanRequestInterval;
+  const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
+  balancer_.GetAllocation().RequestUpdate(
+      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
+      [needs_request = needs_scan_request_](const absl::Status& status) {
+        if (!status.ok()) *needs_request = true;
+      });
 }
 
 void Proxy::SendToServer(Flow* flow, std::string_view payload) {
@@ -222,6 +244,7 @@ void Proxy::PollChannel() {
       lookup.backend = reply->backend;
       lookup.epoch = completion.epoch;
       lookup.was_pinned = reply->state == services::PinState::kPinned;
+      if (reply->state == services::PinState::kNew) RecordNewPin(lookup.client, reply->backend);
     }
     if (!FinishLookup(lookup)) unfinished_lookups_.push_back(lookup);
   }
@@ -266,6 +289,7 @@ void Proxy::RunPeriodicTasks() {
           fmt::format("server {} is {}", server.ToString(), health_.IsUp(server) ? "up" : "down"));
     }
   }
+  if (now >= next_scan_request_time_ && needs_scan_request_->exchange(false)) RequestPinScan(now);
   const uint64_t loss_count = drop_count_ + flows_.GetEvictionCount();
   if (now >= next_report_time_ && std::exchange(reported_loss_count_, loss_count) != loss_count) {
     next_report_time_ = now + kReportInterval;
@@ -284,6 +308,10 @@ void Proxy::ReadPool() {
   const uint64_t revision = balancer_.GetAllocation().GetRevision();
   if (std::exchange(revision_, revision) == revision) return;
   std::vector<Backend> backends = balancer_.ListBackends();
+  if (const auto pool =
+          services::ParseStoredPool(balancer_.GetAllocation().GetInfo().spec.metadata)) {
+    pool_slots_ = services::AssignPoolSlots(pool->weights);
+  }
   // A datagram to the proxy's own address would loop.
   std::erase_if(backends, [own = GetAddress()](const Backend& backend) {
     return backend.address.port == own.port &&

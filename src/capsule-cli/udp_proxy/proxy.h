@@ -6,6 +6,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 
 #include "capsule/services/load_balancer.h"
 #include "services/pool_assignment.h"
@@ -85,6 +86,10 @@ class Proxy {
   void PollChannel();
   void ScheduleChannelPoll();
   void RunPeriodicTasks();
+  // Schedules a scan request unless the new pin of `client` to `backend` follows the pool.
+  void RecordNewPin(const Path& client, uint32_t backend);
+  // Makes every process with this balancer read the pins again; see services/pin_history.h.
+  void RequestPinScan(TimePoint now);
   void ReadPool();
   void SelectUsableServers();
 
@@ -99,11 +104,16 @@ class Proxy {
   asio::steady_timer channel_timer_;
   asio::steady_timer periodic_timer_;
   TimePoint next_check_time_;
+  // Shared with the callback of a request, which runs on another thread.
+  std::shared_ptr<std::atomic<bool>> needs_scan_request_ = std::make_shared<std::atomic<bool>>();
+  TimePoint next_scan_request_time_;
   TimePoint next_report_time_;
 
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
   std::vector<services::Backend> backends_;
+  // As in the switch, regardless of health.
+  services::PoolSlots pool_slots_{};
   absl::flat_hash_map<Address, Server> usable_servers_;
   // Of the usable servers. Absent if none has a weight.
   std::optional<services::PoolSlots> slots_;

@@ -41,6 +41,14 @@ std::atomic<Word>& GetSalt(uint32_t allocation_hash) {
   return salts[allocation_hash % kSaltCount];
 }
 
+// Part of the fingerprint of each entry with that `backend`.
+std::atomic<Word>& GetBackendSalt(uint32_t allocation_hash, uint32_t backend) {
+  static constinit std::array<std::atomic<Word>, kSaltCount> salts{};
+  return salts[(allocation_hash + backend) % kSaltCount];
+}
+
+void ChangeSalt(std::atomic<Word>& salt) { salt += MixWord(salt + 1); }
+
 Entry LoadEntry(Word& word) {
   return std::bit_cast<Entry>(std::atomic_ref(word).load(std::memory_order_relaxed));
 }
@@ -49,7 +57,8 @@ Entry LoadEntry(Word& word) {
 class PinPosition {
  public:
   explicit PinPosition(const PinKey& key)
-      : hash_(MixWord(key.flow_hash + (Word{key.allocation_hash} << 32 | key.epoch) +
+      : allocation_hash_(key.allocation_hash),
+        hash_(MixWord(key.flow_hash + (Word{key.allocation_hash} << 32 | key.epoch) +
                       GetSalt(key.allocation_hash))),
         bucket_(buckets[hash_ % buckets.size()]) {
     timespec now{};
@@ -58,8 +67,12 @@ class PinPosition {
     time_ticks_ = (std::chrono::seconds(now.tv_sec) + fraction).count() & kTimeMask;
   }
 
-  Entry MakeEntry(uint32_t backend) const { return {hash_ >> 34 | 1, time_ticks_, backend}; }
-  bool IsOwnEntry(Entry entry) const { return entry.fingerprint == MakeEntry(0).fingerprint; }
+  Entry MakeEntry(uint32_t backend) const {
+    return {(hash_ ^ GetBackendSalt(allocation_hash_, backend)) >> 34 | 1, time_ticks_, backend};
+  }
+  bool IsOwnEntry(Entry entry) const {
+    return entry.fingerprint == MakeEntry(entry.backend).fingerprint;
+  }
   Word GetAgeTicks(Entry entry) const {
     return entry.fingerprint == 0 ? kTimeMask : (time_ticks_ - entry.time_ticks) & kTimeMask;
   }
@@ -74,6 +87,7 @@ class PinPosition {
   }
 
  private:
+  const uint32_t allocation_hash_;
   const Word hash_;
   Bucket& bucket_;
   Word time_ticks_ = 0;
@@ -105,9 +119,10 @@ std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idl
   return uint32_t{static_cast<uint8_t>(entry.backend)};
 }
 
-void InvalidatePins(uint32_t allocation_hash) {
-  std::atomic<Word>& salt = GetSalt(allocation_hash);
-  salt += MixWord(salt + 1);
+void InvalidatePins(uint32_t allocation_hash) { ChangeSalt(GetSalt(allocation_hash)); }
+
+void InvalidateBackendPins(uint32_t allocation_hash, uint32_t backend) {
+  ChangeSalt(GetBackendSalt(allocation_hash, backend));
 }
 
 }  // namespace capsule::services

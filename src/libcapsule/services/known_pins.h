@@ -25,5 +25,7 @@ void RecordPin(const PinKey& key, std::optional<uint32_t> backend);
 std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout);
 // Discards every pin of an allocation, and rarely those of another one.
 void InvalidatePins(uint32_t allocation_hash);
+// The same for the pins to `backend` only.
+void InvalidateBackendPins(uint32_t allocation_hash, uint32_t backend);
 
 }  // namespace capsule::services

@@ -1,5 +1,6 @@
 #include "services/pin_history.h"
 
+#include "client_limits/limits.h"
 #include "services/known_pins.h"
 #include "services/stored_pool.h"
 
@@ -20,7 +21,10 @@ void PinHistory::ApplyRecord(const AllocationInfo& info) {
     InvalidatePins(allocation_hash_);
     scanned_pins_.clear();
     candidates_.fill(BackendSet().set());
-    pool_version_ = spec.metadata_version;
+    assumed_pool_version_ = pool_version_ = spec.metadata_version;
+  } else if (spec.metadata_version == next_version && slots_ && spec.metadata == metadata_ &&
+             spec.endpoints == endpoints_) {
+    needs_second_scan_ = std::exchange(needs_scan_, true);
   }
   const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
   if (pool && std::exchange(metadata_, spec.metadata) != spec.metadata) {
@@ -63,9 +67,15 @@ void PinHistory::RecordRemovals(const AllocationSpec& spec, const Pool& pool) {
 }
 
 void PinHistory::ApplyScan(const ScannedPins& pins) {
-  if (std::exchange(removed_backends_, {}).any()) InvalidatePins(allocation_hash_);
+  for (uint32_t backend = 0; backend < kMaxEndpoints; ++backend) {
+    if (removed_backends_[backend]) InvalidateBackendPins(allocation_hash_, backend);
+  }
+  removed_backends_.reset();
   ResetCandidates();
+  needs_scan_ = std::exchange(needs_second_scan_, false);
   for (const auto& [flow_hash, pin] : pins) {
+    const PinKey key = {allocation_hash_, epoch_, flow_hash};
+    if (FindPin(key, kMaxIdleTimeout) != pin.backend) RecordPin(key, std::nullopt);
     if (!candidates_[flow_hash >> kPoolSlotShift][pin.backend]) scanned_pins_[flow_hash] = pin;
   }
 }
@@ -85,7 +95,7 @@ std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_
   if (scanned != scanned_pins_.end() && Clock::now() < scanned->second.earliest_expiry_time) {
     backend = scanned->second.backend;
   }
-  if (!backend || !candidates[*backend]) {
+  if (!backend || !backends[*backend]) {
     return candidates.count() == 1 ? std::optional(hashed_backend) : std::nullopt;
   }
   // The flow is not idle, although the switch does not see its packets.

@@ -1,6 +1,7 @@
 // What one process can prove about the pins in a load balancer's switch, for packets that bypass
 // it. A flow can be pinned to the backend that its pool slot had in any pool of the epoch. A scan
 // of the switch (see pin_scanner.h) replaces the earlier pools by the pins that they have left.
+// A proxy that pins a flow to another backend requests a scan, by an update that changes nothing.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,7 +30,7 @@ class PinHistory {
  public:
   // Ignores a record that is older than an applied one.
   void ApplyRecord(const AllocationInfo& info);
-  // Whether a pool slot may have pins to more than one backend.
+  // Whether a pool slot may have pins to more than one backend, or a scan has been requested.
   bool NeedsScan() const { return needs_scan_; }
   // `pins` are all that the switch had in epoch(), after the update to pool_version() had
   // completed.
@@ -46,6 +47,8 @@ class PinHistory {
   uint32_t epoch() const { return epoch_; }
   // The metadata_version from which the stored pool is known not to have changed.
   uint64_t pool_version() const { return pool_version_; }
+  // Whether pool_version() follows a missed version, so that no process may be writing it.
+  bool IsPoolVersionAssumed() const { return pool_version_ == assumed_pool_version_; }
 
  private:
   // Leaves the backends of the current pool as the only candidates.
@@ -57,6 +60,7 @@ class PinHistory {
   uint32_t epoch_ = 0;
   uint64_t metadata_version_ = 0;
   uint64_t pool_version_ = 0;
+  std::optional<uint64_t> assumed_pool_version_;
   std::vector<std::string> endpoints_;
   std::string metadata_;
   // Of the current pool. Absent before the first pool.
@@ -68,6 +72,8 @@ class PinHistory {
   // known_pins.h) to these indexes prove nothing until the next scan.
   BackendSet removed_backends_;
   bool needs_scan_ = false;
+  // A scan was requested during the current one, which may have passed the new pins.
+  bool needs_second_scan_ = false;
 };
 
 }  // namespace capsule::services

@@ -9,6 +9,8 @@
 namespace capsule::services {
 namespace {
 
+constexpr Duration kOverduePoolRetryDelay = 16 * kPinScanStartDelay;
+
 enum RowWord : uint8_t { kGeneration, kTime, kFirstWay, kSecondWay = 6, kRowWordCount = 10 };
 enum WayWord : uint8_t { kRowCount, kFlowHash, kDeadline, kBackend };
 
@@ -54,6 +56,7 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
          channel.Submit(allocation, program, {.arguments = {&row, 1}, .idempotent = true})) {
     ++row;
   }
+  lacks_pool_ = false;
   bool has_failed = false;
   bool is_throttled = false;
   while (channel.GetPendingCount() > 0) {
@@ -65,7 +68,8 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   if (is_throttled) {
     throttling_delay_ = std::clamp(4 * throttling_delay_, kPinScanStartDelay, kMaxPinScanInterval);
   }
-  retry_delay_ = has_failed ? std::max(2 * retry_delay_, kPinScanStartDelay) : Duration();
+  retry_delay_ = has_failed ? std::clamp(2 * retry_delay_, kPinScanStartDelay, kMaxPinScanInterval)
+                            : Duration();
   next_read_time_ = Clock::now() + std::max(retry_delay_, throttling_delay_);
   if (has_failed) return std::nullopt;
   progress_.next_row = row;
@@ -74,15 +78,31 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   return std::exchange(progress_, {}).pins;
 }
 
+bool PinScanner::IsPoolOverdue() const {
+  return lacks_pool_ && retry_delay_ >= kOverduePoolRetryDelay;
+}
+
+bool PinScanner::CanContinueWith(const std::array<Word, 3>& layout) const {
+  if (progress_.next_row == 0 || layout == progress_.layout) return true;
+  const auto [version, first_count, second_count] = progress_.layout;
+  // Growth moves pins only to the added rows. A skipped version may have been a shrink.
+  const bool has_grown =
+      layout[0] - version <= 1 && layout[1] >= first_count && layout[2] >= second_count;
+  const Word end_row = std::min(progress_.next_row + kPinScanBatchSize, progress_.row_count);
+  return has_grown && end_row <= std::min(first_count, second_count);
+}
+
 bool PinScanner::RecordReply(const Completion& completion, TimePoint send_time) {
   const std::span<const Word> words = completion.results;
-  // Until the update is complete, an earlier pool can pin a flow in a row that has been read.
   if (completion.outcome != Outcome::kReplied || completion.epoch != epoch_ ||
-      words.size() != kRowWordCount || words[kGeneration] < GetPoolGeneration(pool_version_)) {
+      words.size() != kRowWordCount) {
     return false;
   }
+  // Until the update is complete, an earlier pool can pin a flow in a row that has been read.
+  lacks_pool_ = words[kGeneration] < GetPoolGeneration(pool_version_);
+  if (lacks_pool_) return false;
   const std::array<Word, 3> layout = {completion.version, words[kFirstWay], words[kSecondWay]};
-  if (progress_.next_row > 0 && layout != progress_.layout) {
+  if (!CanContinueWith(layout)) {
     progress_ = {};
     return false;
   }

@@ -17,10 +17,12 @@ class PinScanner {
   std::optional<ScannedPins> ReadRows(const Allocation& allocation, Channel& channel);
   // When ReadRows is due.
   TimePoint next_read_time() const { return next_read_time_; }
+  // Whether the switch has lacked the target pool version in several consecutive reads.
+  bool IsPoolOverdue() const;
 
  private:
   struct Progress {
-    // The layout version and the row counts of both ways. Rows move when it changes.
+    // The layout version and the row counts of both ways.
     std::array<Word, 3> layout{};
     uint32_t next_row = 0;
     // The first reply gives the real count.
@@ -31,6 +33,10 @@ class PinScanner {
   // Returns false if the row must be read again.
   bool RecordReply(const Completion& completion, TimePoint send_time);
 
+  // Whether no pin can have moved to a row that has been read.
+  bool CanContinueWith(const std::array<Word, 3>& layout) const;
+
+  bool lacks_pool_ = false;
   uint32_t epoch_ = 0;
   uint64_t pool_version_ = 0;
   Progress progress_;

@@ -4,9 +4,11 @@
 
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "base/fork.h"
+#include "capsule/services/load_balancer.h"
 #include "client/record_observer.h"
 #include "client_limits/limits.h"
 #include "services/pin_scanner.h"
@@ -40,7 +42,19 @@ struct ScanStep {
   std::shared_ptr<PinScanner> scanner;
   uint32_t epoch = 0;
   uint64_t pool_version = 0;
+  bool is_pool_version_assumed = false;
 };
+
+// A handle whose Client is closed can be left with an earlier epoch or switch.
+const Allocation& ChooseScanHandle(const TrackedBalancer& balancer) {
+  for (const Allocation* handle : std::views::reverse(balancer.handles)) {
+    if (!handle->IsInherited() && handle->IsSwitchAvailable() &&
+        handle->GetEpoch() == balancer.history.epoch()) {
+      return *handle;
+    }
+  }
+  return *balancer.handles.back();
+}
 
 // Returns nothing if no history needs a scan. The scanning thread must then end.
 std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
@@ -48,13 +62,14 @@ std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
   std::optional<std::vector<ScanStep>> steps;
   for (auto& [id, balancer] : table.balancers) {
     const PinHistory& history = balancer.history;
-    const Allocation& allocation = *balancer.handles.back();
+    const Allocation& allocation = ChooseScanHandle(balancer);
     if (!history.NeedsScan() || allocation.IsInherited()) continue;
     if (!steps) steps.emplace();
     if (balancer.scanner == nullptr) balancer.scanner = std::make_shared<PinScanner>();
     balancer.scanner->SetTarget(history.epoch(), history.pool_version());
     if (allocation.IsSwitchAvailable() && Clock::now() >= balancer.scanner->next_read_time()) {
-      steps->push_back({allocation, balancer.scanner, history.epoch(), history.pool_version()});
+      steps->push_back({allocation, balancer.scanner, history.epoch(), history.pool_version(),
+                        history.IsPoolVersionAssumed()});
     }
   }
   if (!steps) table.scanning_process_id = 0;
@@ -63,6 +78,10 @@ std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
 
 void RunStep(TrackerTable& table, const ScanStep& step, Channel& channel) {
   const std::optional<ScannedPins> pins = step.scanner->ReadRows(step.allocation, channel);
+  if (step.is_pool_version_assumed && step.scanner->IsPoolOverdue()) {
+    // Open writes the stored pool to the switch, with the current version.
+    LoadBalancer::Open(step.allocation).IgnoreError();
+  }
   if (!pins) return;
   const std::scoped_lock lock(table.mutex);
   const auto entry = table.balancers.find(step.allocation.GetId());
