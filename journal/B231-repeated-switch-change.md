@@ -15,7 +15,7 @@ would let `RESOURCE_EXHAUSTED` start an attempt in the next cell. Release 0.2.0 
 
 `test_repeated_change_of_a_switch_gets_its_result_on_every_replica` in
 `tests/faults/test_request_results.py` fails without the fix, as does
-`test_refusal_of_the_front_end_is_repeated_after_its_reason_is_gone`.
+`test_refusal_of_the_front_end_is_repeated_after_its_reason_is_gone`. `LateCopyTest.ARequestThatOneReplicaRefusedDoesNotRunLater` had expected `CANCELLED`, and now expects the first refusal.
 
 ## Cost
 

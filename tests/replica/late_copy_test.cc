@@ -90,7 +90,7 @@ TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
   const auto send_creation = MakeSender(&Stub::CreateAllocation, creation);
   EXPECT_EQ(send_creation(), StatusCode::kNotFound);
   ASSERT_OK(client().CreateTenant("alpha", {.quota_words = 1000}));
-  EXPECT_EQ(send_creation(), StatusCode::kCancelled);
+  EXPECT_EQ(send_creation(), StatusCode::kNotFound);
   EXPECT_THAT(client().ListAllocations().value(), IsEmpty());
 
   const CallOptions refused{.tenant = "alpha", .request_id = GenerateRequestId()};

@@ -14,26 +14,6 @@
 namespace capsule::allocator {
 namespace {
 
-template <typename Body>
-absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
-                                             const Body& original) {
-  CAPSULE_RETURN_IF_ERROR(ValidateRequestId(original.request_id()));
-  Body body = original;
-  // A retry may ask for only the rest of its queue timeout.
-  if constexpr (requires { body.clear_queue_timeout_ms(); }) body.clear_queue_timeout_ms();
-  RequestIdentity identity{MakeRequestKey(request.is_operator(), request, body.request_id())};
-  body.clear_request_id();
-  std::string bytes = absl::StrCat(request.body_case(), "/");
-  body.AppendToString(&bytes);
-  identity.digest = requests::ComputeDigest(bytes);
-  identity.time_ms = request.request_time_ms();
-  identity.timeout_ms = request.timeout_ms();
-  identity.has_fallback = request.has_fallback();
-  if (request.has_route()) identity.route = request.route();
-  if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
-  return identity;
-}
-
 // The keys of the entries that are no results. Dropping one raises the latest dropped request time
 // to its own, so the requests that it concerns are refused from then on.
 std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitted/", id); }
@@ -74,53 +54,6 @@ bool IsTombstone(const proto::RequestResult& result) {
 bool IsInAnotherCell(const Record* record) {
   return record != nullptr && !IsOwned(*record) &&
          (record->has_forwarding_cell() || record->has_move());
-}
-
-std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
-                           const std::string& request_id) {
-  const std::string caller = is_operator ? "" : std::to_string(request.tenant().id());
-  return absl::StrCat(caller, "/", request.attempt(), "/", request_id);
-}
-
-absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request) {
-  switch (request.body_case()) {
-    case proto::CellRequest::kCreate:
-      return IdentifyBody(request, request.create());
-    case proto::CellRequest::kResize:
-      return IdentifyBody(request, request.resize());
-    case proto::CellRequest::kMove:
-      return IdentifyBody(request, request.move());
-    case proto::CellRequest::kUpdate:
-      return IdentifyBody(request, request.update());
-    case proto::CellRequest::kRemove:
-      return IdentifyBody(request, request.remove());
-    case proto::CellRequest::kChangeSwitch:
-      return IdentifyBody(request, request.change_switch());
-    case proto::CellRequest::kRecover:
-      return IdentifyBody(request, request.recover());
-    default:
-      return MakeInvalidArgument("the request has no body that this allocator knows");
-  }
-}
-
-RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
-  const proto::Operation& operation = record.operation();
-  RequestIdentity identity{operation.request_key(), operation.request_digest(), record.id(),
-                           operation.request_time_ms()};
-  if (IsCreate(operation)) identity.allocation_id = 0;
-  identity.has_fallback = operation.has_fallback();
-  if (operation.has_route()) identity.route = operation.route();
-  return identity;
-}
-
-proto::Operation MakeOperation(const RequestIdentity& identity) {
-  proto::Operation operation;
-  operation.set_request_key(identity.key);
-  operation.set_request_digest(identity.digest);
-  operation.set_request_time_ms(identity.time_ms);
-  operation.set_has_fallback(identity.has_fallback);
-  if (identity.route) *operation.mutable_route() = *identity.route;
-  return operation;
 }
 
 proto::RequestResult EncodeResult(const RequestIdentity& identity,
