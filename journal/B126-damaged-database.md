@@ -19,15 +19,12 @@ That first fix left three cases:
 A first version broke `StoreOperationsTest.ReplacesAReplicaAtAnotherAddress`: an allocator with the earlier fleet file
 knew no second member. The client now takes new addresses from etcd's list of members.
 
-Not covered: a record that is damaged before a pass has taken its checksum, while a second disk is lost too. With a
-quorum the new member then waits for the operator. In a start without a quorum no database can be read, so it may copy the
-damaged one.
+B260 and B264 cover records without a checksum, and starts without a quorum.
 
 **Test.** `test_member_with_a_damaged_record_is_outvoted_and_replaced` in `tests/faults/test_store_members.py`, which
 fails on f9d3b18. The tester's script and its control exit with 0.
 `tests/faults/test_store_divergence.py` has a test for each of the three cases, and each failed without the fix: that
-of the new member in one of two runs. It waits for a pass before the damage, because the member would otherwise be held back
-in place of repaired.
+of the new member in one of two runs.
 
 **Cost.** Every linearizable read takes two round trips in place of one. An allocator that reaches only one member
 cannot read. A new or lagging member reads the store from each other member before it starts.

@@ -3,15 +3,17 @@
 import mmap
 import re
 from base64 import b64decode
+from functools import partial
 
 import pytest
 from google.protobuf.wrappers_pb2 import UInt64Value
-from harness import add_filter_rules, check_promise, poll_until, start_fleet, wait_until
+from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import (
     ETCD_CLIENT_PORT,
     append_log_entries,
     call_member,
     copy_disk,
+    is_member_up,
     list_allocations,
     list_halt_reasons,
     move_disks_aside,
@@ -36,6 +38,14 @@ def stop_and_damage_key(fleet, node, key):
     wait_until(lambda: key.encode() in database.read_bytes())
     fleet.terminate(node)
     database.write_bytes(database.read_bytes().replace(key.encode(), key[:-1].encode() + b"x"))
+
+
+def damage_mapped_key(fleet, node, key):
+    path = fleet.directory / node / "etcd/member/snap/db"
+    wait_until(lambda: key.encode() in path.read_bytes())
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as database:
+        for match in re.finditer(key.encode(), database[:]):
+            database[match.end() - 1] = ord("x")
 
 
 def wait_for_checksum_pass(fleet, node):
@@ -114,11 +124,13 @@ def test_damaged_tenant_record_is_not_served(is_listed):
     check_promise(not poll_until(is_tenant_missing, 5), "an existing tenant is reported missing")
 
 
-def test_new_member_does_not_copy_a_damaged_database():
+@pytest.mark.parametrize("has_checksum", [False, True], ids=["recent_record", "after_pass"])
+def test_new_member_does_not_copy_a_damaged_database(has_checksum):
     fleet = start_fleet()
     fleet.create_tenant("acme")
     wait_for_members(fleet)
-    wait_for_checksum_pass(fleet, "a1")
+    if has_checksum:
+        wait_for_checksum_pass(fleet, "a1")
     append_log_entries(fleet, "a1", SNAPSHOT_ENTRY_COUNT)
     stop_and_damage_key(fleet, "a1", TENANT_KEY)
     block_store_calls(fleet, "a1", "a3")
@@ -143,12 +155,7 @@ def test_lagging_member_does_not_copy_a_damaged_database():
     move_raft_leader(fleet, "a1")
     # Allocator 1 cannot find the damage, which etcd sees through its memory mapping.
     block_store_calls(fleet, "a1", "a2", "a3")
-    with (
-        (fleet.directory / "a1/etcd/member/snap/db").open("r+b") as file,
-        mmap.mmap(file.fileno(), 0) as database,
-    ):
-        for match in re.finditer(TENANT_KEY.encode(), database[:]):
-            database[match.end() - 1] = ord("x")
+    damage_mapped_key(fleet, "a1", TENANT_KEY)
     fleet.start("a3")
     is_held_back = poll_until(lambda: "could copy the damaged ones" in fleet.read_log("a3"), 40)
     check_promise(is_held_back, "a member may have copied the damaged database")
@@ -157,6 +164,83 @@ def test_lagging_member_does_not_copy_a_damaged_database():
     wait_for_members(fleet)
     for node in fleet.allocators:
         check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
+
+
+def start_with_etcd_prelude(fleet, node, prelude):
+    """Runs the shell commands `prelude` before each start of the member."""
+    program = fleet.directory / f"{node}-etcd"
+    program.write_text(f'#!/bin/sh\n[ "$1" = --version ] || {{ {prelude}; }}\nexec etcd "$@"\n')
+    program.chmod(0o755)
+    fleet.start(node, arguments=["--etcd-program", program])
+
+
+@pytest.mark.parametrize(
+    "prelude",
+    [
+        pytest.param("sleep 12", id="slow"),
+        pytest.param("exit 1", id="failing", marks=known_bug("B264", is_deterministic=False)),
+    ],
+)
+def test_empty_member_waits_for_the_intact_one_after_a_power_loss(prelude):
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", 2 * SNAPSHOT_ENTRY_COUNT)
+    fleet.create_tenant("acme")
+    database = fleet.directory / "a1/etcd/member/snap/db"
+    wait_until(lambda: TENANT_KEY.encode() in database.read_bytes())
+    # The leader has the newest log.
+    move_raft_leader(fleet, "a1")
+    fleet.kill("a2", "a3")
+    fleet.terminate("a1")
+    database.write_bytes(database.read_bytes().replace(b"tenants/acme", b"tenants/acmd"))
+    replace_disk(fleet, "a3")
+    fleet.start("a1", "a3")
+    start_with_etcd_prelude(fleet, "a2", prelude)
+    for node in ["a3", "a1"]:
+        is_up = poll_until(partial(is_member_up, fleet, node), 60)
+        check_promise(is_up, f"the member of {node} stays down")
+        check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
+
+
+def test_lagging_member_returns_beside_one_with_a_damaged_head():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    fleet.terminate("a3")
+    append_log_entries(fleet, "a1", 3 * SNAPSHOT_ENTRY_COUNT)
+    fleet.run_cli("alloc", "create", "counter")
+    fleet.terminate("a1")
+    database = fleet.directory / "a1/etcd/member/snap/db"
+    database.write_bytes(database.read_bytes().replace(HEAD_KEY.encode(), b"cells/0/heax"))
+    fleet.start("a1", "a3")
+    is_replaced = poll_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    check_promise(is_replaced, "the damaged member stays in the store")
+    wait_for_members(fleet)
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the store stays down")
+
+
+def test_damaged_member_keeps_the_quorum_until_it_can_be_replaced():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    wait_for_members(fleet)
+    wait_for_checksum_pass(fleet, "a1")
+    fleet.terminate("a3")
+    damage_mapped_key(fleet, "a1", TENANT_KEY)
+    wait_until(lambda: "fails its checksum" in fleet.read_log("a1"), 60)
+    poll_until(lambda: not is_member_up(fleet, "a1"), 5)
+    has_quorum = poll_until(lambda: run_etcdctl(fleet, "a2", "del", "x"), 20)
+    check_promise(has_quorum, "the store has no quorum")
+    fleet.start("a3")
+    wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    wait_for_members(fleet)
+
+
+def test_empty_member_that_hangs_before_it_has_a_log_is_restarted():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    start_with_etcd_prelude(fleet, "a3", "mkdir first-start && exec sleep 600")
+    check_promise(poll_until(lambda: is_member_up(fleet, "a3"), 60), "the member never joins")
 
 
 def append_past_retained_log(fleet):

@@ -23,9 +23,9 @@ TEST(RecordChecksumsTest, CoverTheRecordsFromBeforeTheLastCompletePass) {
   RecordChecksums writer(directory.path());
   etcdserverpb::RangeResponse first_page = MakePage("a", "x", 5);
   first_page.set_more(true);
-  writer.AddConfirmedPage(first_page);
+  writer.AddConfirmedPage(first_page, /*log_index=*/10);
   EXPECT_FALSE(writer.HasChangedRecord(MakePage("a", "y", 5)));
-  writer.AddConfirmedPage(MakePage("b", "x", 9));
+  writer.AddConfirmedPage(MakePage("b", "x", 9), /*log_index=*/10);
 
   const RecordChecksums reader(directory.path());
   EXPECT_FALSE(reader.HasChangedRecord(first_page));
@@ -37,7 +37,7 @@ TEST(RecordChecksumsTest, CoverTheRecordsFromBeforeTheLastCompletePass) {
 
 TEST(RecordChecksumsTest, ATruncatedFileCoversNoRecord) {
   const TemporaryDirectory directory;
-  RecordChecksums(directory.path()).AddConfirmedPage(MakePage("a", "x", 5));
+  RecordChecksums(directory.path()).AddConfirmedPage(MakePage("a", "x", 5), /*log_index=*/10);
   const std::filesystem::path path = directory.path() / "record-checksums";
   for (uintmax_t byte_count = std::filesystem::file_size(path); byte_count > 0; --byte_count) {
     std::filesystem::resize_file(path, byte_count - 1);

@@ -40,6 +40,25 @@ bool DatabaseCheck::HasOtherRevision(size_t endpoint_index) {
          !std::ranges::is_sorted(headers, {}, &etcdserverpb::ResponseHeader::revision);
 }
 
+std::optional<WriteHashes> DatabaseCheck::ReadRecentWrites() {
+  const auto status =
+      etcd_client_.CallAndWait(own_endpoint_index_, kStatusMethod, {}, kAdminCallTimeout);
+  if (!status.ok()) return std::nullopt;
+  return ReadLoggedWrites(member_directory_, checksums_.log_index() + 1, status->raft_index());
+}
+
+bool DatabaseCheck::HasAnyChangedRecord() {
+  RangeResponse records;
+  for (std::string last_key;; last_key = records.kvs().rbegin()->key()) {
+    const auto page = etcd_client_.CallAndWait(own_endpoint_index_, kRangeMethod,
+                                               MakePageRequest(last_key, kPeerComparisonKeyCount),
+                                               kAdminCallTimeout);
+    if (!page.ok()) return false;
+    records.mutable_kvs()->MergeFrom(page->kvs());
+    if (!page->more()) return checksums_.HasChangedRecord(records, ReadRecentWrites());
+  }
+}
+
 // Each member decides a transaction from its own records, so damage also changes its revision.
 absl::Status DatabaseCheck::CheckRevision() {
   size_t contradiction_count = 0;
@@ -50,13 +69,15 @@ absl::Status DatabaseCheck::CheckRevision() {
       is_contradicted = HasOtherRevision(index);
     if (is_contradicted) ++contradiction_count;
   }
+  if (contradiction_count == 1 && HasAnyChangedRecord()) {
+    return absl::DataLossError("a record has changed, and another member has another revision");
+  }
   if (contradiction_count < 2) return absl::OkStatus();
   return absl::DataLossError("the database has another revision than those of two other members");
 }
 
 absl::StatusOr<bool> DatabaseCheck::ComparePage(const RangeRequest& request,
                                                 const RangeResponse& own_page) {
-  const bool has_own_changed = checksums_.HasChangedRecord(own_page);
   size_t same_count = 0;
   std::vector<RangeResponse> other_pages;
   for (size_t index = 0; index < etcd_client_.endpoint_count(); ++index) {
@@ -64,26 +85,42 @@ absl::StatusOr<bool> DatabaseCheck::ComparePage(const RangeRequest& request,
     auto page = etcd_client_.CallAndWait(index, kRangeMethod, request, kDatabaseCheckTimeout);
     if (!page.ok() || page->header().cluster_id() != own_page.header().cluster_id()) continue;
     if (HaveSameEntries(*page, own_page)) {
-      // The member may have copied the damage. If all agree, the checksums are wrong.
-      if (!has_own_changed || ++same_count == etcd_client_.endpoint_count() - 1) return true;
-      continue;
+      ++same_count;
+    } else {
+      other_pages.push_back(*std::move(page));
     }
-    if (has_own_changed != checksums_.HasChangedRecord(*page)) {
-      if (!has_own_changed) continue;
-      return absl::DataLossError("a record fails its checksum, and another member has it intact");
-    }
-    if (std::ranges::any_of(other_pages, std::bind_front(HaveSameEntries, std::cref(*page)))) {
+  }
+  // A member that agrees may have copied the damage. If all agree, the checksums are wrong.
+  if (other_pages.empty()) {
+    return same_count > 0 && (same_count == etcd_client_.endpoint_count() - 1 ||
+                              !checksums_.HasChangedRecord(own_page));
+  }
+
+  const std::optional<WriteHashes> logged_writes = ReadRecentWrites();
+  const auto has_changed = [&](const RangeResponse& page) {
+    return checksums_.HasChangedRecord(page, logged_writes);
+  };
+  if (!has_changed(own_page)) {
+    if (same_count > 0) return true;
+    std::erase_if(other_pages, has_changed);
+  } else if (!std::ranges::all_of(other_pages, has_changed)) {
+    return absl::DataLossError("a record fails its checksum, and another member has it intact");
+  }
+  for (const RangeResponse& page : other_pages) {
+    if (std::ranges::count_if(other_pages, std::bind_front(HaveSameEntries, std::cref(page))) > 1) {
       return MakeError(absl::StatusCode::kDataLoss,
                        "the database differs from that of two other members at revision {}",
                        request.revision());
     }
-    other_pages.push_back(*std::move(page));
   }
   return false;
 }
 
 absl::Status DatabaseCheck::CheckNextKeys() {
   CAPSULE_RETURN_IF_ERROR(CheckRevision());
+  const auto status =
+      etcd_client_.CallAndWait(own_endpoint_index_, kStatusMethod, {}, kDatabaseCheckTimeout);
+  if (!status.ok()) return absl::OkStatus();
   RangeRequest request = MakePageRequest(last_key_, kDatabaseCheckKeyCount);
   const auto page =
       etcd_client_.CallAndWait(own_endpoint_index_, kRangeMethod, request, kDatabaseCheckTimeout);
@@ -91,7 +128,7 @@ absl::Status DatabaseCheck::CheckNextKeys() {
   request.set_revision(page->header().revision());
   CAPSULE_ASSIGN_OR_RETURN(const bool is_confirmed, ComparePage(request, *page));
   if (is_confirmed) {
-    checksums_.AddConfirmedPage(*page);
+    checksums_.AddConfirmedPage(*page, status->raft_applied_index());
     last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
   }
   return absl::OkStatus();

@@ -13,24 +13,30 @@ class DatabaseCheck {
                 const std::filesystem::path& member_directory)
       : etcd_client_(etcd_client),
         own_endpoint_index_(own_endpoint_index),
+        member_directory_(member_directory),
         checksums_(member_directory) {}
 
   // Compares the next kDatabaseCheckKeyCount keys, and starts again after the last. DATA_LOSS if
   // two other members agree on records that the own member does not have, or contradict its
-  // revision. Where the record checksums show which side has changed, they decide instead, and one
-  // other member is enough.
+  // revision. Where the record checksums or the Raft log show which side has changed, they decide
+  // instead, and one other member is enough.
   absl::Status CheckNextKeys();
 
  private:
   // Whether the own member's revision lies outside those that another has before and after it.
   bool HasOtherRevision(size_t endpoint_index);
   absl::Status CheckRevision();
+  // The writes that are newer than the checksums, if the own log has them all. Reads the whole log.
+  std::optional<WriteHashes> ReadRecentWrites();
+  // Checks the whole own database against the checksums and the log.
+  bool HasAnyChangedRecord();
   // Returns whether the other members confirm `own_page`, the answer to `request`.
   absl::StatusOr<bool> ComparePage(const etcdserverpb::RangeRequest& request,
                                    const etcdserverpb::RangeResponse& own_page);
 
   BlockingEtcdClient& etcd_client_;
   const size_t own_endpoint_index_;
+  const std::filesystem::path member_directory_;
   // The last one that was compared. Empty: none.
   std::string last_key_;
   RecordChecksums checksums_;

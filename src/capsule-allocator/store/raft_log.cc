@@ -222,6 +222,16 @@ uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
   return progress;
 }
 
+void AddWrites(const etcdserverpb::TxnRequest& transaction, WriteHashes& writes) {
+  for (const auto* operations : {&transaction.success(), &transaction.failure()}) {
+    for (const etcdserverpb::RequestOp& operation : *operations) {
+      const etcdserverpb::PutRequest& put = operation.request_put();
+      if (operation.has_request_put()) writes.insert(ComputeWriteHash(put.key(), put.value()));
+      if (operation.has_request_txn()) AddWrites(operation.request_txn(), writes);
+    }
+  }
+}
+
 // Oldest first, because a name consists of numbers in fixed-width hexadecimal.
 std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view extension) {
   std::vector<fs::path> paths;
@@ -303,6 +313,43 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
     }
   }
   return summary;
+}
+
+size_t ComputeWriteHash(const std::string& key, const std::string& value) {
+  return std::hash<std::string>()(fmt::format("{} {}{}", key.size(), key, value));
+}
+
+std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, uint64_t first_index,
+                                            uint64_t last_index) {
+  WriteHashes writes;
+  uint64_t next_index = first_index;
+  etcdserverpb::RaftEntry entry;
+  etcdserverpb::RaftRequest request;
+  etcdserverpb::RaftState state;
+  etcdserverpb::WalSnapshot snapshot;
+  for (const fs::path& path : ListSegments(member_directory)) {
+    SegmentReader reader(path);
+    for (WalRecord record; reader.ReadRecord(record);) {
+      if (record.type() == WalRecord::TYPE_STATE) state.ParseFromString(record.data());
+      // A snapshot from the leader replaces entries.
+      if (record.type() == WalRecord::TYPE_SNAPSHOT && snapshot.ParseFromString(record.data()) &&
+          snapshot.index() >= first_index && snapshot.index() > state.commit_index()) {
+        return std::nullopt;
+      }
+      if (record.type() != WalRecord::TYPE_ENTRY || !entry.ParseFromString(record.data()) ||
+          entry.index() < first_index) {
+        continue;
+      }
+      if (entry.index() > next_index) return std::nullopt;
+      next_index = entry.index() + 1;
+      if (!request.ParseFromString(entry.data())) continue;
+      const etcdserverpb::PutRequest& put = request.put();
+      if (request.has_put()) writes.insert(ComputeWriteHash(put.key(), put.value()));
+      AddWrites(request.txn(), writes);
+    }
+  }
+  if (next_index <= last_index) return std::nullopt;
+  return writes;
 }
 
 }  // namespace capsule::store

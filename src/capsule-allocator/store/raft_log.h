@@ -6,8 +6,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 #include "base/status.h"
@@ -64,5 +66,14 @@ bool HasRaftLog(const std::filesystem::path& member_directory);
 // record ends the log. While the member runs, the record that it is writing may look damaged.
 absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory,
                                        const ParseProgress& parse_progress = nullptr);
+
+// Results of ComputeWriteHash().
+using WriteHashes = std::unordered_set<size_t>;
+size_t ComputeWriteHash(const std::string& key, const std::string& value);
+
+// Every write that the log requests, successful or not. No value unless the log has all entries
+// from `first_index` to `last_index`.
+std::optional<WriteHashes> ReadLoggedWrites(const std::filesystem::path& member_directory,
+                                            uint64_t first_index, uint64_t last_index);
 
 }  // namespace capsule::store

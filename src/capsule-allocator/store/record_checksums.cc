@@ -27,15 +27,23 @@ RecordChecksums::RecordChecksums(const std::filesystem::path& member_directory)
   if (!complete_pass_.ParseFromString(ReadFile(path_).value_or(""))) complete_pass_.Clear();
 }
 
-bool RecordChecksums::HasChangedRecord(const etcdserverpb::RangeResponse& page) const {
-  return std::ranges::any_of(page.kvs(), [this](const etcdserverpb::KeyValue& record) {
-    return record.mod_revision() <= complete_pass_.revision() &&
-           !std::ranges::binary_search(complete_pass_.checksums(), ComputeChecksum(record));
+bool RecordChecksums::HasChangedRecord(const etcdserverpb::RangeResponse& page,
+                                       const std::optional<WriteHashes>& logged_writes) const {
+  return std::ranges::any_of(page.kvs(), [&](const etcdserverpb::KeyValue& record) {
+    if (record.mod_revision() > complete_pass_.revision()) {
+      return logged_writes &&
+             !logged_writes->contains(ComputeWriteHash(record.key(), record.value()));
+    }
+    return !std::ranges::binary_search(complete_pass_.checksums(), ComputeChecksum(record));
   });
 }
 
-void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page) {
-  if (current_pass_.revision() == 0) current_pass_.set_revision(page.header().revision());
+void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page,
+                                       uint64_t log_index) {
+  if (current_pass_.revision() == 0) {
+    current_pass_.set_revision(page.header().revision());
+    current_pass_.set_log_index(log_index);
+  }
   for (const auto& record : page.kvs()) current_pass_.add_checksums(ComputeChecksum(record));
   if (page.more()) return;
   std::ranges::sort(*current_pass_.mutable_checksums());

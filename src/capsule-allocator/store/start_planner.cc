@@ -47,6 +47,19 @@ bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports) {
   });
 }
 
+bool NeedsDatabase(const MemberReport& report, const MemberReports& reports) {
+  return !report.HasHadLeader() || MayCopyDatabase(report, reports);
+}
+
+// The members that run with a database, or can start with their own.
+size_t CountMembersWithDatabase(const MemberReports& reports) {
+  return std::ranges::count_if(reports, [&reports](const auto& entry) {
+    const MemberReport& report = entry.second;
+    return report.HasHadLeader() && !report.is_failing &&
+           (report.is_running || !MayCopyDatabase(report, reports));
+  });
+}
+
 // Whether a member that runs has every entry of the log of `own`.
 bool IsLogRedundant(const MemberReport& own, const MemberReports& reports) {
   return std::ranges::any_of(reports, [&own](const auto& entry) {
@@ -255,6 +268,12 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   cluster.is_new = decision.action == StartDecision::Action::kBootstrap;
   if (!cluster.is_new && running_count > voter_count / 2 && attempt.time_waited < kQuorumDelay) {
     return absl::UnavailableError("the other members run but have not committed a write yet");
+  }
+  // Their databases can be compared only once they have a quorum.
+  if (NeedsDatabase(attempt.own_report, reports) &&
+      CountMembersWithDatabase(reports) > voter_count / 2) {
+    return absl::UnavailableError(
+        "the other members can form a quorum, and it compares their records before it copies them");
   }
   if (cluster.is_new) cluster.token = ChooseBootstrapToken(reports);
   // What an interrupted creation of a store has left.

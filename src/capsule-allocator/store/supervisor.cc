@@ -55,6 +55,8 @@ Supervisor::Supervisor(SupervisorOptions options, AllocatorConfig own_config,
       member_directory_(options_.etcd.GetMemberDirectory()),
       admin_(std::move(etcd_client), own_endpoint_index, FormatMemberName(own_config.id),
              FormatUrl(own_config.etcd_peer_address), options_.etcd.tls),
+      // Differs between the members, so that they do not restart together.
+      log_creation_timeout_(2 * kQuorumDelay + std::chrono::seconds(own_endpoint_index)),
       thread_([this] { RunLoop(); }) {}
 
 void Supervisor::Stop() {
@@ -265,6 +267,13 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
       SetProblem(start_failed_ ? last_failure_.message
                                : "the etcd member has not joined a quorum: " + GetMessage(status));
       if (Clock::now() >= start_time + kQuorumDelay && HasLostBootstrapRace()) break;
+      // Empty members that start together ask each other for their versions before they answer
+      // that question, and etcd has no timeout for it.
+      if (Clock::now() >= start_time + log_creation_timeout_ && !HasRaftLog(member_directory_)) {
+        spdlog::warn("store: restarting the etcd member, which has not created its log");
+        log_creation_timeout_ *= 2;
+        break;
+      }
       continue;
     }
     if (Clock::now() >= space_check_time) {
@@ -281,7 +290,13 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
 
 bool Supervisor::CheckData(DatabaseCheck& database_check) {
   const absl::Status status = database_check.CheckNextKeys();
-  has_damaged_records_ = !status.ok();
+  // A damaged member votes until it can be replaced. No read succeeds on its answer alone.
+  has_damaged_records_ = !status.ok() && CanReplaceMember();
+  damage_status_ =
+      status.ok() || has_damaged_records_
+          ? absl::OkStatus()
+          : MakeError(status.code(), "{}. The member is replaced once the other allocators run",
+                      GetMessage(status));
   if (has_damaged_records_) {
     last_failure_ = {GetMessage(status), /*is_data_unusable=*/true};
     spdlog::error("store: {}", last_failure_.message);
@@ -293,11 +308,18 @@ bool Supervisor::CheckData(DatabaseCheck& database_check) {
   return !superseding_id_;
 }
 
+bool Supervisor::CanReplaceMember() {
+  const size_t member_count = options_.allocators.size();
+  return admin_.ListLiveMembers(std::nullopt, kAdminCallTimeout).size() > member_count / 2 + 1 ||
+         options_.collect_reports(kMaxEvidenceTimeout).size() + 1 >= member_count;
+}
+
 void Supervisor::CheckHealth() {
   absl::Status problem = CheckFreeSpace();
   const absl::Status status = admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory));
   has_leader_ = !absl::IsUnavailable(status);
   problem.Update(status);
+  problem.Update(damage_status_);
   SetProblem(GetMessage(problem));
   // So that ReplaceCrashedLeader waits for no TLS handshake.
   admin_.ListLiveMembers(std::nullopt, kRaftCampaignInterval);

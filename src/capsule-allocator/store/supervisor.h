@@ -53,6 +53,8 @@ class Supervisor {
   void CheckHealth();
   // Returns false if the member's data is damaged or superseded.
   bool CheckData(DatabaseCheck& database_check);
+  // Whether the store would keep or regain its quorum without the data of the running member.
+  bool CanReplaceMember();
   // Two members have each begun to create a store, and the other has gained the majority.
   bool HasLostBootstrapRace();
   std::optional<uint32_t> TakeCrashedPeerId();
@@ -75,8 +77,12 @@ class Supervisor {
   ClusterAdmin admin_;
   StartPlanner planner_{options_, admin_};
   bool has_served_ = false;
+  // From the start of an empty member until it must have a Raft log. Doubles when it expires.
+  Duration log_creation_timeout_;
   // The last comparison of the database with those of the other members has failed.
   bool has_damaged_records_ = false;
+  // An error while the member runs with damaged records because the quorum needs it.
+  absl::Status damage_status_;
   // Why etcd last ended, until the member serves again.
   EtcdFailure last_failure_;
   // The allocator whose newer data replaces that of this member.
