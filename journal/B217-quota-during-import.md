@@ -20,6 +20,9 @@ counts each once. Its block padding can still count twice, as can a move that st
 `tests/faults/test_requests_during_moves.py` fails without the fix, as does
 `test_quota_counts_an_allocation_between_two_other_cells_once`.
 
+The padding has the expected failure `test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once`
+in `tests/faults/test_request_known_issues.py`.
+
 ## Cost
 
 Such a request waits for the move.

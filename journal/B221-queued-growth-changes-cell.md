@@ -18,6 +18,10 @@ first commit message can be lost. A request that the committing leader has not r
 `tests/faults/test_requests_during_moves.py` fails without the fix. It also checks that a late copy does not run again.
 `MoveTest.AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover` fails without the stored keys.
 
+The request that is not named has the expected failure
+`test_queued_growth_follows_an_allocation_that_moves_between_a_failover_and_the_retry`
+in `tests/faults/test_request_known_issues.py`.
+
 ## Cost
 
 One short entry for each such request in both cells.

@@ -18,6 +18,9 @@ loses its quota to a concurrent request, or finds no memory there, has moved.
 `test_growth_beyond_the_quota_does_not_move_its_allocation` in `tests/faults/test_requests_during_moves.py` fails without
 the fix. So does the next test there.
 
+A home cell without memory has the expected failure `test_growth_without_memory_in_the_home_cell_does_not_move_its_allocation`
+in `tests/faults/test_request_known_issues.py`.
+
 ## Cost
 
 Two more reads of every cell for each resize of a tenant that has a quota and memory outside its home cell.

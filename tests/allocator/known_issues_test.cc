@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "allocator/fleet_fixture.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
@@ -22,6 +23,27 @@ TEST(KnownIssueTest, AnIdleAllocationExpiresOnASwitchThatReportsNoIdleTime) {
   fleet.RunFor(seconds(10));
   const int expired_count = fleet.event_counts["allocation_expired"];
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_count, 1), "expired_count");
+}
+
+// K28.
+TEST(KnownIssueTest, ATenantsOwnResultsDisplaceNoRecentOne) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::CellRequest create = MakeCreate(1);
+  create.set_request_time_ms(fleet.GetUnixTimeMs());
+  // Each result takes 5 KiB.
+  auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
+  racks.Add(fleet.GetSwitch(1).spec.rack());
+  racks.Resize(kMaxAllowedRacks, UINT32_MAX);
+  const TimePoint start_time = fleet.now();
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int index = 1; index <= 7000; ++index) {
+    const auto call = fleet.Submit(MakeMove(allocation, 1));
+    if (index % 50 == 0) fleet.Wait(call);
+  }
+
+  const absl::Status status = GetStatus(fleet.Run(create));
+  ASSERT_LT(fleet.now(), start_time + seconds(12));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
 }
 
 }  // namespace

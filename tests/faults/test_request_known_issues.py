@@ -1,0 +1,108 @@
+"""Expected failures for the README's known issues of quotas, queued requests and placement."""
+
+import re
+
+from harness import (
+    check_promise,
+    known_bug,
+    make_request_id,
+    make_spec,
+    poll_until,
+    start_fleet,
+    wait_until,
+)
+
+
+def connect_tenant_and_operator(fleet):
+    """The tenant's home is cell 0."""
+    return fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
+
+
+def set_quota(operator, quota_words):
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
+
+
+@known_bug("B217")
+def test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once():
+    fleet = start_fleet(3, cell_count=3)
+    tenant, operator = connect_tenant_and_operator(fleet)
+    # Their padding exceeds the 65,536 words that a quota ignores in each cell.
+    for rack in [1, 2] * 30:
+        tenant.create_allocation(1, 20, rack=rack)
+    allocation_id = tenant.create_allocation(51201, 10, racks={"allowed_racks": [1, 2]}).id
+    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    set_quota(operator, 1)
+    refusal = tenant.try_call("CreateAllocation", spec=make_spec(128))
+    set_quota(operator, int(re.search(r"uses (\d+)", refusal.message)[1]) + 128)
+    tenant.call("DeleteAllocation", allocation_id=tenant.create_allocation(128).id)
+    fleet.partition(["s2"], ["s3"])
+    operator.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 2})
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 3)
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec(128))
+    poll_until(create.is_done, 3)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
+    assert result.ok
+
+
+@known_bug("B221")
+def test_queued_growth_follows_an_allocation_that_moves_between_a_failover_and_the_retry():
+    fleet = start_fleet(2, cell_count=2)
+    leader, other_leader = fleet.wait_for_distinct_leaders()
+    api = fleet.connect_api(other_leader)
+    fillers = [api.create_allocation(40_000, 20, rack=rack) for rack in range(2)]
+    fields = {"allocation_id": api.create_allocation(128, 20).id}
+    api.call("MoveAllocation", switch_id=1, **fields)
+    growth = {"request_id": make_request_id(), "row_counts": [40_000], "queue_timeout_ms": 60_000}
+    call = fleet.connect_api(leader).start_call("ResizeAllocation", **growth, **fields)
+    wait_until(lambda: api.count_queued_requests() == 1)
+    # Only 256 results move with an allocation.
+    for _ in range(300):
+        api.call("UpdateAllocation", metadata=b"pool", **fields)
+
+    fleet.kill(leader)
+    assert call.wait_for_result().code == "UNAVAILABLE"
+    wait_until(lambda: api.try_call("MoveAllocation", switch_id=2, **fields).ok)
+    api.call("DeleteAllocation", allocation_id=fillers[1].id)
+
+    result = api.try_call("ResizeAllocation", **growth, **fields)
+    check_promise(result.code != "UNKNOWN", f"the growth has never run, but got {result}")
+    assert result.ok
+
+
+@known_bug("B237")
+def test_growth_without_memory_in_the_home_cell_does_not_move_its_allocation():
+    tenant, operator = connect_tenant_and_operator(start_fleet(2, cell_count=2))
+    for rack in range(2):
+        operator.create_allocation(60_000, 20, rack=rack)
+    fields = {"allocation_id": tenant.create_allocation(128, 20).id}
+    tenant.call("MoveAllocation", switch_id=2, **fields)
+    set_quota(operator, 1_000_000)
+
+    result = tenant.try_call("ResizeAllocation", row_counts=[10_000], **fields)
+
+    assert result.code == "RESOURCE_EXHAUSTED"
+    check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
+
+
+@known_bug("B239")
+def test_allocations_of_two_crashed_switches_return_on_two_empty_switches():
+    fleet = start_fleet(4)
+    api = fleet.connect_api()
+    for row_count, switch_id in [(27000, 1)] * 2 + [(20000, 2)] * 3:
+        allocation = api.create_allocation(row_count, 20)
+        api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+
+    fleet.kill("s1", "s2")
+    for switch_id in (1, 2):
+        options = ["--fleet", fleet.fleet_path, "--id", switch_id, "--report-exit"]
+        assert fleet.run_program("capsule-switch", *options).returncode == 0
+
+    def count_placed_allocations():
+        return sum(entry.epoch > 1 and entry.switch_id != 0 for entry in api.list_allocations())
+
+    wait_until(lambda: count_placed_allocations() >= 4)
+    check_promise(poll_until(lambda: count_placed_allocations() == 5, 10), "one stays lost")
