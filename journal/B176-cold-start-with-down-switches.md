@@ -8,8 +8,10 @@ been stopped on purpose.
 **Attempt, undone.** Switches that the ledger had as down were not awaited. That let one switch confirm a rolled-back
 store, which was [B197](B197-rollback-confirmed-by-minority.md).
 
-**Fix.** A cold start counts only the voters of K7's fix, which exclude the switches that are down or draining. A switch
-that returns cannot outvote the earlier voters until a quorum of them knows, so B197 stays fixed. Switches that lose power
-together with most of their cell, without a drain, are still awaited.
+**Second attempt, undone.** A cold start counted only the voters of K7's fix, which excluded the switches that were down or
+draining. Then a few voters could block the cell: [B255](B255-staggered-power-loss.md) and [B258](B258-drain-shrinks-voters.md).
 
-**Test.** The two `RollbackTest.AColdStartAwaitsNoSwitch...`, which failed without the fix.
+**Open.** Half of the switches must be able to resume changes after a power loss. So fewer than half cannot confirm a store.
+Starting the stopped switches, or removing them, ends the wait.
+
+**Test.** `RollbackTest.AColdStartAwaitsNoSwitchThatWasDrainedAndStopped`, an expected failure.

@@ -8,6 +8,7 @@ knew of a tenant change, and any cell confirmed the tenants. Neither pair of set
 **Fix.** The ledger lists the voters. At least half know of a change before it is answered, through one coalesced round of
 probes, and a cold start needs more than half. A new list counts by itself only once a quorum of the old one knows of it.
 The commit of a move to another cell waits too. A tenant change needs more than half of the cells, and using tenants half.
+Most of all registered switches acknowledge too, and a cold start needs half of those ([B255](B255-staggered-power-loss.md)).
 
 **Why half acknowledges.** Two halves cannot both proceed. With a majority for changes, a cell of two, or of two racks, would
 stop at one crash. So the cold start gives way: exactly half ends it only if one of them has restarted, or a voter was removed.
@@ -17,6 +18,12 @@ that remember are silent, looks like a power loss, from which half of the switch
 that remembers returns. A cell whose switches have all exited acknowledges without them, for the same reason. The records of
 the default tenant that a create makes are covered only by that create's cell.
 
+**Open.** If half of the cells or more have no quorum, the others acknowledge a tenant change ([B262](B262-dead-cell-blocks-tenants.md)).
+After a rollback of all disks, with only the switches of the former answering, the old tenant record is served until a
+switch that knows returns. Half of the cells must be able both to change tenants and to resume, and two halves need not
+meet. `test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss[2]` is an expected failure. The same holds within a
+cell for a change acknowledged by exactly half of its switches, after one of them restarted. That case has no test.
+
 **Failed attempt.** Holding back the offer of a move too aborted moves whose source cell had only paused.
 
 **Test.** The first two of `test_switch_held_evidence.py`, and `RollbackTest.NoSetOfSwitchesConfirmsALostChange` with the two
@@ -24,5 +31,5 @@ after it. All failed without the fix. Two tests that assumed one informed switch
 
 **Cost.** A datagram to half of the cell and back for each group of changes. With 48 switches on an overloaded machine, the
 median create went from 4.1-4.9 to 7.2 ms and the resize from 3.8-4.4 to 6.3-6.8 ms (two runs of 200). That includes the
-second commit of K28's fix. While most voters are silent no change of the cell is acknowledged, and while that holds for half
-of the cells no tenant change is.
+second commit of K28's fix. While most voters are silent no change of the cell is acknowledged, and while that holds for all
+cells no tenant change is.

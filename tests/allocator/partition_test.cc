@@ -129,6 +129,28 @@ TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSideGrowsJustBeforeTheDeclaratio
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
 }
 
+// An expected failure for the known issue B143.
+TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther) {
+  for (SwitchId id = 2; id <= kSwitchCount; ++id) fleet_.KillSupervisedSwitch(id);
+  fleet_.RunFor(seconds(2));
+  CutOff({host_});
+  for (SwitchId id = 2; id <= kSwitchCount; ++id) fleet_.RestartSwitch(id);
+  fleet_.RunFor(seconds(6));
+  const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
+}
+
+TEST(SmallCellPartitionTest, ACrashJustBeforeAnotherIsDeclaredGetsALossNotice) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = fleet.CreateOn(2, 100);
+  fleet.RunFor(seconds(2));
+  fleet.KillSwitch(3);
+  fleet.RunFor(milliseconds(1000));
+  fleet.KillSwitch(2);
+  fleet.RunFor(seconds(2));
+  EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), 2);
+}
+
 class LargeCellPartitionTest : public PartitionTest {
  protected:
   LargeCellPartitionTest() : PartitionTest(kMaxCellLeaseSwitches + 1) {}

@@ -1,4 +1,6 @@
 // Rollbacks of the whole store that undo only its last acknowledged change.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "allocator/fleet_fixture.h"
@@ -47,6 +49,11 @@ class RollbackTest : public testing::Test {
     EXPECT_EQ(get->response, std::nullopt);
     IsolateSwitches({});
     ExpectHalt();
+  }
+
+  void DrainSwitch(SwitchId switch_id) {
+    ASSERT_OK(GetStatus(
+        fleet_.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
   }
 
   proto::CellRequest MakeMetadataUpdate() {
@@ -202,37 +209,52 @@ TEST_F(RollbackTest, SwitchesThatLeftTheVotersInTheLostPartConfirmNothing) {
   ExpectWaitAndHalt();
 }
 
-TEST_F(RollbackTest, SwitchesThatReturnAcknowledgeNothingWithoutTheEarlierVoters) {
+TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfAChangeThatTheOthersAcknowledged) {
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
   fleet_.RunFor(seconds(3));
-  // This switch would confirm a store that lacks what follows.
   IsolateSwitches({1});
+  const MemoryStore saved = fleet_.store;
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.RestartSwitch(switch_id);
-  const auto update = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
-  fleet_.RunFor(seconds(4));
-  fleet_.RestartReplica(*fleet_.FindLeader());
-  fleet_.RunFor(seconds(4));
-  EXPECT_EQ(update->response, std::nullopt);
-  IsolateSwitches({});
-  EXPECT_OK(GetStatus(fleet_.Wait(update)));
+  fleet_.RunChange(MakeMetadataUpdate());
+  fleet_.store = saved;
+  fleet_.watched_allocations.clear();
+  IsolateSwitches({2, 3, 4, 5, 6});
+  RestartReplicas();
+  ExpectWaitAndHalt();
 }
 
-TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatHasExited) {
-  for (const SwitchId switch_id : {3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
+TEST_F(RollbackTest, HalfOfTheSwitchesEndAStaggeredPowerLoss) {
+  for (const SwitchId switch_id : {6, 5, 4, 3, 2, 1}) {
+    fleet_.KillSwitch(switch_id);
+    fleet_.RunFor(seconds(3));
+  }
+  RestartReplicas();
+  for (const SwitchId switch_id : {4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  fleet_.RunFor(seconds(6));
+  fleet_.Create(100);
+  RestartReplicas();
+  fleet_.Create(100);
+  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 2);
+}
+
+TEST_F(RollbackTest, DrainedSwitchesCountTowardTheQuorum) {
+  for (const SwitchId switch_id : {2, 3, 4}) DrainSwitch(switch_id);
+  for (const SwitchId switch_id : {5, 6}) fleet_.KillSwitch(switch_id);
+  fleet_.RunFor(seconds(3));
+  fleet_.RunChange(MakeMetadataUpdate());
+}
+
+// An expected failure for the known issue B176.
+TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDrainedAndStopped) {
+  for (const SwitchId switch_id : {3, 4, 5, 6}) {
+    DrainSwitch(switch_id);
+    fleet_.KillSupervisedSwitch(switch_id);
+  }
   fleet_.RunFor(seconds(3));
   RestartReplicas();
-  fleet_.RunChange(MakeMetadataUpdate());
-}
-
-TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDrainedAndPoweredOff) {
-  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) {
-    ASSERT_OK(GetStatus(
-        fleet_.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
-  }
-  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSwitch(switch_id);
-  fleet_.RunFor(seconds(1));
-  RestartReplicas();
-  fleet_.RunChange(MakeMetadataUpdate());
+  fleet_.RunFor(seconds(3));
+  const std::string wait_reason = fleet_.GetCellStatus().wait_reason();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_reason, ""), "cold start");
 }
 
 TEST_F(RollbackTest, AnyHalfOfTheSwitchesEndsAPowerLoss) {
@@ -320,6 +342,18 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   }
   EXPECT_OK(GetStatus(fleet_.Wait(update)));
   EXPECT_OK(GetStatus(fleet_.Wait(unforced_removal)));
+}
+
+TEST_F(RollbackTest, ACellWithoutAQuorumSaysSoAndBeginsNoChange) {
+  IsolateSwitches({3, 4, 5, 6});
+  fleet_.RunFor(seconds(8));
+  EXPECT_THAT(fleet_.GetCellStatus().wait_reason(), HasSubstr("silent: 3, 4, 5, 6"));
+  EXPECT_THAT(fleet_.Run(MakeDelete(allocation_)),
+              FailsWith(StatusCode::kFailedPrecondition, "silent: 3, 4, 5, 6"));
+  IsolateSwitches({});
+  fleet_.RunFor(seconds(1));
+  EXPECT_EQ(fleet_.GetCellStatus().wait_reason(), "");
+  fleet_.RunChange(MakeMetadataUpdate());
 }
 
 }  // namespace

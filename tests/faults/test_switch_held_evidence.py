@@ -59,7 +59,7 @@ def test_rollback_is_not_served_while_the_switches_that_know_are_silent(informed
     wait_until(lambda: any(cell["halt_reason"] for cell in fleet.list_cells()))
 
 
-@pytest.mark.parametrize("cell_count", [2, 3])
+@pytest.mark.parametrize("cell_count", [pytest.param(2, marks=known_bug("K7")), 3])
 def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
     fleet = start_fleet(cell_count, cell_count)
 
@@ -69,9 +69,9 @@ def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
         lambda: fleet.connect_api().try_call("CreateTenant", timeout_s=6, name="acme"),
     )
 
-    assert creation.ok or cell_count == 2, creation
+    assert creation.ok, creation
     result = fleet.connect_api().try_call("GetTenant", timeout_s=3, name="acme")
-    check_promise(not creation.ok or result.code != "NOT_FOUND", "an acknowledged tenant is gone")
+    check_promise(result.code != "NOT_FOUND", "an acknowledged tenant is gone")
 
 
 def test_recovery_keeps_a_suspension_by_an_allocator_that_reached_no_switch():

@@ -18,6 +18,8 @@ void SwitchMonitor::StoreNewState(proto::SwitchRecord record) {
   const SwitchId switch_id = record.spec().id();
   record.clear_unaware_switch_ids();
   for (const auto& [other_id, other] : state_.switches()) {
+    // Not listed, so that it gets a loss notice if it has just crashed.
+    if (record.state() == proto::SWITCH_STATE_DOWN && IsResponsive(other_id)) continue;
     if (other_id != switch_id && other.state() == proto::SWITCH_STATE_UP &&
         IsCellLeaseGrantor(switch_id, state_.switches().size())) {
       record.add_unaware_switch_ids(other_id);
@@ -61,7 +63,8 @@ bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id) const {
       ++silent_count;
     }
   }
-  return silent_count >= responsive_count;
+  // The crash of a single switch always needs a loss notice.
+  return silent_count > 0 && silent_count >= responsive_count;
 }
 
 bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const {

@@ -12,6 +12,11 @@ namespace {
 
 using Request = proto::CellRequest;
 
+// How long a cell lacks a quorum before it refuses a change. A create outlasts a pause of the
+// switches. Other changes also outlast the term of a leader whose own link has failed.
+constexpr Duration kCreateRefusalDelay = kSilenceTimeout - kSuspicionTimeout;
+constexpr Duration kChangeRefusalDelay = 2 * kIsolationTimeout;
+
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
          request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
@@ -19,9 +24,12 @@ bool RequiresOperator(const Request& request) {
          request.has_recovery_step();
 }
 
+bool IsRemoval(const Request& request) {
+  return request.change_switch().action() == proto::ChangeSwitchRequest::ACTION_REMOVE;
+}
+
 bool IsForcedRemoval(const Request& request) {
-  const proto::ChangeSwitchRequest& change = request.change_switch();
-  return change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force();
+  return IsRemoval(request) && request.change_switch().force();
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
@@ -141,6 +149,10 @@ void Leader::HandleCellMessage(const proto::CellMessage& message) {
   if (!IsActive() || message.to_cell() != context_.options.cell) return;
   if (message.recovery_term() != 0) {
     administration_.HandleMessage(message);
+  } else if (message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) {
+    proto::CellMessage refusal = MakeReply(proto::CellMessage::KIND_REFUSED, message);
+    refusal.set_reason(barrier_.DescribeQuorumLoss());
+    SendAfterCommit(context_, ledger_, std::move(refusal));
   } else if (message.kind() <= proto::CellMessage::KIND_ABORT) {
     importer_.HandleMessage(message);
   } else {
@@ -181,7 +193,9 @@ void Leader::Flush() {
 void Leader::HoldExports(size_t first_index) {
   std::vector<proto::CellMessage>& messages = context_.effects.cell_messages;
   for (size_t index = 0; proto::CellMessage & message : std::exchange(messages, {})) {
-    if (index++ >= first_index && message.kind() == proto::CellMessage::KIND_COMMIT) {
+    const bool is_new = index++ >= first_index;
+    if (is_new && message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) continue;
+    if (is_new && message.kind() == proto::CellMessage::KIND_COMMIT) {
       barrier_.Send(std::move(message));
     } else {
       messages.push_back(std::move(message));
@@ -316,6 +330,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_report_barrier()) {
     ForwardTenantLogEntry(request);
+    if (LacksQuorum())
+      return MakeResponse(absl::FailedPreconditionError(barrier_.DescribeQuorumLoss()));
     state_.StoreCell(state_.cell());
     ledger_.RunAfterCommit([this, handle] { barrier_.Respond(handle, {}); });
     return std::nullopt;
@@ -367,12 +383,35 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Fail(identity.key, DescribeHalt());
+  } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
+    requests_.Fail(identity.key, status);
   } else if (request.has_change_switch()) {
     administration_.ChangeSwitch(identity.key, request.change_switch());
   } else {
     maintenance_.RenewTtl(identity.allocation_id);
     scheduler_.Submit(std::move(identity), std::move(request));
   }
+}
+
+absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request& request) const {
+  if (!LacksQuorum() || IsForcedRemoval(request)) return absl::OkStatus();
+  if (IsRemoval(request)) {
+    // VoterSet::Retire holds back the removal of a voter.
+    const proto::SwitchRecord* removed = state_.FindSwitch(request.change_switch().spec().id());
+    if (removed == nullptr || removed->state() == proto::SWITCH_STATE_UP) return absl::OkStatus();
+  } else if (identity.allocation_id != 0) {
+    // The Scheduler forwards or refuses these. A lost allocation depends on its fencing instead.
+    const auto record = FindAllocation(state_, request, identity.allocation_id);
+    if (!record.ok() || !IsOwned(**record) || !(*record)->has_primary()) return absl::OkStatus();
+  }
+  const Duration duration = barrier_.GetQuorumLossDuration();
+  absl::StatusCode code = absl::StatusCode::kUnavailable;
+  if (request.has_create() && (request.has_fallback() || duration >= kCreateRefusalDelay)) {
+    code = absl::StatusCode::kResourceExhausted;
+  } else if (duration >= kChangeRefusalDelay && !IsRemoval(request)) {
+    code = absl::StatusCode::kFailedPrecondition;
+  }
+  return {code, barrier_.DescribeQuorumLoss()};
 }
 
 absl::Status Leader::DescribeHalt() const {
@@ -400,6 +439,13 @@ proto::CellResponse Leader::DescribeCell(const Request& request) {
   status.set_halt_reason(state_.cell().halt_reason());
   status.set_wait_reason(IsActive() ? administration_.DescribeRecoveryWait()
                                     : detector_.DescribeWait());
+  // The allocators of a new fleet are ready before its switches start.
+  const bool has_joined_switch = std::ranges::any_of(state_.switches(), [](const auto& entry) {
+    return entry.second.state() != proto::SWITCH_STATE_JOINING;
+  });
+  if (status.wait_reason().empty() && has_joined_switch && LacksQuorum()) {
+    status.set_wait_reason(barrier_.DescribeQuorumLoss());
+  }
   for (const auto& [switch_id, record] : state_.switches()) {
     const bool is_silent = !monitor_.IsResponsive(switch_id) && !detector_.HasAnswered(switch_id);
     *status.add_switches() =

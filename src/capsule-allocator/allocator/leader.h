@@ -51,7 +51,8 @@ class Leader {
   // Through the RollbackDetector while it waits, and through the SwitchMonitor from then on.
   void ProbeSwitches();
   // A rollback of this cell must not undo a move on which another cell has built. So the commits
-  // among the effects' cell messages, from `first_index` on, pass the ReportBarrier.
+  // among the effects' cell messages, from `first_index` on, pass the ReportBarrier. The offers
+  // are dropped while no commit could pass it.
   void HoldExports(size_t first_index);
   void StartLoad();
   void FinishLoad(const StoreResult& result);
@@ -66,6 +67,11 @@ class Leader {
   void ForwardTenantLogEntry(const proto::CellRequest& request);
   void ApplyTenantPolicy(RequestHandle handle, const proto::CellRequest& request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
+  // The cell is active, but could not acknowledge a change.
+  bool LacksQuorum() const { return IsActive() && !barrier_.CanReachQuorum(); }
+  // An error if `request` must not begin for that reason. UNAVAILABLE while the loss may be brief.
+  absl::Status CheckQuorum(const RequestIdentity& identity,
+                           const proto::CellRequest& request) const;
   absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell(const proto::CellRequest& request);
 

@@ -1,10 +1,10 @@
 #include "allocator/report_barrier.h"
 
-#include <absl/container/btree_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/status.h"
 
@@ -39,6 +39,11 @@ void ReportBarrier::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void ReportBarrier::Tick() {
+  if (HasResponsiveQuorum()) {
+    quorum_loss_time_.reset();
+  } else if (!quorum_loss_time_) {
+    quorum_loss_time_ = context_.now;
+  }
   FinishRoundIfReported();
   RunCallbacks();
   absl::erase_if(exempt_handles_, [this](RequestHandle handle) {
@@ -46,8 +51,7 @@ void ReportBarrier::Tick() {
   });
   if (std::exchange(previous_tick_round_sequence_, round_sequence_) == round_sequence_ &&
       IsRoundInFlight() && CanSendSequence()) {
-    SendProbes(state_.cell().voters().switch_ids(), true);
-    SendProbes(state_.cell().voters().previous_switch_ids(), true);
+    SendProbes(ListSwitchIds(), true);
   }
 }
 
@@ -78,18 +82,40 @@ bool ReportBarrier::HasReported(SwitchId switch_id) const {
   return entry != progress_.end() && entry->second.reported_sequence >= round_sequence_;
 }
 
-bool ReportBarrier::HasQuorum(const SwitchIds& voter_ids) const {
-  const auto reported_count =
-      std::ranges::count_if(voter_ids, [this](SwitchId id) { return HasReported(id); });
-  if (2 * reported_count != voter_ids.size()) return 2 * reported_count > voter_ids.size();
+ReportBarrier::SwitchIds ReportBarrier::ListSwitchIds() const {
+  SwitchIds switch_ids;
+  for (const auto& [switch_id, record] : state_.switches()) switch_ids.Add(switch_id);
+  return switch_ids;
+}
+
+bool ReportBarrier::IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_member) const {
+  const auto member_count = std::ranges::count_if(voter_ids, is_member);
+  if (2 * member_count != voter_ids.size()) return 2 * member_count > voter_ids.size();
   return std::ranges::all_of(
-      voter_ids, [this](SwitchId id) { return HasReported(id) || !monitor_.IsResponsive(id); });
+      voter_ids, [&](SwitchId id) { return is_member(id) || !monitor_.IsResponsive(id); });
+}
+
+bool ReportBarrier::IsQuorum(SwitchPredicate is_member) const {
+  const proto::Voters& voters = state_.cell().voters();
+  if (IsQuorumOf(voters.switch_ids(), is_member) &&
+      IsQuorumOf(voters.previous_switch_ids(), is_member)) {
+    return true;
+  }
+  const SwitchIds switch_ids = ListSwitchIds();
+  const bool has_restarted_member = std::ranges::any_of(
+      switch_ids, [&](SwitchId id) { return is_member(id) && monitor_.HasRestarted(id); });
+  return has_restarted_member
+             ? IsQuorumOf(switch_ids, is_member)
+             : 2 * std::ranges::count_if(switch_ids, is_member) > switch_ids.size();
+}
+
+bool ReportBarrier::HasResponsiveQuorum() const {
+  return IsQuorum([this](SwitchId id) { return monitor_.IsResponsive(id); });
 }
 
 void ReportBarrier::FinishRoundIfReported() {
-  const proto::Voters& voters = state_.cell().voters();
   if (IsRoundInFlight() && CanSendSequence() && state_.cell().has_voters() &&
-      HasQuorum(voters.switch_ids()) && HasQuorum(voters.previous_switch_ids())) {
+      IsQuorum([this](SwitchId id) { return HasReported(id); })) {
     quorum_sequence_ = round_sequence_;
     RunCallbacks();
   }
@@ -124,15 +150,20 @@ absl::Status ReportBarrier::DescribeMissingQuorum() const {
     return absl::UnavailableError(
         "the change is stored, but the store may have lost writes; see `capsule status`");
   }
-  const proto::Voters& voters = state_.cell().voters();
-  absl::btree_set<SwitchId> silent_ids(voters.switch_ids().begin(), voters.switch_ids().end());
-  silent_ids.insert(voters.previous_switch_ids().begin(), voters.previous_switch_ids().end());
-  absl::erase_if(silent_ids, [this](SwitchId id) { return HasReported(id); });
-  return MakeError(absl::StatusCode::kUnavailable,
-                   "the change is stored, but half of the switches of cell {} must confirm it, and "
-                   "these are silent: {}. Start them. If one is powered off for good, run `capsule "
-                   "switch remove ID --force`",
-                   context_.options.cell, fmt::join(silent_ids, ", "));
+  return absl::UnavailableError("the change is stored, but " + DescribeQuorumLoss());
+}
+
+std::string ReportBarrier::DescribeQuorumLoss() const {
+  std::vector<SwitchId> silent_ids;
+  for (const SwitchId id : ListSwitchIds()) {
+    if (!monitor_.IsResponsive(id) || (IsRoundInFlight() && !HasReported(id))) {
+      silent_ids.push_back(id);
+    }
+  }
+  return fmt::format(
+      "half of the switches of cell {} must confirm each change, and these are silent: {}. Start "
+      "them. If one is powered off for good, run `capsule switch remove ID --force`",
+      context_.options.cell, fmt::join(silent_ids, ", "));
 }
 
 }  // namespace capsule::allocator

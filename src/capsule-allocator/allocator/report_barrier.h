@@ -4,15 +4,21 @@
 // hears more than half of the voters (see VoterSet), so at least half must remember. A quorum is
 // more than half, or exactly half while the others are silent.
 //
+// The detector also hears half of all registered switches, so most of those are a quorum too. That
+// replaces voters that stay off after a power loss. Exactly half does if one of them has restarted.
+//
 // The sequence travels in a probe of its own. One round of those is in flight at a time, and the
 // changes that commit meanwhile share the next.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
+#include <optional>
+#include <string>
 
 #include "allocator/switch_monitor.h"
 
@@ -39,15 +45,25 @@ class ReportBarrier {
   // Whether a quorum knows the committed `sequence`. If not, the switches are told.
   bool RequireSequence(uint64_t sequence);
 
+  // Whether the switches that answer the leader are a quorum.
+  bool CanReachQuorum() const { return !quorum_loss_time_ || HasResponsiveQuorum(); }
+  // Requires !CanReachQuorum().
+  Duration GetQuorumLossDuration() const {
+    return context_.now - quorum_loss_time_.value_or(context_.now);
+  }
+  // Names the silent switches and the remedy.
+  std::string DescribeQuorumLoss() const;
+
   // `heartbeat` answers a probe that has a sequence.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
-  // Applies the timeout, and repeats for all voters a round that began before the previous tick.
+  // Applies the timeout, and repeats for all switches a round that began before the previous tick.
   void Tick();
   // Starts a round if one is due.
   void Flush();
 
  private:
   using SwitchIds = google::protobuf::RepeatedField<SwitchId>;
+  using SwitchPredicate = absl::FunctionRef<bool(SwitchId)>;
 
   struct Waiter {
     uint64_t sequence = 0;
@@ -65,7 +81,11 @@ class ReportBarrier {
   bool CanSendSequence() const { return ledger_.is_checked() && !state_.IsHalted(); }
   bool IsRoundInFlight() const { return round_sequence_ > quorum_sequence_; }
   bool HasReported(SwitchId switch_id) const;
-  bool HasQuorum(const SwitchIds& voter_ids) const;
+  SwitchIds ListSwitchIds() const;
+  // Whether the switches that satisfy `is_member` are a quorum: of `voter_ids`, and of the cell.
+  bool IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_member) const;
+  bool IsQuorum(SwitchPredicate is_member) const;
+  bool HasResponsiveQuorum() const;
   void FinishRoundIfReported();
   // To as many voters as a quorum needs, or with `is_repetition` to all that have not reported.
   void SendProbes(const SwitchIds& voter_ids, bool is_repetition);
@@ -86,6 +106,8 @@ class ReportBarrier {
   uint64_t round_sequence_ = 0;
   uint64_t quorum_sequence_ = 0;
   uint64_t previous_tick_round_sequence_ = 0;
+  // The first of the consecutive ticks without a responsive quorum.
+  std::optional<TimePoint> quorum_loss_time_ = context_.now;
   // Spreads the probes over the voters.
   size_t next_voter_index_ = 0;
 };

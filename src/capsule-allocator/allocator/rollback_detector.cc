@@ -67,8 +67,9 @@ Head::Confirmation RollbackDetector::GetConfirmation() const {
 std::string RollbackDetector::DescribeWait() const {
   if (!IsWaiting()) return "";
   return fmt::format(
-      "after a cold start of the store, most of the switches {} must confirm that it is "
-      "current, and these are silent: {}. Start them. If one is powered off for good, run "
+      "after a cold start of the store, half of the cell and most of the switches {} must "
+      "confirm that it is current, and these are silent: {}. Start them. If one is powered off for "
+      "good, run "
       "`capsule switch remove ID --force`",
       fmt::join(ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
 }
@@ -102,6 +103,8 @@ std::vector<SwitchId> RollbackDetector::ListVoters() const {
 }
 
 bool RollbackDetector::HasEnoughAnswers() const {
+  // Most of all switches can have acknowledged a change without the voters.
+  if (2 * ListSilentSwitches().size() > state_.switches().size()) return false;
   const std::vector<SwitchId> voter_ids = ListVoters();
   const size_t answer_count =
       std::ranges::count_if(voter_ids, [this](SwitchId id) { return HasAnswered(id); });
@@ -111,9 +114,7 @@ bool RollbackDetector::HasEnoughAnswers() const {
   const bool has_removed_voter =
       std::ranges::any_of(state_.cell().voters().switch_ids(),
                           [this](SwitchId id) { return state_.FindSwitch(id) == nullptr; });
-  return (has_restarted_switch_ || has_removed_voter) &&
-         (2 * answer_count == voter_ids.size() ||
-          2 * ListSilentSwitches().size() <= state_.switches().size());
+  return has_restarted_switch_ || has_removed_voter;
 }
 
 void RollbackDetector::ConfirmIfAnswered() {

@@ -81,18 +81,12 @@ proto::Voters VoterSet::ListRemainingVoters() const {
 
 std::vector<SwitchId> VoterSet::ChooseVoters(const proto::Voters& current) const {
   std::vector<SwitchId> voter_ids;
-  std::vector<SwitchId> draining_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (retirement_end_times_.contains(switch_id)) continue;
-    if (monitor_.IsResponsive(switch_id)) {
-      (record.draining() ? draining_ids : voter_ids).push_back(switch_id);
-    } else if (record.state() == proto::SWITCH_STATE_UP && !record.draining() &&
-               Contains(current.switch_ids(), switch_id)) {
+    if (monitor_.IsResponsive(switch_id) ||
+        (record.state() == proto::SWITCH_STATE_UP && Contains(current.switch_ids(), switch_id))) {
       voter_ids.push_back(switch_id);
     }
-  }
-  for (const SwitchId switch_id : draining_ids) {
-    if (voter_ids.size() < kMinVoterCount) voter_ids.push_back(switch_id);
   }
   std::ranges::sort(voter_ids);
   return voter_ids;

@@ -1,5 +1,5 @@
 // Maintains CellRecord.voters: the switches that count toward the quorum of an acknowledgement
-// (ReportBarrier) and of a cold start (RollbackDetector). Those that are down or draining do not.
+// (ReportBarrier) and of a cold start (RollbackDetector). Those that are down do not.
 //
 // A rolled-back ledger names an earlier set. So a new set counts by itself only once a quorum of
 // the previous one knows of it: every earlier set then has a quorum that is ahead of that ledger.

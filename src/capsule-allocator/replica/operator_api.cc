@@ -79,12 +79,12 @@ ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, Ten
   const bool is_empty_update = change.kind == TenantChange::Kind::kUpdate &&
                                change.limits.ByteSizeLong() == 0 && !change.rotate_credential &&
                                !change.suspended.has_value();
+  change.is_implicit = is_empty_update;
+  // The error names the switches that have not confirmed, and must arrive before the deadline.
+  caller.deadline -= (caller.deadline - Clock::now()) / 20;
   CAPSULE_CO_ASSIGN_OR_RETURN(const proto::TenantRecord record,
                               co_await tenants_.Apply(std::move(change), caller.deadline));
   if (!is_empty_update) {
-    // The error names the switch that has not confirmed, and must arrive before the caller gives
-    // up.
-    caller.deadline -= (caller.deadline - Clock::now()) / 20;
     CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
   }
   proto::TenantCredential result;

@@ -1,6 +1,7 @@
 #include "replica/tenant_change_log.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "allocator_limits/limits.h"
 #include "replica/store_confirmation.h"
@@ -14,20 +15,29 @@ namespace {
 // The entries of a refill in one tick, so that they delay no other message.
 constexpr size_t kRefillBatchSize = 32;
 
-class MajorityTally {
+class BarrierTally {
  public:
-  explicit MajorityTally(size_t call_count) : call_count_(call_count) {}
+  explicit BarrierTally(size_t cell_count) : cell_count_(cell_count) {}
 
-  // Returns true for the one result that decides whether most calls succeed.
-  bool AddResult(bool is_ok) {
-    return is_ok ? ++success_count_ == call_count_ / 2 + 1
-                 : ++failure_count_ == (call_count_ + 1) / 2;
+  // Returns the result of WaitForCells, for the one `status` that decides it.
+  std::optional<absl::Status> AddResult(const absl::Status& status) {
+    if (HasMajority()) return std::nullopt;
+    ++result_count_;
+    if (status.ok()) ++success_count_;
+    if (HasMajority()) return absl::OkStatus();
+    if (!absl::IsFailedPrecondition(status)) error_.Update(status);
+    if (result_count_ < cell_count_) return std::nullopt;
+    return error_.ok() && success_count_ == 0 ? status : error_;
   }
 
  private:
-  size_t call_count_;
+  bool HasMajority() const { return 2 * success_count_ > cell_count_; }
+
+  size_t cell_count_;
+  size_t result_count_ = 0;
   size_t success_count_ = 0;
-  size_t failure_count_ = 0;
+  // The first error of a cell that may have a quorum.
+  absl::Status error_;
 };
 
 }  // namespace
@@ -47,24 +57,32 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   proto::CellRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
+  barrier.set_fails_while_waiting(true);
   *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
   for (const auto& holder : *holders) barrier.add_tenant_log_addresses(holder.first.ToString());
-  co_return co_await WaitForMostCells(barrier, deadline);
+  while (true) {
+    const absl::Status status = co_await WaitForCells(barrier, deadline);
+    if (!absl::IsFailedPrecondition(status)) co_return status;
+    if (Clock::now() + kMaxRoutingRetryDelay >= deadline) {
+      co_return MakeError(absl::StatusCode::kUnavailable, "the change is stored, but {}",
+                          GetMessage(status));
+    }
+    co_await SleepFor(kMaxRoutingRetryDelay);
+  }
 }
 
-Task<absl::Status> TenantChangeLog::WaitForMostCells(proto::CellRequest barrier,
-                                                     TimePoint deadline) {
+Task<absl::Status> TenantChangeLog::WaitForCells(proto::CellRequest barrier, TimePoint deadline) {
   const std::vector<uint32_t> cells = ListConfirmingCells(fleet_);
   const auto executor = co_await asio::this_coro::executor;
   const auto start_calls = [&](const auto& callback) {
-    const auto tally = std::make_shared<MajorityTally>(cells.size());
+    const auto tally = std::make_shared<BarrierTally>(cells.size());
     for (const uint32_t cell : cells) {
       barrier.set_cell(cell);
       asio::co_spawn(executor, router_.Call(barrier, deadline),
                      [tally, callback](const std::exception_ptr& exception,
                                        const absl::StatusOr<proto::CellResponse>& response) {
                        if (exception) std::rethrow_exception(exception);
-                       if (tally->AddResult(response.ok())) callback(response.status());
+                       if (auto result = tally->AddResult(response.status())) callback(*result);
                      });
     }
   };

@@ -24,7 +24,8 @@ class TenantChangeLog {
                   const CellHost& host, CellRouter& router)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
 
-  // Sends the committed `record`. Returns once most cells would notice its loss from the store.
+  // Sends the committed `record`. Returns once its loss from the store would be noticed by most
+  // cells, or else by every cell that has a quorum of switches, and by at least one.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Returns the newest record of each name on the switches, at `node_addresses` or in the fleet
@@ -46,8 +47,8 @@ class TenantChangeLog {
   // The node address and incarnation of each switch that gets the copies.
   using Holders = std::set<std::pair<Address, uint64_t>>;
 
-  // Until more than half of ListConfirmingCells have answered `barrier`.
-  Task<absl::Status> WaitForMostCells(proto::CellRequest barrier, TimePoint deadline);
+  // Sends `barrier` to ListConfirmingCells. FAILED_PRECONDITION if none of them has a quorum.
+  Task<absl::Status> WaitForCells(proto::CellRequest barrier, TimePoint deadline);
   // Registered switches that are up, evenly spaced and so in different racks.
   Task<Holders> ChooseHolders();
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);

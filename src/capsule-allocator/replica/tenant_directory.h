@@ -50,8 +50,8 @@ struct TenantChange {
   std::vector<uint64_t> last_allocation_ids{};
   // The revision that the record must have.
   std::optional<uint64_t> expected_revision{};
-  // A step of an allocation's creation, whose own cell makes it known to the switches. So it waits
-  // for no other cell.
+  // Waits for no cell: an update that names no field, or a step of an allocation's creation, whose
+  // own cell makes it known to the switches.
   bool is_implicit = false;
 };
 

@@ -1,0 +1,22 @@
+# B255: one switch that stayed off blocked its cell
+
+**Found by** the independent reviewer of the fixes of K7, B143 and B176.
+
+**Symptom.** Eight switches lost power in groups, and all but the last returned. No change was acknowledged, the last
+switch's allocation was never lost, and `status` did not say why.
+
+**Cause.** The voters had shrunk to the last switch, and only they could confirm their successors. That switch knew of no
+peer, so it seemed able to keep its cell lease.
+
+**Fix.** Most of all registered switches are a quorum too, and so is half if one has restarted. Every cold start therefore
+needs half of them, which undoes the fix of B176. A switch that is silent alone is declared down. A cell without a quorum
+reports a wait reason, so `status` shows a fault and `/readyz` answers 503.
+
+**Test.** `RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. `TheLastVoterDoesNotConfirm...` replaces a test that
+asserted the wait, and checks the rollback that the wait prevented.
+
+**Limits.** Only the leader that admitted a switch knows of its restart. If it fails before it stores the new voters, exactly
+half needs another switch or restart. If the last two switches stay off together, changes resume but their allocations get
+no loss notice, since they may be serving each other.
+
+**Cost.** B176 is open again, and B143 and K7 each have a further case.
