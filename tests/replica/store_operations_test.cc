@@ -327,8 +327,10 @@ TEST_F(StoreOperationsTest, WorksWithAnExternalEtcd) {
   WaitForEveryMember();
   InjectFaultInto(FaultKind::kWipeDisk, {1});
   Fleet fleet = cluster().GetFleet();
-  fleet.external_etcd = {{fleet.allocators[1].etcd_client_address},
-                         LoadAllocatorSecrets(fleet.secrets_directory).value().etcd};
+  // No member runs at the second endpoint.
+  fleet.external_etcd = {
+      {fleet.allocators[1].etcd_client_address, fleet.allocators[0].etcd_client_address},
+      LoadAllocatorSecrets(fleet.secrets_directory).value().etcd};
   SaveFleet(fleet);
   Restart({1});
   const auto external_client = Connect("", 1);

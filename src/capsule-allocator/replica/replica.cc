@@ -33,8 +33,10 @@ absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(
   const TlsFiles& tls = fleet.external_etcd ? fleet.external_etcd->tls : secrets.etcd;
   CAPSULE_ASSIGN_OR_RETURN(auto channels,
                            store::CreateEtcdChannels(io_context, endpoints, tls, local_member));
+  // An external etcd can have a quorum while only one of the listed endpoints answers.
   return std::make_unique<store::StoreClient>(io_context, std::move(channels),
-                                              own_index % endpoints.size());
+                                              own_index % endpoints.size(),
+                                              /*confirms_reads=*/!fleet.external_etcd);
 }
 
 absl::Status Replica::Start() {

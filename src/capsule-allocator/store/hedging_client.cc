@@ -129,10 +129,11 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
 };
 
 HedgingClient::HedgingClient(asio::io_context& io_context, EtcdChannels channels,
-                             size_t local_endpoint_index)
+                             size_t local_endpoint_index, bool confirms_reads)
     : io_context_(io_context),
       channels_(std::move(channels)),
       local_endpoint_index_(local_endpoint_index),
+      confirms_reads_(confirms_reads && channels_.size() > 1),
       preferred_endpoint_index_(local_endpoint_index) {}
 
 void HedgingClient::RunTxn(TxnRequest request, Callback<TxnResponse> callback) {
@@ -154,7 +155,7 @@ void HedgingClient::RunConfirmedRead(rpc::Method<Request, Response> method, cons
                                      size_t outvoted_count, Callback<Response> callback) {
   auto confirm_response = [=, this, callback = std::move(callback)](
                               absl::StatusOr<Response> response, bool was_repeated) {
-    if (!response.ok() || channels_.size() == 1) return callback(std::move(response), was_repeated);
+    if (!response.ok() || !confirms_reads_) return callback(std::move(response), was_repeated);
     std::vector<size_t> other_indexes;
     for (size_t offset = 0; offset < channels_.size(); ++offset) {
       const size_t index = (confirming_endpoint_index_ + offset) % channels_.size();
@@ -209,7 +210,7 @@ void HedgingClient::LocateLeader() {
 
 void HedgingClient::AddMovedMembers(const etcdserverpb::MemberListResponse& list) {
   // The only member may still list its former address.
-  if (channels_.size() == 1) return;
+  if (!confirms_reads_) return;
   for (const etcdserverpb::Member& member : list.members()) {
     if (!member.name().starts_with(kMemberNamePrefix) || member.client_urls().empty()) continue;
     const absl::StatusOr<Address> address =

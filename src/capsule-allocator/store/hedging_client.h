@@ -24,13 +24,15 @@ class HedgingClient {
 
   // The first attempts go to `local_endpoint_index`, later ones to the member that last
   // answered.
-  HedgingClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index);
+  HedgingClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index,
+                bool confirms_reads = true);
 
   void RunTxn(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
   // Tries the other members only if the local one fails or is slow.
   void RunTxnOnLocalMember(etcdserverpb::TxnRequest request,
                            Callback<etcdserverpb::TxnResponse> callback);
-  // If there are several endpoints, both succeed only with a result that two members agree on.
+  // With `confirms_reads` and several endpoints, both succeed only with a result that two members
+  // agree on.
   void ReadKeys(const etcdserverpb::TxnRequest& request,
                 Callback<etcdserverpb::TxnResponse> callback);
   // For thousands of keys, so its timeouts are longer.
@@ -60,6 +62,7 @@ class HedgingClient {
   asio::io_context& io_context_;
   EtcdChannels channels_;
   const size_t local_endpoint_index_;
+  const bool confirms_reads_;
   size_t preferred_endpoint_index_;
   // During the callback of a call that is not local: the member that has answered it.
   size_t answering_endpoint_index_ = 0;

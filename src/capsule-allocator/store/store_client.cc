@@ -117,9 +117,10 @@ TxnRequest MakeTxnRequest(const Transaction& transaction) {
 
 // Used on the thread of its io_context only.
 struct StoreClient::Session {
-  Session(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index)
+  Session(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index,
+          bool confirms_reads)
       : executor(io_context.get_executor()),
-        client(io_context, std::move(channels), local_endpoint_index) {}
+        client(io_context, std::move(channels), local_endpoint_index, confirms_reads) {}
 
   void ReadThroughLog(const std::string& key, OperationBatcher::Callback callback) {
     RequestOp operation;
@@ -148,9 +149,10 @@ struct StoreClient::Session {
 };
 
 StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,
-                         size_t local_endpoint_index)
+                         size_t local_endpoint_index, bool confirms_reads)
     : io_context_(io_context),
-      session_(std::make_shared<Session>(io_context, std::move(channels), local_endpoint_index)) {}
+      session_(std::make_shared<Session>(io_context, std::move(channels), local_endpoint_index,
+                                         confirms_reads)) {}
 
 StoreClient::StoreClient(asio::io_context& io_context, const StoreClient& owner)
     : io_context_(io_context), session_(owner.session_) {}

@@ -63,8 +63,9 @@ struct CommitResult {
 class StoreClient {
  public:
   // `channels` belong to `io_context`. `local_endpoint_index` gets the stale reads, and the other
-  // calls until the leader has been located.
-  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index);
+  // calls until the leader has been located. With `confirms_reads`, a read needs two members.
+  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index,
+              bool confirms_reads = true);
   // A client for another thread. Its operations go through the io_context of `owner`, where they
   // are merged with those of the other clients.
   StoreClient(asio::io_context& io_context, const StoreClient& owner);
