@@ -16,3 +16,5 @@ reach the current epoch, which has no test.
 
 **Cost and limits.** A shrink still restarts the scan. A switch that falls silent delays the scans of the process's
 other balancers by a timeout.
+`test_new_flows_bypass_after_repeated_shrinks` in `tests/faults/test_service_known_issues.py` is an expected failure for
+the shrinks. It passes with growth in their place.

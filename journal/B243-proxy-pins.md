@@ -15,3 +15,5 @@ scans again. A pin that a reply has shown is used even if no pool explains it, u
 **Cost and limits.** While such pins are created, each proxy makes one update in 5 s, and every process scans after it.
 Others still bypass by the hash for up to 5 s plus the scans, for longer without an allocator, and for pins of a 0.2.0
 proxy or those that a sender restored after a bypass. Closing that gap needs every unknown flow to wait for the switch.
+`test_second_proxy_follows_pins_that_are_newer_than_its_scan` in `tests/faults/test_service_known_issues.py` is an
+expected failure for the 5 s.

@@ -25,6 +25,7 @@ forwards in a timeout, or slows down abruptly, still lets one window time out.
 
 **Test.** `test_slow_endpoint_slows_its_client_down` in `tests/faults/test_overload.py`, which fails without the fix.
 `test_concurrent_or_dead_endpoint_does_not_limit_its_client` and `EndpointWindowTest` guard the throughput.
+`test_slow_endpoint_slows_down_a_program_that_may_also_reply` in `tests/faults/test_service_known_issues.py` is an expected failure.
 
 **Cost.** A batch takes three round trips to reach its full rate, and a burst of such forwards takes one for each factor of 2 to 8 above 64.
 Those beyond the first 64 for a dead endpoint complete one timeout later. Each takes a slot extension and a hash lookup, and every `Submit` reads its program's last exits.

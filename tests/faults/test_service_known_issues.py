@@ -1,0 +1,96 @@
+"""Expected failures for the open cases of endpoint backpressure and of the balancer's bypass."""
+
+import time
+
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    run_in_background,
+    start_fleet,
+    start_python,
+    try_call,
+    wait_until,
+)
+from harness.udp_proxy import create_balancer, create_clients, query_servers
+from test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
+from test_overload import SLOW_ENDPOINT_SOURCE
+from test_udp_proxy_flows import SECOND_PORT, check_second_proxy_agrees, start_servers
+
+import capsule
+
+REPLY_OR_FORWARD_SOURCE = """
+.argument is_hit
+  jeq is_hit, 0, miss
+  reply
+miss:
+  forward 0
+"""
+
+
+@known_bug("K17")
+def test_slow_endpoint_slows_down_a_program_that_may_also_reply():
+    fleet, address = start_fleet(1), "127.0.0.1:9000"
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(1)], endpoints=[address])
+    endpoint = start_python(SLOW_ENDPOINT_SOURCE, fleet.profile, allocation.id, address)
+    assert endpoint.stdout.readline()
+
+    channel, program, replies = capsule.Channel(), capsule.Program(REPLY_OR_FORWARD_SOURCE), []
+    assert channel.call(allocation, program, [0]).outcome == "endpoint_replied"
+    while len(replies) < 2000:
+        has_submitted_all = len(replies) + channel.pending_count == 2000
+        if has_submitted_all or try_call(channel.submit, allocation, program, [0])[1]:
+            replies += channel.poll(0.1)
+
+    assert any(reply.ok for reply in replies)
+    timeout_count = sum(reply.outcome == "timeout" for reply in replies)
+    check_promise(timeout_count == 0, f"{timeout_count} of 2000 forwards timed out")
+
+
+@known_bug("B242", is_deterministic=False)
+def test_new_flows_bypass_after_repeated_shrinks(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet, word_count = start_fleet(1), 500_000
+    client = fleet.connect_client()
+    allocation = client.create_allocation(capsule.LoadBalancer.make_tables(word_count))
+    backends = start_python(BACKEND_SOURCE, fleet.profile, allocation.id, FLOW_COUNT)
+    assert backends.stdout.readline()
+    balancer = capsule.LoadBalancer(allocation, timeout=20)
+    wait_until(lambda: list(balancer.list_backends().values()) == [0, 1])
+
+    # An uninterrupted scan takes about 3 s.
+    for _ in range(30):
+        time.sleep(0.5)
+        word_count -= 2000
+        client.resize_allocation(allocation, capsule.get_row_counts(allocation, word_count))
+
+    replies = route_during_silence(balancer, allocation, range(FLOW_COUNT, 2 * FLOW_COUNT))
+    assert {reply.backend for reply in replies} == {1}
+    waiting_count = sum(reply.state != "unpinned" for reply in replies)
+    check_promise(waiting_count == 0, f"{waiting_count} new flows waited for the switch")
+
+
+@known_bug("B243", is_deterministic=False)
+def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    options = ["--idle-timeout", 300, "--health-interval", 0.2]
+    balancer.start_proxy(*options)
+    balancer.start_proxy(*options, port=SECOND_PORT)
+    servers[1].stop()
+    # The first scans end.
+    time.sleep(5)
+    # These pins cause a scan request, and the next request follows 5 s later.
+    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
+    time.sleep(3)
+    clients = create_clients(60)
+    assert set(query_servers(clients)) == {"A"}
+    servers[1].start()
+    wait_until(lambda: "B" in query_servers(create_clients(8), ("127.0.0.1", SECOND_PORT)))
+
+    add_filter_rules("udp dport 7410 drop")
+    run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
+    check_second_proxy_agrees(clients, ["A"] * len(clients))
