@@ -1,10 +1,20 @@
-# B266: A snapshot above the caller's receive limit is released
+# B266: A snapshot above the caller's receive limit was released
 
-**Found** by the independent reviewer of the switch's fixes. **Open.**
+**Found** by the independent reviewer of the switch's fixes. The retry with a larger limit got `UNKNOWN`.
 
-**Cause.** gRPC discards the message and acknowledges the `PING` that follows, which the replica takes for delivery. Only
-callers without `hold_snapshot` are affected.
+**Cause.** gRPC discards the message and acknowledges the `PING` that follows, which the replica took for delivery. The trailers
+had closed the stream by then, so the caller sent no `RST_STREAM`. Only callers without `hold_snapshot` were affected.
 
-No fix was attempted. Holding every snapshot above 4 MiB would get programs of 0.2.0, which confirm none, refused for good.
+**Fix.** The server withholds the trailers of such an answer until a `PING` after the message is acknowledged. A caller that
+rejects the message now resets an open stream, and the snapshot stays held. The second `PING`, after the trailers, gives that
+reset a further round trip to arrive. This does not depend on the size of the limit.
 
-**Test.** `test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held` is expected to fail.
+Holding every snapshot above 4 MiB would get programs of 0.2.0, which confirm none, refused for good.
+
+**Test.** `test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held` failed without the fix. The reviewer's script
+passes. Only gRPC for Python was tried.
+
+**Cost.** One round trip for each such answer. Rejected snapshots count towards the limits until they are fetched (B251).
+
+**Remaining, by reading.** A library that checks the size only after both round trips, as when its application reads late,
+still needs `hold_snapshot`.

@@ -133,7 +133,6 @@ def test_command_line_recovers_the_snapshot_of_a_load():
     check_promise("error" not in result, f"the command failed: {result}")
 
 
-@known_bug("B266")
 def test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held(monkeypatch):
     fleet = start_fleet()
     api, request_id = fleet.connect_api(), make_request_id()

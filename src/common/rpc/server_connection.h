@@ -86,6 +86,9 @@ class ServerConnection final : public Http2Connection {
   std::vector<std::shared_ptr<ServerCall>> complete_calls_;
   // Those with an unacknowledged PING, by its payload, which is the stream ID.
   std::map<uint64_t, Delivery> deliveries_;
+  // The open streams that have sent a PING between their body and their trailers, and whether it
+  // is acknowledged. A client that rejects the message resets the stream only while that is open.
+  std::map<int32_t, bool> body_ping_acks_;
 };
 
 }  // namespace capsule::rpc
