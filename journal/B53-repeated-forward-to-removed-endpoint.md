@@ -19,5 +19,6 @@ just before it would time out.
 
 **Cost.** A scan of 64 addresses for each repeated forward, and that of B250. Nothing waits for a switch of 0.2.0.
 
-**Remaining, by reading.** A change that completes after such a crash, while no switch has the new epoch, does not wait for
-the rest of the lease, which is at most 0.6 s.
+**Remaining.** A change that completes after such a crash, while no switch has the new epoch, does not wait for
+the rest of the lease, which is at most 0.6 s. No fix was attempted.
+`test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation` is expected to fail.

@@ -8,7 +8,9 @@ import time
 import pytest
 from harness import (
     INCREMENT,
+    add_filter_rules,
     check_promise,
+    known_bug,
     start_fleet,
     try_call,
     wait_until,
@@ -28,15 +30,8 @@ def count_forwards(endpoint):
     return forward_count
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "partition",
-        "crash",
-        "crash_and_partition",
-    ],
-)
-def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
+def move_after_forward():
+    """Switch 1 forwards a capsule, and then hands its allocation over to switch 2."""
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet()
     client = fleet.connect_client(fleet.create_tenant("acme", "--network", "127.0.0.0/8"))
@@ -58,6 +53,24 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     client.move_allocation(allocation, 2)
     # A new epoch on switch 1 would replace its redirect.
     fleet.run_cli("switch", "drain", 1)
+
+    def repeat_request():
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.sendto(request, (source_ip, int(source_port)))
+
+    return fleet, allocation, endpoint, repeat_request
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "partition",
+        "crash",
+        "crash_and_partition",
+    ],
+)
+def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
+    fleet, allocation, endpoint, repeat_request = move_after_forward()
     if fault != "crash":
         fleet.partition(["s1"], ["s2"] if fault == "partition" else list(fleet.allocators))
     if fault != "partition":
@@ -73,11 +86,31 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     fleet.connect_client().update_tenant("acme", allowed_networks=["127.0.0.0/24"])
     count_forwards(endpoint)
 
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        sender.sendto(request, (source_ip, int(source_port)))
+    repeat_request()
     time.sleep(1)
 
     check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
+
+
+@known_bug("B53", is_deterministic=False)
+def test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation():
+    fleet, allocation, endpoint, repeat_request = move_after_forward()
+    api = fleet.connect_api()
+    for switch_id in (1, 3, 4):
+        fleet.run_cli("switch", "drain", switch_id)
+    # Switch 1 answers probes, but does not learn of the crash.
+    leader_ip = fleet.get_ip(fleet.wait_for_leader())
+    add_filter_rules(f"ip saddr {leader_ip} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop")
+    fleet.kill("s2")
+    fleet.start("s2", arguments=["--report-exit"])
+    wait_until(lambda: api.get_allocation(allocation.id).epoch == 2, interval_s=0.01)
+    api.call("UpdateAllocation", allocation_id=allocation.id, endpoints={"addresses": []})
+    count_forwards(endpoint)
+
+    repeat_request()
+    time.sleep(1)
+
+    check_promise(count_forwards(endpoint) == 0, "the removed endpoint got a forward")
 
 
 def test_drain_after_a_failover_keeps_the_usage():
