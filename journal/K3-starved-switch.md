@@ -30,4 +30,8 @@ gives the switch no CPU time. So the benchmark keeps two sessions, as `capsule u
 **Cost.** One more process for each switch. A 0.2.0 leader ignores the reports. A hang that begins during starvation is
 reported only once the liveness thread has run often enough to see it.
 
-**Remaining, by a reviewer's reading.** A killed `capsule-monitor` is not restarted, and a running one learns no new allocator addresses.
+**Two gaps, found by a reviewer.** A killed `capsule-monitor` was not restarted. The switch now checks once a second, and
+executes its own program again as the monitor. A monitor also learned no new allocator addresses. It now reports to the last
+16 senders of probes too, so it learns of an allocator once that has probed the switch.
+`test_starved_switch_whose_monitor_was_killed` and `test_starved_switch_whose_fleet_file_has_outdated_allocator_addresses`
+failed without these changes.

@@ -73,6 +73,48 @@ def test_unprivileged_switch_on_an_overloaded_core():
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
 
 
+def test_starved_switch_whose_monitor_was_killed():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+    switch_pid = fleet.processes["s1"].pid
+    children_path = Path(f"/proc/{switch_pid}/task/{switch_pid}/children")
+    for _ in range(2):
+        (monitor_pid,) = children_path.read_text().split()
+        os.kill(int(monitor_pid), signal.SIGKILL)
+        is_restarted = poll_until(
+            lambda pid=monitor_pid: set(children_path.read_text().split()) - {pid}, 10
+        )
+        check_promise(is_restarted, "the monitor was not restarted")
+    (monitor_pid,) = children_path.read_text().split()
+    assert poll_until(lambda: os.getsid(int(monitor_pid)) == int(monitor_pid), 10)
+
+    starve_switch(fleet)
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
+def test_starved_switch_whose_fleet_file_has_outdated_allocator_addresses():
+    fleet = start_fleet()
+    fleet.kill("s1")
+    fleet_path = Path(fleet.fleet_path)
+    current_text = outdated_text = fleet_path.read_text()
+    for node in fleet.allocators:
+        outdated_text = outdated_text.replace(fleet.get_ip(node), f"{fleet.get_ip(node)}9")
+    assert outdated_text != current_text
+    fleet.fleet_path = fleet_path.with_name(f"outdated-{fleet_path.name}")
+    fleet.fleet_path.write_text(outdated_text)
+    lease_count = fleet.read_log("s1").count("lease acquired")
+    fleet.start("s1")
+    fleet.fleet_path = fleet_path
+    assert poll_until(lambda: fleet.read_log("s1").count("lease acquired") > lease_count, 30)
+    fleet.wait_until_ready()
+    allocation_id = create_counter(fleet)
+
+    starve_switch(fleet)
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
 def test_switch_in_one_session_with_busy_processes():
     fleet = start_fleet()
     fleet.kill("s1")

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -24,6 +26,13 @@
 
 namespace capsule::control {
 namespace {
+
+// The switch's PID, in the environment of a restarted monitor. Its standard input is the record.
+constexpr const char* kSwitchPidVariable = "CAPSULE_MONITORED_PID";
+
+void* MapRecord(int descriptor) {
+  return mmap(nullptr, sizeof(LivenessRecord), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+}
 
 FileDescriptor OpenForReading(const std::filesystem::path& path) {
   return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -109,7 +118,7 @@ class StarvationCheck {
   std::array<char, 4096> buffer_{};
 };
 
-[[noreturn]] void ReportStarvation(pid_t switch_pid, const LivenessRecord& record,
+[[noreturn]] void ReportStarvation(pid_t switch_pid, LivenessRecord& record,
                                    const net::DatagramSocket& socket, const SwitchConfig& config,
                                    const std::vector<Address>& allocator_addresses) {
   // The threads have their names after that.
@@ -129,25 +138,19 @@ class StarvationCheck {
         record.failed_check_count > kMaxFailedProgressChecks || !check.IsStarved(poll_time)) {
       continue;
     }
-    report.set_number(report.number() + 1);
+    report.set_number(++record.report_count);
     const std::string payload = message.SerializeAsString();
     for (const Address address : allocator_addresses) socket.Send(address, payload);
+    for (const uint64_t packed : record.prober_addresses) {
+      const Address address = LivenessRecord::UnpackAddress(packed);
+      if (packed != 0 && std::ranges::count(allocator_addresses, address) == 0)
+        socket.Send(address, payload);
+    }
   }
 }
 
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<StarvationMonitor>> StarvationMonitor::Start(
-    const Fleet& fleet, const SwitchConfig& config, const std::string& datagram_key) {
-  void* memory = mmap(nullptr, sizeof(LivenessRecord), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return MakeErrnoError("cannot map the starvation monitor's memory");
-  std::unique_ptr<StarvationMonitor> monitor(new StarvationMonitor(*new (memory) LivenessRecord));
-  const pid_t switch_pid = getpid();
-  monitor->pid_ = fork();
-  if (monitor->pid_ < 0) return MakeErrnoError("cannot start the starvation monitor");
-  if (monitor->pid_ > 0) return monitor;
-
+[[noreturn]] void RunMonitor(pid_t switch_pid, LivenessRecord& record, const Fleet& fleet,
+                             const SwitchConfig& config, const std::string& datagram_key) {
   closefrom(STDERR_FILENO + 1);
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   prctl(PR_SET_NAME, kStarvationMonitorName);
@@ -159,7 +162,52 @@ absl::StatusOr<std::unique_ptr<StarvationMonitor>> StarvationMonitor::Start(
   const auto socket = net::DatagramSocket::Bind({config.node_address.ip, 0}, datagram_key);
   // The switch cannot bind its own address either, and says why.
   if (!socket.ok()) _exit(EXIT_FAILURE);
-  ReportStarvation(switch_pid, monitor->record_, *socket, config, ListAllocatorAddresses(fleet));
+  ReportStarvation(switch_pid, record, *socket, config, ListAllocatorAddresses(fleet));
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<StarvationMonitor>> StarvationMonitor::Start(
+    const Fleet& fleet, const SwitchConfig& config, const std::string& datagram_key) {
+  FileDescriptor file(memfd_create("liveness-record", MFD_CLOEXEC));
+  if (!file.is_open() || ftruncate(file.get(), sizeof(LivenessRecord)) != 0)
+    return MakeErrnoError("cannot create the starvation monitor's memory");
+  void* memory = MapRecord(file.get());
+  if (memory == MAP_FAILED) return MakeErrnoError("cannot map the starvation monitor's memory");
+  std::unique_ptr<StarvationMonitor> monitor(
+      new StarvationMonitor(std::move(file), *new (memory) LivenessRecord));
+  const pid_t switch_pid = getpid();
+  monitor->pid_ = fork();
+  if (monitor->pid_ < 0) return MakeErrnoError("cannot start the starvation monitor");
+  if (monitor->pid_ > 0) return monitor;
+  RunMonitor(switch_pid, monitor->record_, fleet, config, datagram_key);
+}
+
+void StarvationMonitor::RunIfRestarted(const Fleet& fleet, const SwitchConfig& config,
+                                       const std::string& datagram_key) {
+  const char* pid_text = secure_getenv(kSwitchPidVariable);
+  if (pid_text == nullptr) return;
+  pid_t switch_pid = 0;
+  void* memory = MapRecord(STDIN_FILENO);
+  if (memory == MAP_FAILED || !absl::SimpleAtoi(pid_text, &switch_pid)) _exit(EXIT_FAILURE);
+  RunMonitor(switch_pid, *static_cast<LivenessRecord*>(memory), fleet, config, datagram_key);
+}
+
+void StarvationMonitor::RestartIfEnded(char** argv) {
+  if (pid_ > 0 && waitpid(pid_, nullptr, WNOHANG) == 0) return;
+  spdlog::warn("the starvation monitor has ended; restarting it");
+  std::string variable = fmt::format("{}={}", kSwitchPidVariable, getpid());
+  std::vector<char*> environment = {variable.data()};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  environment.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  if (posix_spawn_file_actions_adddup2(&actions, record_file_.get(), STDIN_FILENO) != 0 ||
+      posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1) != 0 ||
+      posix_spawn(&pid_, "/proc/self/exe", &actions, nullptr, argv, environment.data()) != 0) {
+    pid_ = -1;
+  }
+  posix_spawn_file_actions_destroy(&actions);
 }
 
 StarvationMonitor::~StarvationMonitor() {

@@ -11,6 +11,7 @@
 #include <memory>
 #include <string>
 
+#include "base/file.h"
 #include "fleet/fleet_file.h"
 #include "switch/liveness_record.h"
 
@@ -22,15 +23,25 @@ class StarvationMonitor {
   static absl::StatusOr<std::unique_ptr<StarvationMonitor>> Start(const Fleet& fleet,
                                                                   const SwitchConfig& config,
                                                                   const std::string& datagram_key);
+  // Returns unless RestartIfEnded has started this process, which then becomes the monitor.
+  static void RunIfRestarted(const Fleet& fleet, const SwitchConfig& config,
+                             const std::string& datagram_key);
   ~StarvationMonitor();
   StarvationMonitor(const StarvationMonitor&) = delete;
   StarvationMonitor& operator=(const StarvationMonitor&) = delete;
 
   LivenessRecord& record() { return record_; }
 
- private:
-  explicit StarvationMonitor(LivenessRecord& record) : record_(record) {}
+  // Replaces a monitor that has ended. A process with several threads cannot fork safely, so this
+  // executes the program again with `argv`, its own arguments. Only on the thread that called
+  // Start.
+  void RestartIfEnded(char** argv);
 
+ private:
+  StarvationMonitor(FileDescriptor record_file, LivenessRecord& record)
+      : record_file_(std::move(record_file)), record_(record) {}
+
+  FileDescriptor record_file_;
   LivenessRecord& record_;
   pid_t pid_ = -1;
 };

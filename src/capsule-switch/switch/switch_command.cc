@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
 #include <csignal>
 #include <filesystem>
 
@@ -19,8 +20,18 @@
 namespace capsule::control {
 namespace {
 
+void SuperviseMonitor(asio::steady_timer& timer, StarvationMonitor& monitor, char** argv) {
+  constexpr Duration kCheckInterval = std::chrono::seconds(1);
+  timer.expires_after(kCheckInterval);
+  timer.async_wait([&timer, &monitor, argv](const std::error_code& error) {
+    if (error) return;
+    monitor.RestartIfEnded(argv);
+    SuperviseMonitor(timer, monitor, argv);
+  });
+}
+
 absl::Status RunSwitch(const std::filesystem::path& fleet_path, SwitchNode::Options options,
-                       const DeviceFactory& open_device) {
+                       const DeviceFactory& open_device, char** argv) {
   asio::io_context io_context(1);
   asio::signal_set signals(io_context, SIGINT, SIGTERM);
   signals.async_wait([&](const std::error_code& /*error*/, int signal_number) {
@@ -31,6 +42,7 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path, SwitchNode::Opti
   CAPSULE_ASSIGN_OR_RETURN(const SwitchConfig config, fleet.FindSwitch(options.switch_id));
   CAPSULE_ASSIGN_OR_RETURN(const NodeSecrets secrets,
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kSwitch));
+  StarvationMonitor::RunIfRestarted(fleet, config, secrets.datagram_key);
   CAPSULE_ASSIGN_OR_RETURN(const auto monitor,
                            StarvationMonitor::Start(fleet, config, secrets.datagram_key));
   options.liveness_record = &monitor->record();
@@ -45,6 +57,8 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path, SwitchNode::Opti
   CAPSULE_ASSIGN_OR_RETURN(const auto node, SwitchNode::Start(io_context, options, secrets));
   spdlog::info("incarnation {:x} receives capsules at {}", node->incarnation(),
                node->data_address().ToString());
+  asio::steady_timer monitor_timer(io_context);
+  SuperviseMonitor(monitor_timer, *monitor, argv);
   io_context.run();
   return absl::OkStatus();
 }
@@ -87,7 +101,7 @@ int RunSwitchCommand(CLI::App& app, int argc, char** argv, const DeviceFactory& 
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));
   const absl::Status status = reports_exit ? ReportExit(fleet_path, options.switch_id)
-                                           : RunSwitch(fleet_path, options, open_device);
+                                           : RunSwitch(fleet_path, options, open_device, argv);
   if (!status.ok()) spdlog::error("{}", GetMessage(status));
   return status.ok() ? 0 : 1;
 }

@@ -42,6 +42,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                            dataplane::PacketThread::Start(options.packet_thread));
   std::unique_ptr<SwitchNode> node(
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
+  node->liveness_record_ = options.liveness_record;
   node->core_.SetYieldFunction(YieldPeriodically);
   node->certificate_expiry_unix_s_ = secrets.tls.expiry_unix_s;
   CAPSULE_ASSIGN_OR_RETURN(
@@ -82,6 +83,8 @@ SwitchNode::~SwitchNode() {
 }
 
 void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
+  if (message.has_probe() && liveness_record_ != nullptr)
+    liveness_record_->AddProberAddress(sender);
   if (core_.liveness().HandleMessage(Clock::now(), sender, message)) return;
   is_configure_new_ |= message.has_configure();
   const bool has_membership = message.configure().has_membership();

@@ -66,6 +66,7 @@ class SwitchNode {
   std::unique_ptr<MessageBus> bus_;
   std::unique_ptr<dataplane::PacketThread> packet_thread_;
   SwitchCore core_;
+  LivenessRecord* liveness_record_ = nullptr;
   LivenessThread liveness_thread_;
   asio::posix::stream_descriptor finished_job_event_;
   PollTimer timer_;
