@@ -22,5 +22,4 @@ A source that is up keeps its contents, so the wait for one whose destination ha
 
 ## Cost
 
-Contents that had reached a destination which cannot report are given up. Until it gets a command, that switch can answer
-capsules of the lost epoch from clients that ignore the notice.
+Contents that had reached a destination which cannot report are given up. A datagram stops that switch (B267).

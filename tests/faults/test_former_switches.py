@@ -3,11 +3,11 @@
 import itertools
 import time
 
+import pytest
 from harness import (
     INCREMENT,
     add_filter_rules,
     check_promise,
-    known_bug,
     poll_until,
     start_fleet,
     wait_until,
@@ -36,16 +36,16 @@ def test_stopped_former_switch_costs_a_rotation_no_capsule():
     assert rotation.wait_for_result().ok
 
 
-def start_unreported_move():
-    """Switch 1 hands an allocation over to switch 2, and neither can report that."""
-    fleet = start_fleet(8)
+def start_unreported_move(cell_count=1, destination_id=2):
+    """Switch 1 hands an allocation over to `destination_id`, and neither can report that."""
+    fleet = start_fleet(8, cell_count)
     api, client, channel = fleet.connect_api(), fleet.connect_client(), capsule.Channel(timeout=10)
     allocation = client.create_allocation([capsule.Table(1)])
     client.move_allocation(allocation, 1)
     source_version = channel.call(allocation, INCREMENT).version
-    source_ip, destination_ip = fleet.get_ip("s1"), fleet.get_ip("s2")
+    source_ip, destination_ip = fleet.get_ip("s1"), fleet.get_ip(f"s{destination_id}")
     add_filter_rules(f"ip saddr {source_ip} ip daddr {destination_ip} ip protocol tcp drop")
-    move = api.start_call("MoveAllocation", allocation_id=allocation.id, switch_id=2)
+    move = api.start_call("MoveAllocation", allocation_id=allocation.id, switch_id=destination_id)
     wait_until(lambda: api.get_state(allocation.id) == "MOVING")
     # Both switches get their placements.
     time.sleep(0.5)
@@ -71,9 +71,9 @@ def test_loss_of_a_destination_is_declared_while_the_source_only_sends_heartbeat
     assert move.wait_for_result().code == "ABORTED"
 
 
-@known_bug("B267")
-def test_destination_without_commands_stops_serving_a_lost_epoch():
-    fleet, api, allocation, _ = start_unreported_move()
+@pytest.mark.parametrize(("cell_count", "destination_id"), [(1, 2), (2, 5)])
+def test_destination_without_commands_stops_serving_a_lost_epoch(cell_count, destination_id):
+    fleet, api, allocation, _ = start_unreported_move(cell_count, destination_id)
     add_filter_rules(f"tcp sport {API_PORT} drop")
     fleet.kill("s1")
     time.sleep(4)

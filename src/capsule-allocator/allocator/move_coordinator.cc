@@ -36,6 +36,38 @@ void MoveCoordinator::Tick() {
   std::erase_if(progress_, [&](const auto& entry) { return !moving_ids.contains(entry.first); });
   for (const AllocationId id : moving_ids) state_.Wake(id);
   if (context_.now >= forwarding_check_time_) CheckForwardingRecords();
+  if (context_.now >= revocation_time_) RevokeLostEpochs();
+}
+
+void MoveCoordinator::RevokeLostEpochs() {
+  revocation_time_ = context_.now + kHeartbeatInterval;
+  const AllocationIndex& allocations = state_.allocations();
+  for (const AllocationId id : allocations.moving_ids()) {
+    const RecordPointer record = allocations.Find(id);
+    if (IsOwned(*record) && !record->has_primary() && record->move().has_peer())
+      RevokeLostEpoch(*record, record->move().peer());
+  }
+  for (const auto& [switch_id, host] : state_.switches()) {
+    for (const AllocationId id : allocations.GetSwitchUsage(switch_id).waiting_ids) {
+      const RecordPointer record = allocations.Find(id);
+      for (const proto::Residency& residency : record->revoked()) {
+        if (residency.host().switch_id() == switch_id && residency.may_serve() &&
+            state_.IsLive(residency)) {
+          RevokeLostEpoch(*record, residency.host());
+        }
+      }
+    }
+  }
+}
+
+void MoveCoordinator::RevokeLostEpoch(const Record& record, const proto::Peer& destination) {
+  if (record.epoch() <= 1 || !state_.IsCommitted(record.id())) return;
+  proto::NodeMessage message;
+  proto::EpochRevocation& revocation = *message.mutable_epoch_revocation();
+  revocation.set_incarnation(destination.incarnation());
+  revocation.set_allocation_id(record.id());
+  revocation.set_current_epoch(record.epoch());
+  context_.Send(destination.node_address(), std::move(message));
 }
 
 void MoveCoordinator::AdvanceMove(const Record& record) {

@@ -57,6 +57,9 @@ class MoveCoordinator {
   void Resume(Record record, const absl::Status& status);
   void HandleOwnershipReply(Record record, const proto::CellMessage& message);
   void CheckForwardingRecords();
+  // Sends an EpochRevocation to each destination that may still serve a lost epoch.
+  void RevokeLostEpochs();
+  void RevokeLostEpoch(const Record& record, const proto::Peer& destination);
 
   Context& context_;
   Ledger& ledger_;
@@ -64,6 +67,7 @@ class MoveCoordinator {
   RequestLog& requests_;
   Lifecycle& lifecycle_;
   std::map<AllocationId, Progress> progress_;
+  TimePoint revocation_time_;
   TimePoint forwarding_check_time_;
   AllocationId forwarding_cursor_ = 0;
 };

@@ -1,6 +1,7 @@
 # The control core, without I/O.
 capsule_add_library(capsule_switch
-  SOURCES allocation_driver.cc block_owners.cc conversions.cc effects.cc former_switches.cc
+  SOURCES allocation_driver.cc allocation_redirect.cc
+          block_owners.cc conversions.cc effects.cc former_switches.cc
           liveness.cc memory_commands.cc move_destination.cc move_source.cc removed_histories.cc
           snapshot_sender.cc snapshot_store.cc switch_core.cc
   DEPENDS capsule_membership capsule_memory capsule_requests)

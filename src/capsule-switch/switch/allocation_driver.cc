@@ -27,13 +27,6 @@ absl::Status MakeRejection(fmt::format_string<Arguments...> format, Arguments&&.
 
 }  // namespace
 
-void ConfirmRedirectUpdate(SwitchContext& context, Address recipient, proto::TransferAck request) {
-  request.set_confirms_redirect_update(true);
-  request.set_lease_request_ns(context.now.time_since_epoch() / std::chrono::nanoseconds(1));
-  request.mutable_redirect_update()->clear_access();
-  *context.effects.AddMessage(recipient).mutable_transfer_ack() = std::move(request);
-}
-
 AllocationDriver::AllocationDriver(SwitchContext& context, AllocationId allocation_id)
     : context_(context), former_switches_(context, allocation_id), memory_commands_(context) {
   status_.set_allocation_id(allocation_id);
@@ -84,6 +77,10 @@ void AllocationDriver::Remove() {
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
 
+void AllocationDriver::RevokeEpochsBelow(uint32_t current_epoch) {
+  min_receivable_epoch_ = std::max(min_receivable_epoch_, current_epoch);
+}
+
 void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
   if (destination_) destination_->HandleTransfer(chunk);
 }
@@ -97,61 +94,6 @@ void AllocationDriver::HandleTransferAck(Address sender, const proto::TransferAc
   } else if (source_) {
     source_->HandleAck(ack);
   }
-}
-
-void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::TransferAck& request) {
-  const proto::RedirectUpdate& update = request.redirect_update();
-  if (std::pair(update.epoch(), update.version()) <= std::pair(bounds_.epoch, bounds_.version)) {
-    // The allocation has since returned to this switch.
-    return ConfirmRedirectUpdate(context_, sender, request);
-  }
-  const std::tuple order(update.epoch(), update.version(), update.number());
-  // The end of a redirect may come from a predecessor of a failed switch.
-  if (update.has_access() && order < redirect_update_order_) return;
-  if (is_installed_ && bounds_.state != ServingState::kMoved) return;
-  if (update.has_access() && update.epoch() == bounds_.epoch) {
-    absl::StatusOr<pipeline::Access> access = ParseAccess(
-        update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
-    if (!access.ok()) return;
-    const bool is_desired_access =
-        desired_.ok() &&
-        update.access().SerializeAsString() == desired_->message.access().SerializeAsString();
-    redirect_access_ = is_desired_access
-                           ? desired_->access
-                           : std::make_shared<const pipeline::Access>(*std::move(access));
-  } else if (redirect_expiry_) {
-    redirect_access_ = nullptr;
-    redirect_expiry_ = context_.now;
-  } else if (is_installed_) {
-    return;
-  }
-  redirect_update_order_ = std::max(redirect_update_order_, order);
-  redirect_request_.emplace(sender, request);
-}
-
-void AllocationDriver::ApplyRedirectUpdate() {
-  // Until its removal, a sealed source takes its access from its own placement.
-  if (!redirect_request_ || (is_installed_ && bounds_.access != redirect_access_)) return;
-  auto& [sender, request] = *redirect_request_;
-  if (redirect_access_ && (is_installed_ || redirect_expiry_)) {
-    pipeline::Bounds bounds = bounds_;
-    bounds.access = redirect_access_;
-    if (request.has_lease_request_ns()) {
-      const TimePoint request_time(std::chrono::nanoseconds(request.lease_request_ns()));
-      bounds.forwarding_expiry =
-          std::max(bounds.forwarding_expiry, request_time + kForwardingLeaseDuration);
-    }
-    if (bounds.access != bounds_.access || bounds.forwarding_expiry != bounds_.forwarding_expiry)
-      return StartPublication(std::move(bounds));
-  }
-  ConfirmRedirectUpdate(context_, sender, std::move(request));
-  redirect_request_.reset();
-}
-
-void AllocationDriver::HandlePeerFailure(SwitchId switch_id) {
-  if (!redirect_expiry_ || switch_id != successor_id_) return;
-  redirect_expiry_ = context_.now;
-  former_switches_.ResumeUpdates();
 }
 
 void AllocationDriver::AwaitFormerSwitches() {
@@ -230,9 +172,10 @@ absl::StatusOr<Status::Phase> AllocationDriver::Reconcile() {
     source_.reset();
   if (source_ && desired.cancel_move()) source_->Cancel();
   if (destination_ && desired.cancel_move()) destination_->Cancel();
+  if (destination_ && desired.epoch() < min_receivable_epoch_) destination_->Cancel();
   if (UpdateBounds()) return Status::PHASE_WORKING;
 
-  if (bounds_.state == ServingState::kBusy) return ReconcileReceive();
+  if (bounds_.state == ServingState::kBusy && !HasReceivedLostEpoch()) return ReconcileReceive();
   CAPSULE_ASSIGN_OR_RETURN(const Phase phase, ReconcileLayout());
   return phase == Status::PHASE_SERVING && is_sending ? ReconcileSend() : phase;
 }
@@ -244,6 +187,15 @@ bool AllocationDriver::IsReplacedByDesired() const {
   if (source_) return source_->IsSealed() && source_->move_version() < move_version;
   return destination_ && !destination_->HasContents() &&
          destination_->move_version() < move_version;
+}
+
+// False until the activation and the split of a growth are complete, so that the status stays that
+// of an activated destination, which its cell's leader waits for.
+bool AllocationDriver::HasReceivedLostEpoch() const {
+  return bounds_.epoch < min_receivable_epoch_ && destination_ &&
+         desired_->message.role() == Placement::ROLE_RECEIVE &&
+         destination_->state() == MoveDestination::State::kActivated &&
+         bounds_.activation == nullptr && bounds_.row_counts == memory::GetRowCounts(layout_);
 }
 
 // Requires that no job is outstanding.
@@ -366,6 +318,7 @@ bool AllocationDriver::UpdateBounds() {
   if (!is_rotation_waiting) bounds.access = desired_->access;
   bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
   bounds.state = source_ && source_->IsSealed() ? ServingState::kMoved : ServingState::kServing;
+  if (HasReceivedLostEpoch()) bounds.state = ServingState::kBusy;
   bounds.activation = nullptr;
   bounds.handover_receiver = nullptr;
   if (destination_ && destination_->state() != MoveDestination::State::kActivated) {

@@ -42,6 +42,12 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
         ConfirmRedirectUpdate(context_, sender, message.transfer_ack());
       }
       return;
+    case proto::NodeMessage::kEpochRevocation:
+      if (message.epoch_revocation().incarnation() != context_.incarnation) return;
+      if (AllocationDriver* driver = ActivateDriver(message.epoch_revocation().allocation_id())) {
+        driver->RevokeEpochsBelow(message.epoch_revocation().current_epoch());
+      }
+      return;
     case proto::NodeMessage::kMemoryCommand:
       return HandleMemoryCommand(sender, std::move(*message.mutable_memory_command()));
     case proto::NodeMessage::kInspect:

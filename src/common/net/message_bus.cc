@@ -41,6 +41,7 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kLeaseGrant:
     case NodeMessage::kProbeRequest:
     case NodeMessage::kExitReport:
+    case NodeMessage::kEpochRevocation:
       return {.datagram = true};
     case NodeMessage::kTransfer:
     case NodeMessage::kTransferAck:
