@@ -54,10 +54,9 @@ class EndpointWindow {
     const double factor =
         std::max(1.0 * target / std::max(round_trip, Duration(1)),
                  was_queued || has_seen_queue_ ? 0 : kMinGrowthFactorWithoutQueue);
-    const double size = std::min(
-        served_count * factor,
-        std::max<double>(kInitialSize,
-                         std::max<double>(entry.in_flight_count, served_count) * kMaxGrowthFactor));
+    const double size =
+        std::min(served_count * factor,
+                 std::max<double>(kInitialSize, entry.in_flight_count * kMaxGrowthFactor));
     size_ = factor < 1 ? std::max<uint32_t>(size, 1) : std::max<uint32_t>(std::ceil(size), size_);
   }
 
