@@ -5,7 +5,6 @@
 #include <set>
 
 #include "client/congestion_window.h"
-#include "client/endpoint_window.h"
 #include "client/forward_filter.h"
 #include "client/retransmission_timer.h"
 
@@ -70,48 +69,6 @@ TEST(CongestionWindowTest, StopsGrowingWhileThePathHasAQueue) {
   EXPECT_EQ(window.size(), CongestionWindow::kMaxSizeWithQueue);
   for (int count = 0; count < 3000; ++count) window.RecordDelivery(/*is_limiting=*/true, 1ms);
   EXPECT_EQ(window.size(), CongestionWindow::kMaxSize);
-}
-
-// Fills `window`, and answers `concurrency` forwards in each `latency`, the newest first. Returns
-// the longest round trip. The timeout is 1 s.
-Duration RunEndpointRound(EndpointWindow& window, uint32_t concurrency, Duration latency) {
-  std::vector<EndpointWindow::Entry> entries;
-  while (window.HasRoom()) entries.push_back(window.AddForward());
-  Duration round_trip{};
-  for (uint32_t count = 0; !entries.empty(); ++count, entries.pop_back()) {
-    round_trip = latency * (1 + count / concurrency);
-    window.RecordReply(entries.back(), round_trip, /*is_deferred=*/concurrency > 1, 1s);
-    window.RemoveForward();
-  }
-  return round_trip;
-}
-
-TEST(EndpointWindowTest, KeepsTheQueueOfASlowEndpointBelowTheTimeout) {
-  for (const auto& [concurrency, latency] : {std::pair(1U, 5ms), {16, 50ms}, {100, 300ms}}) {
-    EndpointWindow window;
-    for (int round = 0; round < 20; ++round) {
-      EXPECT_LT(RunEndpointRound(window, concurrency, latency), 1s);
-    }
-    EXPECT_GT(window.size(), concurrency);
-  }
-}
-
-TEST(EndpointWindowTest, AtLeastDoublesForAnEndpointWithoutAQueue) {
-  for (const Duration latency : {1ms, 300ms, 900ms}) {
-    EndpointWindow window;
-    for (int round = 0; round < 4; ++round) RunEndpointRound(window, UINT32_MAX, latency);
-    EXPECT_GE(window.size(), EndpointWindow::kInitialSize << 4);
-  }
-}
-
-TEST(EndpointWindowTest, HasNoLimitWhileTheEndpointAnswersNothing) {
-  EndpointWindow window;
-  const EndpointWindow::Entry first = window.AddForward();
-  while (window.HasRoom()) window.AddForward();
-  window.RecordTimeout(first);
-  EXPECT_TRUE(window.HasRoom());
-  window.RecordReply(first, 5ms, /*is_deferred=*/false, 1s);
-  EXPECT_FALSE(window.HasRoom());
 }
 
 // The switch's clock is an hour ahead of the endpoint's.

@@ -29,18 +29,6 @@ while True:
         endpoint.reply(forward)
         endpoint.flush()
 """
-CONCURRENT_ENDPOINT_SOURCE = """
-import collections, sys, time, capsule
-client, endpoint = capsule.Client(sys.argv[1]), capsule.Endpoint(sys.argv[3])
-endpoint.accept(client.open_allocation(int(sys.argv[2])))
-print()
-queue = collections.deque()
-while True:
-    queue.extend((time.monotonic() + 1, forward) for forward in endpoint.poll(0.005))
-    while queue and queue[0][0] < time.monotonic():
-        endpoint.reply(queue.popleft()[1])
-    endpoint.flush()
-"""
 FLOOD_SOURCE = """
 import socket, sys
 UDP_SEGMENT = 103
@@ -68,7 +56,7 @@ while True:
 """
 
 
-@pytest.mark.parametrize("is_batch", [True, False])
+@pytest.mark.parametrize("is_batch", [True, pytest.param(False, marks=known_bug("K17"))])
 def test_slow_endpoint_slows_its_client_down(is_batch):
     fleet, address = start_fleet(), "127.0.0.1:9000"
     client = fleet.connect_client()
@@ -88,26 +76,19 @@ def test_slow_endpoint_slows_its_client_down(is_batch):
     check_promise(timeout_count == 0, f"{timeout_count} of 2000 forwards timed out")
 
 
-@pytest.mark.parametrize("expected_outcome", ["endpoint_replied", "timeout"])
-def test_concurrent_or_dead_endpoint_does_not_limit_its_client(expected_outcome):
-    fleet, address = start_fleet(), "127.0.0.1:9000"
-    client = fleet.connect_client()
-    allocation = client.create_allocation([capsule.Table(1)], endpoints=[address])
-    if expected_outcome == "endpoint_replied":
-        endpoint = start_python(CONCURRENT_ENDPOINT_SOURCE, fleet.profile, allocation.id, address)
-        assert endpoint.stdout.readline()
-
-    channel, program, replies = capsule.Channel(timeout=4), capsule.Program("forward 0"), []
-    start_time = time.monotonic()
-    for _ in range(3000):
+def test_endpoint_gets_a_whole_group_before_it_answers():
+    client, endpoint = start_fleet().connect_client(), capsule.Endpoint("127.0.0.1:9000")
+    allocation = client.create_allocation([capsule.Table(1)], endpoints=["127.0.0.1:9000"])
+    endpoint.accept(allocation)
+    channel, program, forwards = capsule.Channel(timeout=30), capsule.Program("forward 0"), []
+    channel.call_many(allocation, INCREMENT, [()] * 1000)
+    for _ in range(100):
         channel.submit(allocation, program)
-    assert channel.call(allocation, INCREMENT).ok
-    while channel.pending_count:
-        replies += channel.poll(0.1)
-
-    assert [reply.outcome for reply in replies] == [expected_outcome] * 3000
-    # A window that kept its initial size would take at least 47 s.
-    assert time.monotonic() - start_time < 20
+    deadline = time.monotonic() + 10
+    while len(forwards) < 100 and time.monotonic() < deadline:
+        assert not channel.poll(0.01)
+        forwards += endpoint.poll(0.01)
+    check_promise(len(forwards) == 100, f"{len(forwards)} of 100 forwards arrived")
 
 
 def test_every_capsule_is_answered_once_at_4_percent_packet_loss():

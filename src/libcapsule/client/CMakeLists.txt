@@ -3,7 +3,7 @@ capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
           channel_refusal.cc channel_retransmit.cc channel_send.cc completion.cc endpoint.cc
           endpoint_receive.cc forward_filter.cc parked_capsules.cc prober.cc
-          channel_bypass.cc channel_endpoint.cc route.cc
+          channel_bypass.cc route.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client

@@ -10,7 +10,6 @@
 #include "base/timing.h"
 #include "capsule/outcome.h"
 #include "capsule/program.h"
-#include "client/endpoint_queue.h"
 #include "client/route.h"
 
 namespace capsule::client {
@@ -50,7 +49,6 @@ struct SlotExtension {
   std::array<Word, kMaxArgumentWords> arguments;
   uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
-  LimitedForward forward;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.

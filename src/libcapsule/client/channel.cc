@@ -54,7 +54,6 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
   // Before the timers, so that a stalled caller does not time out replies that are in the socket.
   ReceiveReplies(now);
   if (next_timer_deadline_ <= now) RunTimers(now);
-  if (has_admitted_capsules_) DispatchAdmittedCapsules();
   last_poll_time_ = now;
   SendBatches(now, now);
 }

@@ -1,6 +1,6 @@
 // The state of a Channel. channel_send.cc submits and sends, channel_receive.cc handles replies,
-// channel_refusal.cc the answers that complete nothing, channel_retransmit.cc silence,
-// channel_bypass.cc the capsules that skip the switch, and channel_endpoint.cc slow endpoints.
+// channel_refusal.cc the answers that complete nothing, channel_retransmit.cc silence, and
+// channel_bypass.cc the capsules that skip the switch.
 //
 // A capsule is in a batch, then in a SentDatagram, and then completed or, after a refusal, parked.
 // Each stay in a SentDatagram is an attempt. A retransmission repeats the datagram's sender ID and
@@ -42,11 +42,9 @@ class alignas(64) Channel::Impl {
   Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket);
 
   // Whether a capsule for `route` must be refused.
-  bool IsFull(const client::Route& route, const Program& program, const Request& request) {
+  bool IsFull(const client::Route& route) {
     return (slots_.used_count() > options_.max_pending / 2 && IsPendingLimitReached(route)) ||
-           (blocked_count_ > 0 && IsBatchFull(route)) ||
-           (blocked_endpoint_count_ > 0 && MayWaitForEndpoint(request) &&
-            IsEndpointQueueFull(route, program));
+           (blocked_count_ > 0 && IsBatchFull(route));
   }
   // Returns the index of the slot.
   uint32_t Submit(client::Route& route, const Program& program, const Request& request);
@@ -54,10 +52,7 @@ class alignas(64) Channel::Impl {
   std::span<const Completion> Poll(Duration timeout);
   Completion Call(client::Route& route, const Program& program, const Request& request);
   // May be early. TimePoint::max() when there is none.
-  TimePoint GetNextDeadline() const {
-    return has_admitted_capsules_ ? TimePoint()
-                                  : std::min(next_batch_deadline_, next_timer_deadline_);
-  }
+  TimePoint GetNextDeadline() const { return std::min(next_batch_deadline_, next_timer_deadline_); }
 
   bool IsInherited() const { return owner_.IsInherited(); }
   // All that a forked child uses. The rest is the parent's, and may be in the middle of a change.
@@ -105,7 +100,6 @@ class alignas(64) Channel::Impl {
 
   // channel_send.cc
 
-  bool HasOnlyReservedSlots() const;
   // A switch that does not answer gets no slot beyond half of max_pending.
   bool IsPendingLimitReached(const client::Route& route);
   bool IsBatchFull(const client::Route& route);
@@ -217,25 +211,6 @@ class alignas(64) Channel::Impl {
     return bypass_->unsent_count > 0 ? TimePoint() : bypass_->check_time;
   }
 
-  // channel_endpoint.cc
-
-  static bool MayWaitForEndpoint(const Request& request) {
-    return request.expect_reply && !request.trace && request.bypass == Bypass::kNever;
-  }
-  bool IsInEndpointWindow(const CapsuleSlot& slot) const {
-    return slot.progress.has_extension && extensions_[slot.arguments[0]].forward.queue != nullptr;
-  }
-  bool IsEndpointQueueFull(const client::Route& route, const Program& program);
-  // Returns false if the capsule must wait. Its timeout has not started then.
-  bool EnterEndpointWindow(uint32_t slot_index, Word endpoint_index, const Request& request);
-  void RecordEndpointReply(const client::LimitedForward& forward, TimePoint start_time,
-                           uint8_t flags, TimePoint now);
-  // For a reply that no capsule awaits.
-  void HandleLateEndpointReply(uint64_t request_id, uint8_t flags, TimePoint now);
-  // Requires IsInEndpointWindow(slot). It may admit waiting capsules.
-  void LeaveEndpointWindow(const CapsuleSlot& slot, bool has_reply);
-  void DispatchAdmittedCapsules();
-
   // channel_retransmit.cc
 
   void RunTimers(TimePoint now);
@@ -276,16 +251,12 @@ class alignas(64) Channel::Impl {
   // delivered_completions_ has been used more recently than completions_.
   bool has_delivered_ = false;
   bool has_retained_replies_ = false;
-  // Whether endpoints_->admitted_slot_indexes has any.
-  bool has_admitted_capsules_ = false;
 
   const ChannelOptions options_;
   // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
   uint32_t last_generation_ = 0;
-  // The endpoints for whose window a capsule waits.
-  uint32_t blocked_endpoint_count_ = 0;
   // TimePoint::max() until a capsule has been sent without awaiting a reply.
   TimePoint one_way_check_time_ = TimePoint::max();
   // Null until then.
@@ -302,8 +273,6 @@ class alignas(64) Channel::Impl {
   client::SentDatagrams sent_;
   // Null until a capsule bypasses its switch.
   std::unique_ptr<client::BypassQueue> bypass_;
-  // Null until a capsule enters an endpoint's window.
-  std::unique_ptr<client::EndpointQueues> endpoints_;
   client::ParkedCapsules parked_;
   client::ReplyArena arena_;
   client::DestinationTable destinations_;

@@ -32,7 +32,6 @@ inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const Capsu
 
 void Channel::Impl::CompleteWithoutReply(uint32_t slot_index, Outcome outcome) {
   const CapsuleSlot& slot = slots_[slot_index];
-  if (IsInEndpointWindow(slot)) LeaveEndpointWindow(slot, /*has_reply=*/false);
   // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
   const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
   Completion& completion = AddCompletion(slot_index, slot);
@@ -107,8 +106,6 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
     }
     if (one_way_samples_ != nullptr && !WasExecuted(header.status))
       HandleOneWayRefusal(reply, source);
-    if (endpoints_ != nullptr && (header.flags & wire::kEndpointFlag) != 0)
-      HandleLateEndpointReply(request_id, header.flags, now);
     if (header.request_id == suspected_loss_.request_id && now < suspected_loss_.expiry_time &&
         (header.flags & wire::kResentFlag) == 0) {
       suspected_loss_.destination->window = suspected_loss_.earlier_window;
@@ -143,11 +140,6 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   if (!parked_.IsEmpty()) [[unlikely]] {
     parked_.Release(*slot.route);
     ScheduleTimers(parked_.GetNextDeadline());
-  }
-  if (IsInEndpointWindow(slot)) {
-    RecordEndpointReply(extensions_[slot.arguments[0]].forward, slot.start_time.Expand(now),
-                        header.flags, now);
-    LeaveEndpointWindow(slot, /*has_reply=*/true);
   }
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted

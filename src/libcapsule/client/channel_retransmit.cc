@@ -47,9 +47,6 @@ void Channel::Impl::RunTimers(TimePoint now) {
     if (destination->is_blocked && GetSilenceDeadline(*destination) <= now) {
       ParkBlockedCapsules(*destination, limit, now);
     }
-    if (destination->is_blocked && destination->GetFreeWindow() > 0) {
-      SetBatchDeadline(*destination, TimePoint());
-    }
     if (destination->is_blocked) deadline = std::min(deadline, GetSilenceDeadline(*destination));
     destination->is_timed =
         destination->is_blocked || destination->first_on_time != client::kNoDatagram;

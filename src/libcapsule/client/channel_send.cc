@@ -20,8 +20,6 @@ constexpr uint32_t kMinBlockedBatchSize = 256;
 // In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
 // nothing, so the window alone would grow until the ring overflows to UDP.
 constexpr uint32_t kMaxRingBacklog = 2;
-// Nothing signals the end of that backlog, and a slow endpoint's next reply may be far off.
-constexpr Duration kRingBacklogCheckInterval = std::chrono::milliseconds(1);
 // This fraction of max_pending is for switches with few datagrams in flight.
 constexpr uint32_t kReservedSlotDivisor = 16;
 
@@ -75,12 +73,6 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
       return slot_index;
     }
   }
-  if (MayWaitForEndpoint(request)) {
-    const std::optional<Word> endpoint_index = client::FindOnlyEndpoint(program);
-    if (endpoint_index && !EnterEndpointWindow(slot_index, *endpoint_index, request)) {
-      return slot_index;
-    }
-  }
   const Word address = route.GetUsableAddress();
   if (address == 0) [[unlikely]] {
     Dispatch(slot_index);
@@ -104,7 +96,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   if (impl_->IsInherited()) [[unlikely]] {
     return impl_->SubmitInChild(request);
   }
-  if (impl_->IsFull(*allocation.route_, program, request)) return false;
+  if (impl_->IsFull(*allocation.route_)) return false;
   impl_->Submit(*allocation.route_, program, request);
   return true;
 }
@@ -115,10 +107,6 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   return true;
 }
 
-bool Channel::Impl::HasOnlyReservedSlots() const {
-  return options_.max_pending - slots_.used_count() <= options_.max_pending / kReservedSlotDivisor;
-}
-
 [[gnu::noinline]] bool Channel::Impl::IsPendingLimitReached(const client::Route& route) {
   const Word address = route.GetUsableAddress();
   if (slots_.used_count() >= options_.max_pending || !route.IsSwitchAvailable()) return true;
@@ -126,7 +114,7 @@ bool Channel::Impl::HasOnlyReservedSlots() const {
   if (destination == nullptr || destination->in_flight_count == 0) return false;
   const bool is_window_full = destination->GetFreeWindow() == 0;
   // A burst could otherwise take every slot before the silence is noticed.
-  if (HasOnlyReservedSlots()) {
+  if (options_.max_pending - slots_.used_count() <= options_.max_pending / kReservedSlotDivisor) {
     return is_window_full || destination->in_flight_count >=
                                  static_cast<uint32_t>(client::CongestionWindow::kInitialSize);
   }
@@ -270,8 +258,6 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
 [[gnu::noinline]] void Channel::Impl::SetBlocked(Destination& destination, bool is_blocked,
                                                  TimePoint now) {
   if (is_blocked) ScheduleTimers(destination, GetSilenceDeadline(destination));
-  if (is_blocked && destination.GetFreeWindow() > 0)
-    ScheduleTimers(now + kRingBacklogCheckInterval);
   if (is_blocked != std::exchange(destination.is_blocked, is_blocked)) {
     blocked_count_ += is_blocked ? 1 : -1;
     destination.max_batch_size = UINT32_MAX;

@@ -1,0 +1,75 @@
+"""Faults of one link or one middlebox between healthy nodes."""
+
+import time
+
+from harness import (
+    add_filter_rules,
+    check_promise,
+    known_bug,
+    start_fleet,
+    start_python,
+    wait_until,
+)
+from harness.network import add_nft_rules, clear_filter_rules
+from harness.store import run_etcdctl
+
+import capsule
+
+PROXY_IP = "127.77.3.1"
+PROXY_SOURCE = """
+import asyncio, socket, struct, sys
+SO_ORIGINAL_DST = 80
+async def copy_stream(reader, writer):
+    while data := await reader.read(65536):
+        writer.write(data)
+    writer.close()
+async def relay_connection(reader, writer):
+    destination = writer.get_extra_info("socket").getsockopt(socket.SOL_IP, SO_ORIGINAL_DST, 16)
+    port, ip = struct.unpack("!2xH4s8x", destination)
+    peer = await asyncio.open_connection(socket.inet_ntoa(ip), port, local_addr=(sys.argv[1], 0))
+    await asyncio.gather(copy_stream(reader, peer[1]), copy_stream(peer[0], writer))
+async def run_proxy():
+    await (await asyncio.start_server(relay_connection, sys.argv[1], 9000)).serve_forever()
+asyncio.run(run_proxy())
+"""
+
+
+@known_bug("B271", is_deterministic=False)
+def test_stopped_proxy_and_rejecting_firewall_cost_no_state():
+    allocators, switches = "127.77.1.0/24", "127.77.2.0/24"
+    proxy = start_python(PROXY_SOURCE, PROXY_IP)
+    rule = f"ip saddr {allocators} ip daddr {switches} ip protocol tcp dnat to {PROXY_IP}:9000"
+    add_nft_rules("proxy", "type nat hook output priority -100", [rule])
+    client = start_fleet(6).connect_client(timeout=60)
+    for _ in range(12):
+        client.create_allocation([capsule.Table(1)])
+
+    proxy.kill()
+    add_filter_rules(
+        f"ip saddr {allocators} ip daddr {switches} reject",
+        f"ip saddr {switches} ip daddr {allocators} reject",
+    )
+    time.sleep(3)
+    start_python(PROXY_SOURCE, PROXY_IP)
+    clear_filter_rules()
+
+    epochs = [allocation.epoch for allocation in client.list_allocations()]
+    check_promise(epochs == [1] * 12, f"the epochs are {epochs}")
+
+
+@known_bug("B276", is_deterministic=False)
+def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
+    fleet = start_fleet(3)
+    fleet.create_tenant("acme")
+
+    def is_etcd_leader(node):
+        status = run_etcdctl(fleet, node, "endpoint", "status")[0]["Status"]
+        return status.get("leader") == status["header"]["member_id"]
+
+    leader = wait_until(lambda: next(filter(is_etcd_leader, fleet.allocators), None))
+    follower = next(node for node in fleet.allocators if node != leader)
+    fleet.partition([follower], [leader])
+    time.sleep(3)
+
+    result = fleet.connect_api(follower).try_call("GetTenant", timeout_s=4, name="acme")
+    check_promise(result.ok, f"the call returned {result}")
