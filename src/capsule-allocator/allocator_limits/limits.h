@@ -54,8 +54,6 @@ inline constexpr Duration kUsageWriteDelay = std::chrono::seconds(5);
 inline constexpr Duration kQuorumTimeout = std::chrono::milliseconds(500);
 // A switch stays out of the voters for this long after each attempt to remove it.
 inline constexpr Duration kVoterRetirementDuration = std::chrono::seconds(2);
-// Draining switches vote if there would be fewer voters without them. Two tolerate one crash.
-inline constexpr size_t kMinVoterCount = 2;
 
 // ---- Switch failures ----
 // These share the 2 s within which tenants must hear of a loss with one allocator failover; see
