@@ -1,5 +1,6 @@
 """Faults of one link or one middlebox between healthy nodes."""
 
+import os
 import time
 
 from harness import (
@@ -73,3 +74,28 @@ def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
 
     result = fleet.connect_api(follower).try_call("GetTenant", timeout_s=4, name="acme")
     check_promise(result.ok, f"the call returned {result}")
+
+
+@known_bug("B275", is_deterministic=False)
+def test_first_switch_relays_replies_although_the_third_renews_no_lease():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet, endpoint = start_fleet(6), capsule.Endpoint("127.0.0.1:9000")
+    client, channel = fleet.connect_client(), capsule.Channel(timeout=4)
+    allocation = client.create_allocation([capsule.Table(1)], endpoints=["127.0.0.1:9000"])
+    endpoint.accept(allocation)
+    first_id = allocation.info.switch_id
+    second_id, third_id = first_id % 6 + 1, (first_id + 1) % 6 + 1
+    # As behind a NAT, replies reach the client only through a switch.
+    add_filter_rules("udp sport 9000 udp dport != 7410 drop")
+    # Like a switch of 0.2.0, the third one sends the first nothing.
+    fleet.partition([f"s{first_id}"], [f"s{third_id}"])
+    channel.submit(allocation, capsule.Program("forward 0"))
+    (forward,) = wait_until(lambda: channel.poll(0.01) or endpoint.poll(0.01))
+
+    client.move_allocation(allocation, second_id)
+    client.move_allocation(allocation, third_id)
+    time.sleep(1)
+    endpoint.reply(forward)
+    endpoint.flush()
+    (reply,) = wait_until(lambda: endpoint.poll(0.01) or channel.poll(0.01))
+    check_promise(reply.ok, f"the outcome is {reply.outcome}")
