@@ -1,0 +1,213 @@
+// The part of Leader that answers requests or passes them on.
+#include <utility>
+
+#include "allocator/leader.h"
+#include "allocator/queries.h"
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Request = proto::CellRequest;
+
+// How long a cell lacks a quorum before it refuses a change. A create outlasts a pause of the
+// switches. Other changes also outlast the term of a leader whose own link has failed.
+constexpr Duration kCreateRefusalDelay = kSilenceTimeout - kSuspicionTimeout;
+constexpr Duration kChangeRefusalDelay = 2 * kIsolationTimeout;
+
+bool RequiresOperator(const Request& request) {
+  return request.has_change_switch() || request.has_status() || request.has_verify() ||
+         request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
+         request.has_report_barrier() || request.has_announce_switch() ||
+         request.has_recovery_step();
+}
+
+bool IsRemoval(const Request& request) {
+  return request.change_switch().action() == proto::ChangeSwitchRequest::ACTION_REMOVE;
+}
+
+bool IsForcedRemoval(const Request& request) {
+  return IsRemoval(request) && request.change_switch().force();
+}
+
+bool IsAllowedBeforeConfirmation(const Request& request) {
+  return request.has_status() || request.recovery_step().halt_only() ||
+         request.has_announce_switch() || IsForcedRemoval(request);
+}
+
+}  // namespace
+
+std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Request request) {
+  if (!request.is_operator() && (RequiresOperator(request) || !request.has_tenant())) {
+    return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
+  }
+  if (detector_.IsWaiting() && !IsAllowedBeforeConfirmation(request)) {
+    const bool is_final = request.fails_while_waiting() && detector_.IsIsolated();
+    return MakeResponse(absl::Status(
+        is_final ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kUnavailable,
+        "the switches have not confirmed the store since its cold start; see `capsule status`"));
+  }
+  // The ledger of a halted cell lacks acknowledged changes.
+  if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
+    return MakeResponse(DescribeHalt());
+  }
+  if ((request.has_list() || request.has_get()) && !monitor_.HasCaughtUp()) {
+    return MakeResponse(
+        absl::UnavailableError("the new leader is waiting for its switches; retry"));
+  }
+  if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
+  if (request.authorizes_memory_command()) {
+    const absl::Status status = state_.policies().AuthorizeChange(request);
+    if (!status.ok()) return MakeResponse(status);
+  }
+  if (request.authorizes_memory_command() || request.get().renews_ttl()) {
+    maintenance_.RenewTtl(request.get().allocation_id());
+  }
+  if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
+  if (request.has_get()) return GetAllocation(state_, request);
+  if (request.has_status()) return DescribeCell(request);
+  if (request.has_cancel()) return scheduler_.Cancel(request);
+  if (request.has_usage()) {
+    usage_.Respond(handle, request.tenant().id());
+    return std::nullopt;
+  }
+  if (request.has_verify()) {
+    verifier_.Start(handle);
+    return std::nullopt;
+  }
+  if (request.recovery_step().halt_only()) {
+    administration_.Halt(request.recovery_step());
+    return proto::CellResponse();
+  }
+  if (request.has_announce_switch()) {
+    administration_.RecordOtherSwitch(request.announce_switch());
+    return proto::CellResponse();
+  }
+  if (request.has_report_barrier()) {
+    ForwardTenantLogEntry(request);
+    if (LacksQuorum())
+      return MakeResponse(absl::FailedPreconditionError(barrier_.DescribeQuorumLoss()));
+    state_.StoreCell(state_.cell());
+    ledger_.RunAfterCommit([this, handle] { barrier_.Respond(handle, {}); });
+    return std::nullopt;
+  }
+  if (request.has_recover() || IsForcedRemoval(request)) barrier_.Exempt(handle);
+  if (request.has_tenant()) state_.policies().Observe(request);
+  if (request.has_apply_tenant()) {
+    ApplyTenantPolicy(handle, request);
+    return std::nullopt;
+  }
+  absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
+  if (!identity.ok()) return MakeResponse(identity.status());
+  if (requests_.Begin(handle, *identity,
+                      state_.allocations().Find(identity->allocation_id).get())) {
+    StartChange(*std::move(identity), std::move(request));
+  } else if (IsActive()) {
+    scheduler_.HandleCopy(*identity, request);
+  }
+  return std::nullopt;
+}
+
+void Leader::ForwardTenantLogEntry(const Request& request) {
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (std::ranges::count(request.tenant_log_addresses(), record.spec().node_address()) > 0) {
+      context_.Send(record.spec().node_address(), request.tenant_log_message());
+    }
+  }
+}
+
+void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
+  const uint32_t tenant_id = request.tenant().id();
+  if (request.apply_tenant().is_deleted()) {
+    state_.policies().Erase(tenant_id);
+    return ledger_.RespondAfterCommit(handle, {});
+  }
+  state_.policies().Store(tenant_id);
+  maintenance_.ApplyTenantPolicy(tenant_id);
+  // A halted cell sends nothing, and its recovery clears the switches.
+  if (request.apply_tenant().skips_confirmations() || state_.IsHalted()) {
+    return ledger_.RespondAfterCommit(handle, {});
+  }
+  policy_barrier_.RespondAfterConfirmations(handle, tenant_id);
+}
+
+void Leader::StartChange(RequestIdentity identity, Request request) {
+  if (request.has_recover()) {
+    administration_.Recover(identity.key, request.recovery_step());
+  } else if (request.has_create() && !request.has_tenant()) {
+    requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
+  } else if (state_.IsHalted()) {
+    requests_.Fail(identity.key, DescribeHalt());
+  } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
+    requests_.Fail(identity.key, status);
+  } else if (request.has_change_switch()) {
+    administration_.ChangeSwitch(identity.key, request.change_switch());
+  } else {
+    maintenance_.RenewTtl(identity.allocation_id);
+    scheduler_.Submit(std::move(identity), std::move(request));
+  }
+}
+
+absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request& request) const {
+  if (!LacksQuorum() || IsForcedRemoval(request)) return absl::OkStatus();
+  if (IsRemoval(request)) {
+    // VoterSet::Retire holds back the removal of a voter.
+    const proto::SwitchRecord* removed = state_.FindSwitch(request.change_switch().spec().id());
+    if (removed == nullptr || removed->state() == proto::SWITCH_STATE_UP) return absl::OkStatus();
+  } else if (identity.allocation_id != 0) {
+    // The Scheduler forwards or refuses these. A lost allocation depends on its fencing instead.
+    const auto record = FindAllocation(state_, request, identity.allocation_id);
+    if (!record.ok() || !IsOwned(**record) || !(*record)->has_primary()) return absl::OkStatus();
+  }
+  const Duration duration = barrier_.GetQuorumLossDuration();
+  absl::StatusCode code = absl::StatusCode::kUnavailable;
+  if (request.has_create() && (request.has_fallback() || duration >= kCreateRefusalDelay)) {
+    code = absl::StatusCode::kResourceExhausted;
+  } else if (duration >= kChangeRefusalDelay && !IsRemoval(request)) {
+    code = absl::StatusCode::kFailedPrecondition;
+  }
+  return {code, barrier_.DescribeQuorumLoss()};
+}
+
+absl::Status Leader::DescribeHalt() const {
+  return MakeError(absl::StatusCode::kFailedPrecondition, "cell {} is halted: {}",
+                   context_.options.cell, state_.cell().halt_reason());
+}
+
+proto::CellResponse Leader::DescribeCell(const Request& request) {
+  proto::CellResponse response;
+  if (!request.lookup_request_id().empty()) {
+    const RequestIdentity identity{
+        .key = MakeRequestKey(true, request, request.lookup_request_id()),
+        .time_ms = request.request_time_ms()};
+    const std::optional<proto::RequestResult> result = requests_.FindResult(identity.key);
+    response.set_knows_request(requests_.FindInProgress(identity.key) != nullptr ||
+                               (result && !IsTombstone(*result)));
+    response.set_may_have_dropped_result(requests_.MayHaveDroppedResult(identity, nullptr));
+  }
+  proto::CellStatus& status = *response.mutable_cell_status();
+  status.set_cell(context_.options.cell);
+  status.set_leader_id(context_.options.replica_id);
+  status.set_term(ledger_.head().term());
+  status.set_sequence(ledger_.head().sequence());
+  status.set_queued_request_count(scheduler_.queued_count());
+  status.set_halt_reason(state_.cell().halt_reason());
+  status.set_wait_reason(IsActive() ? administration_.DescribeRecoveryWait()
+                                    : detector_.DescribeWait());
+  // The allocators of a new fleet are ready before its switches start.
+  const bool has_joined_switch = std::ranges::any_of(state_.switches(), [](const auto& entry) {
+    return entry.second.state() != proto::SWITCH_STATE_JOINING;
+  });
+  if (status.wait_reason().empty() && has_joined_switch && LacksQuorum()) {
+    status.set_wait_reason(barrier_.DescribeQuorumLoss());
+  }
+  for (const auto& [switch_id, record] : state_.switches()) {
+    const bool is_silent = !monitor_.IsResponsive(switch_id) && !detector_.HasAnswered(switch_id);
+    *status.add_switches() =
+        DescribeSwitch(state_, record, is_silent, relocator_.DescribeBlockedDrain(switch_id));
+  }
+  return response;
+}
+
+}  // namespace capsule::allocator
