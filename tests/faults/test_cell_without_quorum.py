@@ -41,3 +41,25 @@ def test_drain_leaves_no_allocation_between_the_cells():
 
     result = operator.try_call("GetAllocation", allocation_id=allocation.id, timeout_s=10)
     check_promise(result.ok, f"a get returned {result}")
+
+
+def test_changes_with_a_queue_timeout_outlast_the_lack_of_a_quorum():
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    allocation = api.create_allocation(rack=3)
+    time.sleep(1)
+    fleet.partition(list(fleet.switches)[:3], fleet.allocators)
+    time.sleep(1.5)
+    calls = [
+        api.start_call("CreateAllocation", spec=make_spec(), queue_timeout_ms=30_000),
+        api.start_call(
+            "ResizeAllocation",
+            allocation_id=allocation.id,
+            row_counts=[256],
+            queue_timeout_ms=30_000,
+        ),
+    ]
+    time.sleep(4)
+    fleet.heal_partitions()
+    results = [call.wait_for_result() for call in calls]
+    check_promise(all(result.ok for result in results), f"the changes got {results}")

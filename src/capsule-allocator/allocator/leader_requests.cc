@@ -162,6 +162,11 @@ absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request&
   }
   const Duration duration = barrier_.GetQuorumLossDuration();
   absl::StatusCode code = absl::StatusCode::kUnavailable;
+  if (!request.has_fallback() &&
+      (request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0)) {
+    // The replica repeats it for as long as the caller wants to wait.
+    return {code, barrier_.DescribeQuorumLoss()};
+  }
   if (request.has_create() && (request.has_fallback() || duration >= kCreateRefusalDelay)) {
     code = absl::StatusCode::kResourceExhausted;
   } else if (duration >= kChangeRefusalDelay && !IsRemoval(request)) {

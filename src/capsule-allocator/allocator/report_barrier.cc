@@ -39,6 +39,9 @@ void ReportBarrier::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void ReportBarrier::Tick() {
+  if (IsVoterQuorum([this](SwitchId id) { return monitor_.IsResponsive(id); })) {
+    voter_quorum_time_ = context_.now;
+  }
   if (HasResponsiveQuorum()) {
     quorum_loss_time_.reset();
   } else if (!quorum_loss_time_) {
@@ -95,15 +98,18 @@ bool ReportBarrier::IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_me
       voter_ids, [&](SwitchId id) { return is_member(id) || !monitor_.IsResponsive(id); });
 }
 
-bool ReportBarrier::IsQuorum(SwitchPredicate is_member) const {
+bool ReportBarrier::IsVoterQuorum(SwitchPredicate is_member) const {
   const proto::Voters& voters = state_.cell().voters();
-  if (IsQuorumOf(voters.switch_ids(), is_member) &&
-      IsQuorumOf(voters.previous_switch_ids(), is_member)) {
-    return true;
-  }
+  return IsQuorumOf(voters.switch_ids(), is_member) &&
+         IsQuorumOf(voters.previous_switch_ids(), is_member);
+}
+
+bool ReportBarrier::IsQuorum(SwitchPredicate is_member) const {
+  if (IsVoterQuorum(is_member)) return true;
   const SwitchIds switch_ids = ListSwitchIds();
-  const bool has_restarted_member = std::ranges::any_of(
-      switch_ids, [&](SwitchId id) { return is_member(id) && monitor_.HasRestarted(id); });
+  const bool has_restarted_member = std::ranges::any_of(switch_ids, [&](SwitchId id) {
+    return is_member(id) && monitor_.HasRestartedAfter(id, voter_quorum_time_);
+  });
   return has_restarted_member
              ? IsQuorumOf(switch_ids, is_member)
              : 2 * std::ranges::count_if(switch_ids, is_member) > switch_ids.size();

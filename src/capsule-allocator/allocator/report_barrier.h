@@ -5,7 +5,8 @@
 // more than half, or exactly half while the others are silent.
 //
 // The detector also hears half of all registered switches, so most of those are a quorum too. That
-// replaces voters that stay off after a power loss. Exactly half does if one of them has restarted.
+// replaces voters that stay off after a power loss. Exactly half does if one of them has restarted
+// since the voters fell silent.
 //
 // The sequence travels in a probe of its own. One round of those is in flight at a time, and the
 // changes that commit meanwhile share the next.
@@ -85,6 +86,7 @@ class ReportBarrier {
   // Whether the switches that satisfy `is_member` are a quorum: of `voter_ids`, and of the cell.
   bool IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_member) const;
   bool IsQuorum(SwitchPredicate is_member) const;
+  bool IsVoterQuorum(SwitchPredicate is_member) const;
   bool HasResponsiveQuorum() const;
   void FinishRoundIfReported();
   // To as many voters as a quorum needs, or with `is_repetition` to all that have not reported.
@@ -108,6 +110,8 @@ class ReportBarrier {
   uint64_t previous_tick_round_sequence_ = 0;
   // The first of the consecutive ticks without a responsive quorum.
   std::optional<TimePoint> quorum_loss_time_ = context_.now;
+  // The last tick at which a quorum of the voters was responsive.
+  TimePoint voter_quorum_time_;
   // Spreads the probes over the voters.
   size_t next_voter_index_ = 0;
 };

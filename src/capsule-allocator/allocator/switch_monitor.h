@@ -45,7 +45,7 @@ class SwitchMonitor {
   // By an exit report, or by a closed connection that the full timeout has followed.
   bool HasExited(SwitchId switch_id) const;
   // This leader has admitted an incarnation of the switch other than its first.
-  bool HasRestarted(SwitchId switch_id) const;
+  bool HasRestartedAfter(SwitchId switch_id, TimePoint time) const;
 
   // The switch is responsive, but has answered no probe from `probe_counter` on.
   bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
@@ -63,7 +63,7 @@ class SwitchMonitor {
   struct Contact {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
-    bool has_restarted = false;
+    TimePoint restart_time;
     // A heartbeat clears these two.
     bool has_exited = false;
     bool has_closed_connection = false;
