@@ -13,8 +13,8 @@ tries them again. A growth or a move without `switch_id` still picks the same sw
 
 ## Test
 
-`RelocationTest.ADrainAvoidsADestinationThatItCannotReachOrGivesTheReason` covers both outcomes. It was not run without
-the fix. The tester's script and its control pass.
+`RelocationTest.ADrainAvoidsADestinationThatItCannotReachOrGivesTheReason` covers both outcomes. It fails if no destination
+is recorded. The tester's script and its control pass.
 
 ## Cost
 

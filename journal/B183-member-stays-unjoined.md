@@ -16,7 +16,7 @@ A list can stay outdated for longer, as when the newest member crashed before it
 or lists five voters where a lagging member lists three. A candidate counts votes among its own voters, so each report now
 has those, from the member's snapshot and committed entries. A member waits if, with it, the members without the newest log
 would be a majority of the voters of any one of them. These two cases were found by reading, and only the
-`StartPolicyTest.FindsALaggingMember...` tests have them.
+`StartPolicyTest.FindsALaggingMember...` tests have them. Both fail without the count of votes.
 
 **Test.** `test_empty_member_stays_back_while_the_newest_one_replays_its_log` in `tests/faults/test_store_members.py`.
 Without the fix it failed in four of five runs. A first version dropped packets, and

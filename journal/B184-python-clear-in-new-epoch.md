@@ -4,4 +4,5 @@
 
 The bindings sent the handle's current epoch, and a switch knows request IDs only within one. Clears and loads now take
 `epoch`, and refuse a `request_id` without it after epoch 1, as the command line does. The test is
-`test_repeated_clear_does_not_run_in_a_new_epoch` in `tests/faults/test_python_client.py`. The reviewer's script exits with 0.
+`test_repeated_clear_does_not_run_in_a_new_epoch` in `tests/faults/test_python_client.py`. It fails with the fix reverted.
+The reviewer's script exits with 0.

@@ -8,7 +8,7 @@ Found by the independent reviewer of the fix for [B145](B145-second-rotation.md)
 
 **Fix.** The list ends with a copy of `previous_token`, and is void if the two differ.
 
-**Test.** `ReplacedTokensTest.ARotationByTheEarlierReleaseRevivesNoToken`, which was not run without the fix.
+**Test.** `ReplacedTokensTest.ARotationByTheEarlierReleaseRevivesNoToken`, which fails without the comparison.
 
 **First case.** `revoked_token_revives_after_upgrade` and its control pass.
 

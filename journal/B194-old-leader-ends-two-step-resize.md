@@ -15,7 +15,8 @@ fleet's state from the rest.
 That left the resize half applied. It stays for an allocator that is downgraded during such a resize.
 
 **Test.** `HeartbeatTableTest.AResizeInTwoStepsNeedsEveryAllocator` and
-`AdmissionTest.ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize`. On real processes with one allocator of 0.2.0
+`AdmissionTest.ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize`. The first fails if the heartbeats
+are ignored. On real processes with one allocator of 0.2.0
 the resize was refused. It was granted after that one's upgrade, and also while it was down.
 
 **Cost.** Two fields in the heartbeat, and that refusal during a rolling upgrade.

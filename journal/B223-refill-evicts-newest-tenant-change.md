@@ -6,4 +6,4 @@ Found by the independent tester of the operator's tools. With 28,000 tenant name
 
 **Fix.** Each entry comes with the time of its change. The switch keeps the newest, once each. Switches of 0.2.0 still go by arrival.
 
-**Test.** `RollbackTest.ARefillOfTheTenantLogEvictsNoNewerChange`, run only with the fix. The tester's script now passes.
+**Test.** `RollbackTest.ARefillOfTheTenantLogEvictsNoNewerChange`, which fails if the switch ignores the time. The tester's script now passes.

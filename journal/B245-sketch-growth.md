@@ -8,7 +8,7 @@
 
 **Fix.** It adds them only if they fit at every size that fits without them.
 
-**Test.** `HeavyHittersTest.RunnerUpTablesDoNotLimitGrowth`.
+**Test.** `HeavyHittersTest.RunnerUpTablesDoNotLimitGrowth`, which fails with the fix reverted.
 
 **Cost and limits.** At depth 3, string keys have one key in a row again, as in 0.2.0. A 0.2.0 library requires exactly
 four tables, so it still cannot open those with runner-up keys.

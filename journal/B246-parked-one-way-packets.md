@@ -8,6 +8,6 @@
 
 **Fix.** Such a packet is sent if its switch is available by then.
 
-**Test.** `LoadBalancerTest.WaitingOneWayPacketIsSentByALatePoll`.
+**Test.** `LoadBalancerTest.WaitingOneWayPacketIsSentByALatePoll`, which fails with the fix reverted.
 
 **Cost and limits.** It leaves only with that `Poll`, which can be after the channel's timeout.

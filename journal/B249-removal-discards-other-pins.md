@@ -8,6 +8,6 @@
 
 **Fix.** It invalidates only those to the removed indexes.
 
-**Test.** `PinHistoryTest.ScanAfterARemovalKeepsTheKnownPinsOfOtherBackends`.
+**Test.** `PinHistoryTest.ScanAfterARemovalKeepsTheKnownPinsOfOtherBackends`, which fails with the fix reverted.
 
 **Cost and limits.** 32 KiB for each process, and one more load for each compared entry. The speed was not measured.

@@ -7,6 +7,6 @@ creates failed after the loss of either.
 
 **Fix.** Reads from an external etcd are not confirmed, as in release 0.2.0.
 
-**Test.** `StoreOperationsTest.WorksWithAnExternalEtcd` lists a second endpoint at which nothing runs.
+**Test.** `StoreOperationsTest.WorksWithAnExternalEtcd` lists a second endpoint at which nothing runs. It fails with the fix reverted.
 
 **Cost.** Capsule does not detect a damaged database of an external member.

@@ -9,7 +9,7 @@ after a dump.
 
 **Fix.** `mgdump`, and the abbreviations that 1.6.40 accepts, are dumps.
 
-**Test.** `ParseCommandTest.BothDumpsEndWithoutANoOp`, because Debian's memcached lacks the command. It was not run
-on f9d3b18. The reproduction script and its control exit with 0. They ran with memcached 1.6.47.
+**Test.** `ParseCommandTest.BothDumpsEndWithoutANoOp`, because Debian's memcached lacks the command. It fails if
+`mgdump` is no dump. The reproduction script and its control exit with 0. They ran with memcached 1.6.47.
 
 **Cost.** None.

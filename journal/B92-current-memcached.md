@@ -11,7 +11,7 @@ shared connection that would run data as commands.
 **Fix.** The mark uses the invalid mode `MX`, which every version refuses after parsing. The front end asks which
 parser the origin has whenever it takes the lock, and ends commands as that one does.
 
-**Test.** `ParseCommandTest.EndsACommandWhereAStrictOriginDoes`; CI has only Debian's 1.6.18. The reproduction
+**Test.** `ParseCommandTest.EndsACommandWhereAStrictOriginDoes`, which fails with the earlier parser; CI has only Debian's 1.6.18. The reproduction
 script and its control exit with 0 with 1.6.47. With builds of 1.6.10, 1.6.24, 1.6.40 and 1.6.47, the random
 commands of `check_commands.py` got memcached's replies, and 6,000 malformed commands disturbed no other client.
 That run first showed that `gat +2 KEY` closed the shared connection: a `CLIENT_ERROR` is now a refusal too.

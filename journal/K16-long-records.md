@@ -15,7 +15,7 @@ cells are checked. Updates, resizes within a cell, drains and new epochs are nev
 
 ## Test
 
-`ChangeTest.TheSpecsOfOneTenantAreLimitedInEachCell`.
+`ChangeTest.TheSpecsOfOneTenantAreLimitedInEachCell`, which fails without the limit.
 
 ## Cost
 
