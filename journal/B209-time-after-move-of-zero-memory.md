@@ -7,6 +7,7 @@ handover. See K10-time-across-moves.md.
 
 **Fix.** The source sends an empty chunk before it seals.
 
-**Test.** `MoveTimeTest`. The tester's script `move_sets_time_back` now sees no backward step.
+**Test.** `MoveTimeTest` checks that a chunk between the first and the last has the bound. Its check of `time` alone
+passed without the fix. The tester's script `move_sets_time_back` now sees no backward step.
 
 **Cost.** One more round trip in such a move, while the source still serves.

@@ -8,11 +8,12 @@
 at most 24 MiB.
 
 **Remaining.** Further unconfirmed snapshots still fill that space. With bounded memory the switch must then drop an only copy
-or refuse, and it refuses. The error names the request to repeat.
+or refuse, and it refuses. The error gives the command that saves and frees the oldest (B268).
 
 **Test.** `test_one_unconfirmed_snapshot_blocks_no_clear`. `test_two_unconfirmed_snapshots_block_no_clear` is expected to fail.
 
 **Cost.** 9 MiB more for an allocation. The limits of a tenant and of a switch are unchanged.
 
-**Upgrade order.** Allocators of 0.2.0 release no snapshot. If switches are upgraded before them, against the documented order,
-the snapshots of 0.2.0 callers fill that space too.
+**Upgrade order.** Allocators of 0.2.0 release no snapshot, so behind them the snapshots of 0.2.0 callers filled that space too.
+A switch now holds a snapshot only if the caller or the allocator will release it. The test is
+`MemoryCommandTest.HoldsOnlySnapshotsThatTheCallerOrTheAllocatorReleases`.

@@ -1,9 +1,11 @@
-# B265: a recovered allocation that moves just after its first capsule does not expire (open)
+# B265: a recovered allocation that moves just after its first capsule does not expire
 
 **Found by** the independent reviewer of B213's fix, which caused it.
 
 **Cause.** The leader learns of the first use from a periodic traffic report, and a move can remove the allocation before that report.
 
-**Why it stays.** No fix was tried. Any later capsule starts the TTL. B213 deleted allocations in use, which is worse, so its fix stays.
+**Fix.** The last chunk of a move says whether any switch has executed a capsule of the epoch, and the destination reports that.
 
-**Test.** `test_ttl_starts_with_a_first_capsule_just_before_a_move` in `tests/faults/test_locked_out_tenants.py` is an expected failure.
+**Test.** `test_ttl_starts_with_a_first_capsule_just_before_a_move`, with one move and with two.
+
+**Cost.** Two additive fields. A first capsule that a crash hides (K12), or whose source runs 0.2.0, still starts no TTL.

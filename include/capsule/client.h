@@ -95,13 +95,16 @@ struct MemoryAccess {
   bool clear = false;
   // Empty, or one entry for each array with either no words (unchanged) or row_count words.
   std::vector<std::vector<Word>> load{};
+  // Instead of the last three: returns the snapshot that the switch stores for the earlier clear or
+  // load with CallOptions::request_id. Fails with kFailedPrecondition if there is none.
+  bool stored_snapshot = false;
 };
 
 struct MemorySnapshot {
   uint32_t epoch = 0;
   uint32_t version = 0;
   std::vector<TableSpec> tables{};
-  // Empty unless MemoryAccess::snapshot was set.
+  // Empty unless MemoryAccess::snapshot or stored_snapshot was set.
   std::vector<std::vector<Word>> arrays{};
 };
 

@@ -16,16 +16,42 @@ void SetReplicasPaused(RunningFleet& fleet, bool is_paused) {
   }
 }
 
-void ExpectExpiryOnlyAfterIdling(RunningFleet& fleet, uint32_t ttl_s) {
-  EXPECT_EQ(fleet.event_counts["allocation_expired"], 0);
-  fleet.RunFor(seconds(ttl_s + 3));
-  EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
+// The parameter says whether the switches report like release 0.2.0, without idle times.
+class ExpiryTest : public testing::TestWithParam<bool> {
+ protected:
+  static bool FilterMessage(const proto::NodeMessage& message) {
+    if (!GetParam() || !message.has_report()) return true;
+    // The fleet sends this same object.
+    proto::Report& report = *const_cast<proto::NodeMessage&>(message).mutable_report();
+    report.clear_cell();
+    for (proto::AllocationTraffic& traffic : *report.mutable_traffic()) traffic.clear_idle_ms();
+    return true;
+  }
+
+  static void ExpectExpiryOnlyAfterIdling(RunningFleet& fleet, uint32_t ttl_s) {
+    EXPECT_EQ(fleet.event_counts["allocation_expired"], 0);
+    fleet.RunFor(seconds(ttl_s + (GetParam() ? 5 : 3)));
+    EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Releases, ExpiryTest, testing::Bool());
+
+TEST_P(ExpiryTest, CapsulesAreActivity) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  fleet.node_message_filter = FilterMessage;
+  const proto::Allocation allocation = CreateWithTtl(fleet, 3);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_TRUE(fleet.Increment(allocation));
+    fleet.RunFor(milliseconds(2900));
+  }
+  ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
+TEST_P(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
   for (milliseconds idle_time(1000); idle_time < milliseconds(3000);
        idle_time += milliseconds(300)) {
     RunningFleet fleet({.switches_per_cell = 3});
+    fleet.node_message_filter = FilterMessage;
     const proto::Allocation allocation = CreateWithTtl(fleet, 3);
     fleet.RunFor(idle_time);
     SetReplicasPaused(fleet, true);
@@ -38,20 +64,22 @@ TEST(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
   }
 }
 
-TEST(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
+TEST_P(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
   RunningFleet fleet({.switches_per_cell = 3});
+  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 3);
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
-    return message.lease_request().switch_id() != allocation.switch_id();
+    return FilterMessage(message) && message.lease_request().switch_id() != allocation.switch_id();
   };
   fleet.RunFor(seconds(8));
   ASSERT_FALSE(fleet.Increment(allocation));
-  fleet.node_message_filter = nullptr;
+  fleet.node_message_filter = FilterMessage;
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST(ExpiryTest, MemoryCommandsAreActivity) {
+TEST_P(ExpiryTest, MemoryCommandsAreActivity) {
   RunningFleet fleet({.switches_per_cell = 3});
+  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 2);
   control::SimulatedSwitch& node = *fleet.GetSwitch(allocation.switch_id()).process;
   proto::NodeMessage message;
@@ -60,7 +88,12 @@ TEST(ExpiryTest, MemoryCommandsAreActivity) {
   request.set_allocation_id(allocation.id());
   request.set_epoch(allocation.epoch());
   request.set_snapshot(true);
+  proto::CellRequest lookup;
+  lookup.set_is_operator(true);
+  lookup.set_authorizes_memory_command(true);
+  lookup.mutable_get()->set_allocation_id(allocation.id());
   for (int round = 0; round < 5; ++round) {
+    if (GetParam()) fleet.Run(lookup);
     node.Deliver(control::kAllocatorAddress, message);
     fleet.RunFor(milliseconds(1500));
   }

@@ -138,6 +138,46 @@ TEST(UsageTest, KeepsTheCapsulesOfADrainedSwitchThatStopsWithTheLeader) {
   EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
 }
 
+// Like release 0.2.0, the switches then name no cell, and report usage only with their counters.
+void DeferUsageToPeriodicReports(RunningFleet& fleet) {
+  fleet.node_message_filter =
+      [deferred = std::map<SwitchId, proto::Report>()](const proto::NodeMessage& sent) mutable {
+        // The fleet sends this same object.
+        auto& message = const_cast<proto::NodeMessage&>(sent);
+        if (message.has_heartbeat()) message.mutable_heartbeat()->clear_cell();
+        if (!message.has_report()) return true;
+        proto::Report& report = *message.mutable_report();
+        report.clear_cell();
+        auto& counts = *deferred[report.switch_id()].mutable_tenant_traffic();
+        counts.MergeFrom(report.tenant_traffic());
+        report.clear_tenant_traffic();
+        if (report.has_counters()) report.mutable_tenant_traffic()->Swap(&counts);
+        return true;
+      };
+}
+
+TEST(UsageTest, ADrainWaitsForTheCountsOfASwitchThatReportsThemLate) {
+  // -1: no failover.
+  for (const int failover_ms : {-1, 0, 300, 900, 1500}) {
+    RunningFleet fleet;
+    DeferUsageToPeriodicReports(fleet);
+    fleet.RunFor(seconds(12));
+    ASSERT_EQ(fleet.Increment(fleet.CreateOn(1, 100)), 1);
+    ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1))));
+    if (failover_ms >= 0) {
+      fleet.RunFor(milliseconds(failover_ms));
+      fleet.RestartReplica(*fleet.FindLeader());
+    }
+    const TimePoint deadline = fleet.now() + seconds(failover_ms < 0 ? 3 : 13);
+    while (fleet.GetCellStatus().switches(0).allocation_count() > 0) {
+      ASSERT_LT(fleet.now(), deadline) << failover_ms;
+      fleet.RunFor(milliseconds(20));
+    }
+    fleet.RestartSwitch(1);
+    EXPECT_EQ(GetUsage(fleet).capsule_count(), 1) << failover_ms;
+  }
+}
+
 TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {
   RunningFleet fleet({.switches_per_cell = 1});
   proto::CellRequest request = MakeCreate(100);

@@ -2,7 +2,8 @@
 
 import time
 
-from harness import INCREMENT, check_promise, known_bug, poll_until, start_fleet, wait_until
+import pytest
+from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
 from harness.store import restore_backup, save_backup
 
 import capsule
@@ -25,8 +26,8 @@ def test_ttl_starts_with_the_first_capsule_after_a_recovery():
     wait_until(lambda: not client.list_allocations())
 
 
-@known_bug("B265", is_deterministic=False)
-def test_ttl_starts_with_a_first_capsule_just_before_a_move():
+@pytest.mark.parametrize("move_count", [1, 2])
+def test_ttl_starts_with_a_first_capsule_just_before_a_move(move_count):
     fleet = start_fleet(2)
     allocation_id = fleet.connect_client().create_allocation([capsule.Table(1)], ttl_s=5).id
     save_backup(fleet)
@@ -36,7 +37,8 @@ def test_ttl_starts_with_a_first_capsule_just_before_a_move():
     wait_until(lambda: client.list_allocations()[0].state == "serving")
     allocation = client.open_allocation(allocation_id)
     capsule.Channel(timeout=10).call(allocation, INCREMENT)
-    client.move_allocation(allocation)
+    for _ in range(move_count):
+        client.move_allocation(allocation)
     check_promise(poll_until(lambda: not client.list_allocations(), 15), "it did not expire")
 
 

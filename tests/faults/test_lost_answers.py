@@ -120,17 +120,38 @@ def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     assert api.try_call("AccessMemory", **fields).ok
 
 
-@known_bug("B268")
 def test_command_line_recovers_the_snapshot_of_a_load():
     fleet = start_fleet()
     api, request_id = fleet.connect_api(), make_request_id()
     fields = make_clear_fields(api, 1) | {"clear": False, "load": [{"words": [9]}] * STAGE_COUNT}
     api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
 
-    options = ["--clear", "--request-id", request_id, "--output", "snapshot.json"]
-    result = fleet.try_cli("alloc", "snapshot", f"{fields['allocation_id']:016x}", *options)
+    api.call("MoveAllocation", allocation_id=fields["allocation_id"])
+    command = ["alloc", "snapshot", f"{fields['allocation_id']:016x}"]
+
+    result = fleet.try_cli(*command, "--stored", "--request-id", request_id)
 
     check_promise("error" not in result, f"the command failed: {result}")
+    assert result["arrays"] == [[0]] * STAGE_COUNT
+    assert "error" in fleet.try_cli(*command, "--stored", "--request-id", make_request_id())
+    assert "error" in fleet.try_cli(*command, "--clear", "--request-id", request_id)
+    assert fleet.run_cli(*command)["arrays"] == [[9]] * STAGE_COUNT
+
+
+def test_command_in_a_refusal_recovers_the_snapshot_of_a_load():
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    fields = make_clear_fields(api)
+    for word in (7, 8, 9):
+        load = [{"words": [word] * STAGE_WORDS}] + [{}] * (STAGE_COUNT - 1)
+        api.call("AccessMemory", hold_snapshot=True, load=load, **fields | {"snapshot": word > 7})
+    refusal = api.try_call("AccessMemory", **fields)
+    assert refusal.code == "FAILED_PRECONDITION"
+
+    snapshot = fleet.run_cli(*refusal.message.split("`")[1].split()[1:])
+
+    assert snapshot["arrays"][0] == [7] * STAGE_WORDS
+    assert api.call("AccessMemory", **fields).arrays[0].words[0] == 9
 
 
 def test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held(monkeypatch):

@@ -44,6 +44,14 @@ TEST(MoveTimeTest, ADelayedFirstChunkOfZeroMemoryDoesNotSetTheTimeBack) {
   SimulatedSwitch& source = fleet.GetSwitch(1);
   SimulatedSwitch& destination = fleet.GetSwitch(2);
   const proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+  // A handover datagram can precede the last chunk, so an earlier one must have the bound.
+  bool has_early_time_bound = false;
+  fleet.set_filter([&](const OutgoingMessage& outgoing) {
+    const proto::Transfer& chunk = outgoing.message.transfer();
+    has_early_time_bound |= chunk.chunk_index() > 0 && !chunk.last() && !chunk.query() &&
+                            chunk.max_time_offset_us() != INT64_MAX;
+    return true;
+  });
   source.StepWallClock(1'000'000);
   source.Configure({{placement}});
   fleet.RunUntilIdle();
@@ -56,6 +64,7 @@ TEST(MoveTimeTest, ADelayedFirstChunkOfZeroMemoryDoesNotSetTheTimeBack) {
 
   const Program program = Program::Assemble(".result now\ntime now").value();
   EXPECT_EQ(destination.Execute(MakeTarget(move.serve), program, {}).results.at(0), 1'000'000);
+  EXPECT_TRUE(has_early_time_bound);
 }
 
 }  // namespace

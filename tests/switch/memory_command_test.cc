@@ -35,6 +35,7 @@ class MemoryCommandTest : public testing::Test {
   void SendCommand(const proto::AccessMemoryRequest& request, uint32_t max_part_words = 0) {
     proto::NodeMessage message;
     message.mutable_memory_command()->set_max_part_words(max_part_words);
+    message.mutable_memory_command()->set_releases_snapshot(releases_snapshots_);
     message.mutable_memory_command()->set_incarnation(node_->peer().incarnation());
     const auto time =
         request_times_ms_.emplace(request.request_id(), request_times_ms_.size()).first;
@@ -74,6 +75,7 @@ class MemoryCommandTest : public testing::Test {
       MakePlacement(1, MakeLayout({{{.row_count = kRowCount, .array_count = 2}}}));
   MovePlacements move_;
   std::map<std::string, int64_t> request_times_ms_;
+  bool releases_snapshots_ = true;
   const Program program_ = *Program::Assemble(R"(
       .array data[2]
       .result total[2]
@@ -325,6 +327,18 @@ TEST_F(MemoryCommandTest, ClearIsRefusedInsteadOfDisplacingAnOldSnapshot) {
   EXPECT_EQ(RunCommand(request).status(), refusal);
   request.set_request_id("next");
   EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 2U);
+}
+
+TEST_F(MemoryCommandTest, HoldsOnlySnapshotsThatTheCallerOrTheAllocatorReleases) {
+  releases_snapshots_ = false;
+  AddToCounters();
+  proto::AccessMemoryRequest held = MakeRequest("held", true, true);
+  held.set_hold_snapshot(true);
+  ASSERT_TRUE(RunCommand(held).ok());
+  for (int index = 0; index <= MemoryCommands::kHistoryCapacity; ++index) {
+    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok()) << index;
+  }
+  EXPECT_EQ(RunCommand(held).value().arrays(0).words(0), 1U);
 }
 
 TEST_F(MemoryCommandTest, ReadsTheSnapshotOfARequestThatTheLeaderHasForgotten) {

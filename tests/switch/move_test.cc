@@ -181,6 +181,31 @@ class RedirectTest : public testing::Test {
     });
   }
 
+  // Of the lease of switch 1.
+  TimePoint GetForwardingExpiry() {
+    return fleet_.GetSwitch(1).pipeline().FindBounds(1)->forwarding_expiry;
+  }
+
+  // For the whole redirect of the disconnected switch 1, the change is pending whenever that switch
+  // can forward. It completes within 100 ms of the lease's end.
+  void ExpectPendingWhileFirstSwitchForwards(proto::PlacementStatus::Phase phase) {
+    const TimePoint expiry = GetForwardingExpiry();
+    ASSERT_GT(expiry, fleet_.now());
+    const TimePoint deadline = fleet_.now() + kRedirectDuration + 100ms;
+    for (; fleet_.GetSwitch(1).pipeline().FindBounds(1) != nullptr; fleet_.RunFor(10ms)) {
+      ASSERT_LT(fleet_.now(), deadline);
+      ASSERT_EQ(GetForwardingExpiry(), expiry);
+      if (fleet_.now() <= expiry) {
+        ASSERT_TRUE(current_.FindStatus(1));
+        ASSERT_TRUE(current_.FindStatus(1)->is_access_pending());
+        ASSERT_EQ(current_.FindStatus(1)->phase(), phase);
+      } else if (fleet_.now() > expiry + 100ms) {
+        ASSERT_FALSE(current_.FindStatus(1));
+      }
+    }
+    EXPECT_FALSE(current_.FindStatus(1));
+  }
+
   void RemoveEndpoint() {
     placement_.mutable_access()->set_endpoints(0, "");
     current_.Configure({{placement_}});
@@ -205,14 +230,26 @@ TEST_F(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
 TEST_F(RedirectTest, AChangeIsPendingUntilTheLeaseOfAnUnreachableSourceEnds) {
   DisconnectFirstSwitch();
   RemoveEndpoint();
-  while (fleet_.now() <= fleet_.GetSwitch(1).pipeline().FindBounds(1)->forwarding_expiry) {
-    ASSERT_TRUE(current_.FindStatus(1));
-    ASSERT_TRUE(current_.FindStatus(1)->is_access_pending());
-    ASSERT_EQ(current_.FindStatus(1)->phase(), proto::PlacementStatus::PHASE_WORKING);
-    fleet_.RunFor(100ms);
+  ExpectPendingWhileFirstSwitchForwards(proto::PlacementStatus::PHASE_WORKING);
+}
+
+TEST_F(RedirectTest, ARemovalIsPendingUntilTheLeaseOfAnUnreachableSourceEnds) {
+  DisconnectFirstSwitch();
+  current_.Configure(current_.MakeConfigure({}));
+  fleet_.RunUntilIdle();
+  ExpectPendingWhileFirstSwitchForwards(proto::PlacementStatus::PHASE_REMOVING);
+}
+
+TEST_F(RedirectTest, ASourceThatReturnsAfterItsLeaseEndsTheRedirectOfARemovedAllocation) {
+  DisconnectFirstSwitch();
+  current_.Configure(current_.MakeConfigure({}));
+  fleet_.RunFor(1s);
+  EXPECT_LT(GetForwardingExpiry(), fleet_.now());
+  fleet_.set_filter([](const OutgoingMessage& /*outgoing*/) { return true; });
+  fleet_.RunFor(200ms);
+  for (const SwitchId switch_id : {1, 2, 3}) {
+    EXPECT_EQ(fleet_.GetSwitch(switch_id).pipeline().FindBounds(1), nullptr) << switch_id;
   }
-  fleet_.RunFor(100ms);
-  EXPECT_FALSE(current_.FindStatus(1));
 }
 
 TEST_F(RedirectTest, ARemovalIsCompleteOnceEveryRedirectHasEnded) {
@@ -239,6 +276,38 @@ TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
   fleet_.RunUntilIdle();
   EXPECT_EQ(source.pipeline().FindBounds(1), nullptr);
   EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
+}
+
+// Like release 0.2.0, switch 3 grants no forwarding lease and sends no update.
+class UnleasedRedirectTest : public RedirectTest {
+ protected:
+  UnleasedRedirectTest() {
+    fleet_.set_filter([](const OutgoingMessage& outgoing) {
+      const proto::TransferAck& ack = outgoing.message.transfer_ack();
+      // The fleet sends this same object.
+      if (ack.move_version() == 3)
+        const_cast<proto::TransferAck&>(ack).clear_grants_forwarding_lease();
+      return ack.redirect_update().version() != 3;
+    });
+  }
+};
+
+TEST_F(UnleasedRedirectTest, TheFirstSwitchForwardsUntilItsRedirectEnds) {
+  const TimePoint end_time = fleet_.now() + kRedirectDuration - 100ms;
+  for (; fleet_.now() < end_time; fleet_.RunFor(10ms))
+    ASSERT_GT(GetForwardingExpiry(), fleet_.now());
+  fleet_.RunFor(200ms);
+  EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
+}
+
+TEST_F(UnleasedRedirectTest, TheRenewalsEndWhenTheCurrentSwitchFails) {
+  SimulatedSwitch& source = fleet_.GetSwitch(2);
+  proto::Configure configure = source.MakeConfigure({});
+  *configure.mutable_membership()->add_cell_peers() = current_.peer();
+  source.Configure(configure);
+  source.Configure(source.MakeConfigure({}));
+  fleet_.RunFor(kForwardingFenceDelay);
+  EXPECT_LT(GetForwardingExpiry(), fleet_.now());
 }
 
 }  // namespace

@@ -260,6 +260,12 @@ bool CellState::IsStalled(SwitchId switch_id) {
   return session != nullptr && session->IsStalled();
 }
 
+bool CellState::IsUsagePending(SwitchId switch_id) {
+  const SwitchSession* session = publisher_.FindSession(switch_id);
+  return session != nullptr && session->record().state() == proto::SWITCH_STATE_UP &&
+         session->IsUsagePending();
+}
+
 proto::Residency CellState::MakeResidency(SwitchId switch_id, uint32_t version,
                                           std::string layout) const {
   const proto::SwitchRecord& host = switches_.at(switch_id);
@@ -313,6 +319,13 @@ void CellState::RecordTraffic(const proto::Report& report) {
                       traffic.core_share.value_or(0));
     }
   }
+}
+
+IdleEstimator* CellState::FindIdleEstimator(AllocationId id) {
+  const RecordPointer record = allocations_.Find(id);
+  if (!record || !record->has_primary() || !IsLive(record->primary())) return nullptr;
+  SwitchSession* session = publisher_.FindSession(record->primary().host().switch_id());
+  return session == nullptr ? nullptr : &session->idle_estimator();
 }
 
 const Traffic& CellState::GetAllocationTraffic(AllocationId id) const {

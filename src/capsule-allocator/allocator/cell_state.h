@@ -81,6 +81,8 @@ class CellState {
   bool HoldsLease(SwitchId switch_id);
   // See SwitchSession.
   bool IsStalled(SwitchId switch_id);
+  // See UsageLag. False unless the switch is up.
+  bool IsUsagePending(SwitchId switch_id);
 
   // A residency on the current generation of a switch.
   proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
@@ -106,6 +108,8 @@ class CellState {
   void RecordActivity(AllocationId id) {
     allocation_traffic_[id].traffic.activity_time = context_.now;
   }
+  // That of the allocation's switch. Null if it has no live one.
+  IdleEstimator* FindIdleEstimator(AllocationId id);
   const Traffic& GetAllocationTraffic(AllocationId id) const;
   const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
   // Measured, or else the tenant's hint.

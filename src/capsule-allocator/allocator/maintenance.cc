@@ -18,20 +18,34 @@ void Maintenance::Tick() {
 }
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
+  if (!context_.options.allows_two_step_resize()) old_replica_time_ = context_.now;
   DeleteExpiredAllocations(switch_id);
   RebalanceSwitch(switch_id);
+}
+
+void Maintenance::RenewTtl(AllocationId id) {
+  lost_idle_times_.erase(id);
+  if (IdleEstimator* estimator = state_.FindIdleEstimator(id)) estimator->RecordActivity(id);
+}
+
+bool Maintenance::IsIdleFor(AllocationId id, Duration duration) {
+  const Traffic& traffic = state_.GetAllocationTraffic(id);
+  if (traffic.IsIdleFor(context_.now, duration)) return true;
+  const IdleEstimator* estimator = state_.FindIdleEstimator(id);
+  return estimator != nullptr && estimator->IsIdleFor(id, duration) &&
+         context_.now - std::max(traffic.activity_time, old_replica_time_) >= duration;
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   const AllocationIdSet ids = state_.allocations().GetSwitchUsage(switch_id).expiring_ids;
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
-    const uint32_t ttl_s = record->spec().ttl_s();
+    const seconds ttl(record->spec().ttl_s());
     if (IsBusy(*record) || record->tenant().suspended()) continue;
     const Traffic& traffic = state_.GetAllocationTraffic(id);
     if (!record->awaits_first_use()) {
-      if (traffic.IsIdleFor(context_.now, seconds(ttl_s))) DeleteIdleAllocation(*record);
-    } else if (traffic.sample_time == context_.now && traffic.counters.executed() > 0) {
+      if (IsIdleFor(id, ttl)) DeleteIdleAllocation(*record);
+    } else if (traffic.sample_time == context_.now && traffic.was_used) {
       Record used_record = *record;
       used_record.clear_awaits_first_use();
       state_.StoreAllocation(std::move(used_record));

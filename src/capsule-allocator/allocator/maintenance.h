@@ -16,13 +16,14 @@ class Maintenance {
   // Call after each traffic report, which updates the switch's packet rates and idle times.
   void HandleTrafficReport(SwitchId switch_id);
 
-  // Restarts the idle time of an allocation without a switch.
-  void RenewTtl(AllocationId id) { lost_idle_times_.erase(id); }
+  // Restarts the idle time of an allocation, unless its switch measures that.
+  void RenewTtl(AllocationId id);
 
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
 
  private:
+  bool IsIdleFor(AllocationId id, Duration duration);
   void DeleteExpiredAllocations(SwitchId switch_id);
   void DeleteExpiredLostAllocations();
   void DeleteIdleAllocation(Record record);
@@ -34,6 +35,8 @@ class Maintenance {
   CellState& state_;
   absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
   TimePoint next_lost_expiry_time_;
+  // When a replica may last have run release 0.2.0, which hides memory commands from the leader.
+  TimePoint old_replica_time_;
 };
 
 }  // namespace capsule::allocator

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "allocator/context.h"
+#include "allocator/idle_estimator.h"
+#include "allocator/usage_lag.h"
 
 namespace capsule::allocator {
 
@@ -51,8 +53,11 @@ class SwitchSession {
 
   // The switch has confirmed every change and has no work in progress.
   bool IsQuiescent() const;
+  // See UsageLag.
+  bool IsUsagePending() const { return progress_.usage_lag.IsPending(); }
 
   const proto::SwitchRecord& record() const { return record_; }
+  IdleEstimator& idle_estimator() { return progress_.idle_estimator; }
 
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   uint64_t confirmed_sequence() const { return progress_.confirmed_sequence; }
@@ -79,6 +84,8 @@ class SwitchSession {
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
     TimePoint revoked_grant_time;
+    UsageLag usage_lag;
+    IdleEstimator idle_estimator;
   };
 
   bool IsSendDue() const;

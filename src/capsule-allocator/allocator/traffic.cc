@@ -57,6 +57,7 @@ void Traffic::AddAllocationSample(TimePoint now, uint64_t sample_generation,
   const Duration switch_interval = idle_time - previous_idle_time;
   is_idle_time_current =
       std::chrono::abs(now - sample_time - switch_interval) < switch_interval / 4;
+  was_used = sample.counters().executed() > 0 || sample.was_used_before_move();
   AddSample(now, sample_generation, sample.counters(), sample.core_share());
 }
 

@@ -34,6 +34,8 @@ struct Traffic {
   Duration idle_time{};
   // The last two samples arrived as far apart as they were taken, so the last was not held up.
   bool is_idle_time_current = false;
+  // By the last sample, a switch has executed a capsule of the allocation's epoch.
+  bool was_used = false;
   // Of the last sample. Counters of different generations cannot be compared.
   TimePoint sample_time;
   uint64_t generation = 0;

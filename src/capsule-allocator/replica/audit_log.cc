@@ -80,6 +80,7 @@ std::shared_ptr<const google::protobuf::Message> AuditLog::CopyRequest(
     copy->set_allocation_id(access->allocation_id());
     copy->set_epoch(access->epoch());
     copy->set_snapshot(access->snapshot());
+    copy->set_stored_snapshot(access->stored_snapshot());
     copy->set_clear(access->clear());
     if (!access->load().empty()) copy->add_load();
     return copy;

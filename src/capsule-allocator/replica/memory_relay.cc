@@ -35,6 +35,12 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
+  if (request.stored_snapshot()) {
+    if (request.snapshot() || request.clear() || !request.load().empty()) {
+      co_return absl::InvalidArgumentError("stored_snapshot excludes snapshot, clear and load");
+    }
+    request.set_snapshot(true);
+  }
   for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
@@ -76,7 +82,11 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     }
     if (response.has_peer()) {
       result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr,
-                                    is_expired);
+                                    is_expired || request.stored_snapshot());
+    }
+    if (request.stored_snapshot() && absl::IsUnknown(result.status())) {
+      result = MakeError(absl::StatusCode::kFailedPrecondition,
+                         "the switch stores no snapshot for request_id {}", request.request_id());
     }
     permit.reset();
     if (slot)
@@ -109,6 +119,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
   command.set_request_time_ms(request_time_ms);
+  command.set_releases_snapshot(true);
   command.set_is_allocation_deleted(IsDeleted(authorization));
   if (authorization.has_tenant_revision()) {
     command.set_tenant_revision(authorization.tenant_revision());

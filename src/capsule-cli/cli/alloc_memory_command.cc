@@ -23,6 +23,7 @@ struct MemoryOptions : AllocationArgument {
   std::optional<uint32_t> epoch;
   std::string path;
   bool clear = false;
+  bool stored = false;
 };
 
 void PrintSummary(Context& context, AllocationId id, const MemorySnapshot& result,
@@ -102,7 +103,8 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
                           const MemoryOptions& options) {
   const bool has_path = !options.path.empty() && options.path != "-";
   context.ReserveOutputPath(options.path);
-  if (options.clear) {
+  const bool is_only_copy = options.clear || options.stored;
+  if (is_only_copy) {
     // The snapshot will be the only copy, so an unwritable path must fail before the clear, and
     // neither a closed pipe nor a limit on the file size may end the process.
     if (has_path) CAPSULE_RETURN_IF_ERROR(CheckOutputPath(options.path));
@@ -114,17 +116,18 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
                     "interrupt again, repeat with --request-id {} and --epoch {}",
                     options.call.request_id, options.epoch.value_or(info.epoch)));
   }
-  CAPSULE_ASSIGN_OR_RETURN(
-      const MemorySnapshot snapshot,
-      client.AccessMemory(
-          info.id,
-          {.epoch = options.epoch.value_or(info.epoch), .snapshot = true, .clear = options.clear},
-          options.call));
+  CAPSULE_ASSIGN_OR_RETURN(const MemorySnapshot snapshot,
+                           client.AccessMemory(info.id,
+                                               {.epoch = options.epoch.value_or(info.epoch),
+                                                .snapshot = !options.stored,
+                                                .clear = options.clear,
+                                                .stored_snapshot = options.stored},
+                                               options.call));
   const std::string text = FormatSnapshot(snapshot);
   if (!has_path) context.WriteOutput(text);
   const absl::Status status =
       has_path ? WriteFileAtomically(options.path, text) : context.GetOutputStatus();
-  if (!status.ok() && options.clear) {
+  if (!status.ok() && is_only_copy) {
     return SaveRecoveryFile(status, text, options.call.request_id, snapshot.epoch);
   }
   CAPSULE_RETURN_IF_ERROR(status);
@@ -224,6 +227,11 @@ void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
   CLI::App* snapshot = add_command("snapshot", "Save a consistent copy as JSON", SaveSnapshot);
   snapshot->add_option("-o,--output", options->path, "Default: standard output")->type_name("FILE");
   snapshot->add_flag("--clear", options->clear, "Zero every word in the same atomic step");
+  snapshot
+      ->add_flag("--stored", options->stored,
+                 "Save the snapshot of the earlier clear or load with --request-id")
+      ->needs("--request-id")
+      ->excludes("--clear");
 
   CLI::App* load = add_command("load", "Replace the contents from a snapshot", LoadFile);
   load->add_option("FILE", options->path, "Snapshot, or - for standard input")->required();

@@ -96,6 +96,7 @@ void CollectJob::SealIfConverged(pipeline::Pipeline& pipeline) {
   bounds_.moved_to = destination_;
   seal_time_ = pipeline.now();
   pipeline.Publish(bounds_);
+  executed_count_ = pipeline.FindCounters(bounds_.allocation_id)->executed;
 }
 
 void CollectJob::AppendRecords(pipeline::BlockWords words, const pipeline::DirtyMask& masks) {

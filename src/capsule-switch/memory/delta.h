@@ -62,6 +62,8 @@ class CollectJob final : public SlicedJob {
   bool IsComplete() const { return IsSealed() && IsBetweenPasses(); }
   // The pipeline's time at the seal.
   TimePoint seal_time() const { return seal_time_; }
+  // The allocation's capsules on this switch up to the seal.
+  uint64_t executed_count() const { return executed_count_; }
   uint32_t finished_pass_count() const { return finished_pass_count_; }
 
  private:
@@ -78,6 +80,7 @@ class CollectJob final : public SlicedJob {
   BlockCursor cursor_;
   uint32_t finished_pass_count_ = 0;
   TimePoint seal_time_;
+  uint64_t executed_count_ = 0;
   std::vector<Word> buffer_;
   size_t delta_size_ = 0;
   uint32_t chunk_index_ = 0;

@@ -71,8 +71,10 @@ void AllocationDriver::Remove() {
   status_.set_is_access_pending(true);
   if (destination_ && destination_->HasContents())
     destination_->TransferFormerSwitches(former_switches_);
-  if (bounds_.state == ServingState::kMoved) former_switches_.SuspendUpdates();
-  former_switches_.SetRemoved();
+  if (!ForwardsWithoutLease()) {
+    if (bounds_.state == ServingState::kMoved) former_switches_.SuspendUpdates();
+    former_switches_.SetRemoved();
+  }
   destination_.reset();
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
@@ -82,13 +84,13 @@ void AllocationDriver::RevokeEpochsBelow(uint32_t current_epoch) {
 }
 
 void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
+  if (chunk.was_used()) used_epoch_ = std::max(used_epoch_, chunk.epoch());
   if (destination_) destination_->HandleTransfer(chunk);
 }
 
 void AllocationDriver::HandleTransferAck(Address sender, const proto::TransferAck& ack) {
   if (ack.confirms_redirect_update()) {
-    const bool may_be_sealed = source_ && (is_job_running_ || source_->IsSealed());
-    former_switches_.HandleConfirmation(sender, ack, !may_be_sealed && context_.HoldsLease());
+    former_switches_.HandleConfirmation(sender, ack, MayRenewForwardingLeases());
   } else if (ack.has_redirect_update()) {
     HandleRedirectUpdate(sender, ack);
   } else if (source_) {
@@ -391,7 +393,8 @@ Status::Phase AllocationDriver::ReconcileSend() {
     destination_.reset();
     successor_id_ = desired_->message.peer().switch_id();
     source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history(),
-                                           former_switches_, bounds_.time_offset_us);
+                                           former_switches_, bounds_.time_offset_us,
+                                           was_used_before_move());
     if (UpdateBounds()) return Status::PHASE_WORKING;
   }
   if (std::unique_ptr<memory::CollectJob> job = source_->TakeJob(bounds_)) {

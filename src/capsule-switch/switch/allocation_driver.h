@@ -66,6 +66,8 @@ class AllocationDriver {
   }
 
   IdleMeter& idle_meter() { return idle_meter_; }
+  // See proto::AllocationTraffic. Requires installed bounds.
+  bool was_used_before_move() const { return used_epoch_ == bounds_.epoch; }
 
   // Adds what the bounds do not hold: table names and policies, and the role.
   void CompleteDescription(proto::Placement& placement) const;
@@ -87,6 +89,11 @@ class AllocationDriver {
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
   void HandleRedirectUpdate(Address sender, const proto::TransferAck& request);
+  // The allocation has moved to a switch that grants no forwarding leases, and this one still
+  // redirects. It then goes on renewing those of earlier sources, whose redirects end before its
+  // own.
+  bool ForwardsWithoutLease() const;
+  bool MayRenewForwardingLeases() const;
   // Publishes and then confirms redirect_request_. Requires that no job is outstanding.
   void ApplyRedirectUpdate();
   // Holds back the completion of a change until the former switches follow it.
@@ -144,6 +151,8 @@ class AllocationDriver {
   std::unique_ptr<MoveDestination> destination_;
   MemoryCommands memory_commands_;
   IdleMeter idle_meter_;
+  // The highest epoch of a Transfer with `was_used`.
+  uint32_t used_epoch_ = 0;
 };
 
 }  // namespace capsule::control

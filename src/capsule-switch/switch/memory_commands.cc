@@ -89,6 +89,7 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
   proto::AccessMemoryRequest& request = *command.mutable_request();
   requests::HistoryEntry entry = requests::MakeHistoryEntry(
       request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
+  if (command.releases_snapshot()) request.set_hold_snapshot(true);
   calls_.push_back({sender, command.call_id(), command.max_part_words(), std::move(request),
                     std::move(entry),
                     command.has_tenant_revision() ? command.tenant_revision() : UINT64_MAX,
@@ -131,7 +132,8 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
     snapshot.set_lifetime_ms(kStoredSnapshotLifetime.count());
     snapshot.set_request_time_ms(entry.time_ms());
     snapshot.set_request_id(job.request().request_id());
-    snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
+    if (job.request().hold_snapshot())
+      snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
     job.result().set_hold_id(snapshot.hold_id());
     snapshot.set_result(job.result().SerializeAsString());
     context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),

@@ -20,7 +20,7 @@ constexpr int kClockDriftDivisor = 1000;
 
 MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
                        const proto::RequestHistory& command_history,
-                       const FormerSwitches& former_switches, int64_t time_offset_us)
+                       const FormerSwitches& former_switches, int64_t time_offset_us, bool was_used)
     : context_(context),
       destination_(placement.peer_node_address),
       time_offset_us_(time_offset_us),
@@ -31,6 +31,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   header_.set_move_version(message.move_version());
   header_.set_incarnation(message.peer().incarnation());
   header_.set_max_time_offset_us(INT64_MAX);
+  header_.set_was_used(was_used);
   if (message.cancel_move()) {
     Cancel();
     return;
@@ -77,6 +78,7 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
   if (job->IsSealed()) {
     phase_ = Status::PHASE_SEALED;
     seal_time_ = job->seal_time();
+    if (job->executed_count() > 0) header_.set_was_used(true);
   }
   const std::span<const Word> delta = job->GetDelta();
   // Chunk 1 is the first with a bound of the time offset, which must precede the handover.

@@ -22,7 +22,7 @@ class MoveSource {
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
              const proto::RequestHistory& command_history, const FormerSwitches& former_switches,
-             int64_t time_offset_us);
+             int64_t time_offset_us, bool was_used);
 
   uint32_t move_version() const { return header_.move_version(); }
   // WORKING, SEALED, HANDED_OVER or CANCELLED.

@@ -25,9 +25,8 @@ absl::Status SnapshotStore::CheckCapacity(uint32_t tenant_id, AllocationId alloc
     return MakeError(
         expects_release ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
         "nothing was changed, because the switch holds too many snapshots that their callers have "
-        "not confirmed; repeat request_id {} on allocation {:016x} to get the oldest, and confirm "
-        "it "
-        "with released_hold_id {}, as the current library and command line do",
+        "not confirmed; the oldest has request_id {0} and hold_id {2}; save and confirm it with "
+        "`capsule alloc snapshot {1:016x} --stored --request-id {0}`",
         entry.snapshot.request_id(), blocking_id, entry.snapshot.hold_id());
   };
   if (const auto found = allocations_.find(allocation_id);

@@ -225,6 +225,8 @@ TimePoint SwitchCore::PollTraffic() {
       *traffic.mutable_counters() = ConvertCounters(entry.counters);
       traffic.set_core_share(*share++);
       traffic.set_idle_ms(SampleIdleTime(entry) / std::chrono::milliseconds(1));
+      if (const auto driver = drivers_.find(traffic.allocation_id()); driver != drivers_.end())
+        traffic.set_was_used_before_move(driver->second.was_used_before_move());
     }
     was_without_lease_ = !context_.HoldsLease();
   }

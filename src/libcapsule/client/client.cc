@@ -217,11 +217,17 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
   for (const std::vector<Word>& words : access.load) {
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
-  request.set_hold_snapshot(access.snapshot && (access.clear || !access.load.empty()));
+  request.set_stored_snapshot(access.stored_snapshot);
+  request.set_hold_snapshot(access.stored_snapshot ||
+                            (access.snapshot && (access.clear || !access.load.empty())));
   impl_->loop.Call(
       rpc::kAccessMemory, std::move(request), {},
-      [&loop = impl_->loop, id,
+      [&loop = impl_->loop, id, is_stored = access.stored_snapshot,
        callback = std::move(callback)](absl::StatusOr<proto::AccessMemoryResult> result) {
+        if (is_stored && result.ok() && result->arrays().empty()) {
+          result =
+              absl::UnimplementedError("an allocator of release 0.2.0 ignores stored_snapshot");
+        }
         if (!result.ok() || result->hold_id() == 0) return callback(ConvertResponse(result));
         auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
         release.set_epoch(result->epoch());
