@@ -29,18 +29,23 @@ bool IsDeleted(const proto::CellResponse& authorization) {
   return authorization.allocation().state() == proto::ALLOCATION_STATE_DELETED;
 }
 
+// Makes a request with `stored_snapshot` count as a snapshot, whose answer can be large.
+absl::Status PrepareStoredSnapshotRequest(proto::AccessMemoryRequest& request) {
+  if (!request.stored_snapshot()) return absl::OkStatus();
+  if (request.snapshot() || request.clear() || !request.load().empty()) {
+    return absl::InvalidArgumentError("stored_snapshot excludes snapshot, clear and load");
+  }
+  request.set_snapshot(true);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
-  if (request.stored_snapshot()) {
-    if (request.snapshot() || request.clear() || !request.load().empty()) {
-      co_return absl::InvalidArgumentError("stored_snapshot excludes snapshot, clear and load");
-    }
-    request.set_snapshot(true);
-  }
+  CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
   for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
