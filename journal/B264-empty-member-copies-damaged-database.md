@@ -10,13 +10,18 @@ nothing was compared. Nothing showed which side was right about a record newer t
 When pages differ, a record newer than the checksums must be a write of the own Raft log, which has CRCs. The log counts
 only if it has every entry since the pass began. Each page is compared with all other members, because one that agrees may be a copy.
 
-**Open.** If the intact member's etcd cannot start either, or is far behind, the empty member copies without a comparison,
-and the two can serve the damaged record. etcd answers no read before it has a quorum. Waiting for a failing member was
-rejected without a trial: it would keep undamaged stores down. By reading, a leader that has just restarted also sends its
-database to a member that lags only past its last snapshot.
+If the intact member cannot start or lags, nothing can be compared, and etcd answers no read before it has a quorum. So each
+supervisor reads its stopped member's database file, checks the records against its checksums and its log, and reports the
+result. Without a quorum, a member waits if its log ends before the last snapshot of a damaged one, or far behind its log.
+Always waiting for a failing member was rejected: it would keep undamaged stores down.
 
-**Test.** In `tests/faults/test_store_divergence.py`: `test_empty_member_waits_for_the_intact_one_after_a_power_loss`,
-whose case `failing` is the expected failure, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`.
+**Limits.** The check finds changed records, not missing ones. It skips a key that the log writes after the file's last entry,
+because the checksums can be newer than the file, and a record that neither the checksums nor the log cover. It does not see
+damage that arises after it, and release 0.2.0 reports none.
+
+**Test.** In `tests/faults/test_store_divergence.py`: `test_empty_member_waits_for_the_intact_one_after_a_power_loss`, the two
+after it, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`. The wait of a lagging member has no test.
 
 **Cost.** After a power loss an empty member no longer stands in for a slow or disconnected one. Each check makes a status
 call and reads its page from every member. While members differ, each reads its log once a second.
+Each start of a member reads its database once and its log twice more.

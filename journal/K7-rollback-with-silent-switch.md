@@ -22,7 +22,15 @@ the default tenant that a create makes are covered only by that create's cell.
 After a rollback of all disks, with only the switches of the former answering, the old tenant record is served until a
 switch that knows returns. Half of the cells must be able both to change tenants and to resume, and two halves need not
 meet. `test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss[2]` is an expected failure. The same holds within a
-cell for a change acknowledged by exactly half of its switches, after one of them restarted. That case has no test.
+cell for a change acknowledged by exactly half of its switches, after one of them restarted. `test_evenly_split_cell.py` has its expected failure.
+
+**Why no rule closes these cases.** Split the switches into halves A and B. In one run A acknowledges a change while B is
+cut off; then all disks go back, B restarts, and A is silent. In another run there is no change, the fleet loses power, and
+only B returns. The disks and all messages after the restart are the same, so the allocators act the same in both. The
+runbook promises that the second run resumes, so the first is safe only if A never acknowledges alone. But A must do so
+when it is the half that returned from a power loss, or the only live cell of two, whose changes the other cell's faults
+may not delay. A fix has to give up one of these promises. The argument needs a restart in B. Without one, a cold start
+could wait for more than half, at the price of stopping both cells of two while one is silent. That was not tried.
 
 **Failed attempt.** Holding back the offer of a move too aborted moves whose source cell had only paused.
 

@@ -223,6 +223,38 @@ TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfAChangeThatTheOthersAckn
   ExpectWaitAndHalt();
 }
 
+TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfADrainAndAFailover) {
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
+  fleet_.RunFor(seconds(3));
+  IsolateSwitches({1});
+  const MemoryStore saved = fleet_.store;
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  const auto drain = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
+  fleet_.RunFor(seconds(4));
+  fleet_.RestartReplica(*fleet_.FindLeader());
+  fleet_.RunFor(seconds(4));
+  ASSERT_OK(GetStatus(fleet_.Wait(drain)));
+  fleet_.store = saved;
+  fleet_.watched_allocations.clear();
+  IsolateSwitches({2, 3, 4, 5, 6});
+  RestartReplicas();
+  ExpectWaitAndHalt();
+}
+
+TEST_F(RollbackTest, AMinorityThatReturnsAcknowledgesNothingWithoutTheLastVoter) {
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
+  fleet_.RunFor(seconds(3));
+  IsolateSwitches({1});
+  for (const SwitchId switch_id : {5, 6}) fleet_.RestartSwitch(switch_id);
+  const auto drain = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
+  fleet_.RunFor(seconds(4));
+  fleet_.RestartReplica(*fleet_.FindLeader());
+  fleet_.RunFor(seconds(4));
+  EXPECT_EQ(drain->response, std::nullopt);
+  IsolateSwitches({});
+  EXPECT_OK(GetStatus(fleet_.Wait(drain)));
+}
+
 TEST_F(RollbackTest, HalfOfTheSwitchesEndAStaggeredPowerLoss) {
   for (const SwitchId switch_id : {6, 5, 4, 3, 2, 1}) {
     fleet_.KillSwitch(switch_id);

@@ -4,11 +4,16 @@ import shutil
 import subprocess
 import time
 
-from harness import check_promise, run_shell, start_fleet
+import pytest
+from harness import check_promise, known_bug, run_shell, start_fleet
 from harness.network import add_nft_rules
 
 
-def test_earlier_restart_of_a_switch_lets_no_rollback_be_served():
+@pytest.mark.parametrize(
+    "restarts_during_split",
+    [False, pytest.param(True, marks=known_bug("K7", is_deterministic=False))],
+)
+def test_earlier_restart_of_a_switch_lets_no_rollback_be_served(restarts_during_split):
     fleet = start_fleet()
     api = fleet.connect_api(profile=fleet.create_tenant("acme"))
     fleet.kill("s2")
@@ -23,7 +28,11 @@ def test_earlier_restart_of_a_switch_lets_no_rollback_be_served():
     time.sleep(0.5)
     for node in fleet.allocators:
         run_shell(f"cp -a --sparse=always {fleet.directory / node} {node}.old")
-    fleet.resume("s1")
+    if restarts_during_split:
+        fleet.kill("s1")
+        fleet.start("s1")
+    else:
+        fleet.resume("s1")
     time.sleep(0.5)
     resize = api.try_call(
         "ResizeAllocation", timeout_s=6, allocation_id=allocation.id, row_counts=[64]

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 from google.protobuf.wrappers_pb2 import UInt64Value
-from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import add_filter_rules, check_promise, poll_until, start_fleet, wait_until
 from harness.store import (
     ETCD_CLIENT_PORT,
     append_log_entries,
@@ -174,14 +174,8 @@ def start_with_etcd_prelude(fleet, node, prelude):
     fleet.start(node, arguments=["--etcd-program", program])
 
 
-@pytest.mark.parametrize(
-    "prelude",
-    [
-        pytest.param("sleep 12", id="slow"),
-        pytest.param("exit 1", id="failing", marks=known_bug("B264", is_deterministic=False)),
-    ],
-)
-def test_empty_member_waits_for_the_intact_one_after_a_power_loss(prelude):
+def start_with_damaged_and_empty_member():
+    """Returns a fleet after a power loss, in which only the intact allocator 2 is stopped."""
     fleet = start_fleet()
     wait_for_members(fleet)
     append_log_entries(fleet, "a1", 2 * SNAPSHOT_ENTRY_COUNT)
@@ -195,11 +189,49 @@ def test_empty_member_waits_for_the_intact_one_after_a_power_loss(prelude):
     database.write_bytes(database.read_bytes().replace(b"tenants/acme", b"tenants/acmd"))
     replace_disk(fleet, "a3")
     fleet.start("a1", "a3")
-    start_with_etcd_prelude(fleet, "a2", prelude)
+    return fleet
+
+
+def check_members_have_tenant(fleet):
     for node in ["a3", "a1"]:
         is_up = poll_until(partial(is_member_up, fleet, node), 60)
         check_promise(is_up, f"the member of {node} stays down")
         check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
+
+
+def test_empty_member_waits_for_the_intact_one_after_a_power_loss():
+    fleet = start_with_damaged_and_empty_member()
+    start_with_etcd_prelude(fleet, "a2", "sleep 12")
+    check_members_have_tenant(fleet)
+
+
+def test_empty_member_copies_no_damage_while_the_intact_one_cannot_start():
+    fleet = start_with_damaged_and_empty_member()
+    repair_marker = fleet.directory / "repaired"
+    start_with_etcd_prelude(fleet, "a2", f"[ -e {repair_marker} ] || exit 1")
+    reason = "allocator 1 has a damaged record"
+    poll_until(lambda: reason in fleet.read_log("a3") or is_member_up(fleet, "a3"), 90)
+    check_promise(not is_member_up(fleet, "a3"), "the empty member has copied the damage")
+    check_promise(reason in fleet.read_log("a3"), "the empty member waits without a reason")
+    repair_marker.touch()
+    check_members_have_tenant(fleet)
+
+
+def test_empty_member_copies_an_intact_database_while_the_third_cannot_start():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    fleet.create_tenant("acme")
+    append_log_entries(fleet, "a1", 2 * SNAPSHOT_ENTRY_COUNT)
+    move_raft_leader(fleet, "a1")
+    # The checksums are then usually newer than the database file.
+    fleet.run_cli("tenant", "suspend", "acme")
+    wait_for_checksum_pass(fleet, "a1")
+    fleet.kill("a2", "a3")
+    fleet.kill("a1")
+    replace_disk(fleet, "a3")
+    fleet.start("a1", "a3")
+    start_with_etcd_prelude(fleet, "a2", "exit 1")
+    check_members_have_tenant(fleet)
 
 
 def test_lagging_member_returns_beside_one_with_a_damaged_head():

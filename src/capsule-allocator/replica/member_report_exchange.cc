@@ -20,6 +20,8 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_cluster_id(report.cluster_id);
   body.set_member_id(report.member_id);
   body.set_ledger_progress(report.ledger_progress);
+  body.set_snapshot_index(report.snapshot_index);
+  body.set_has_damaged_database(report.has_damaged_database);
   body.set_cluster_token(report.cluster_token);
   *body.mutable_lineage() = report.lineage;
   body.mutable_voter_ids()->Assign(report.voter_ids.begin(), report.voter_ids.end());
@@ -44,7 +46,9 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .ledger_progress = body.ledger_progress(),
                              .cluster_token = body.cluster_token(),
                              .lineage = body.lineage(),
-                             .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()}};
+                             .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()},
+                             .snapshot_index = body.snapshot_index(),
+                             .has_damaged_database = body.has_damaged_database()};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
     report.checkpoints.push_back({{entry.term(), entry.index()},
                                   entry.checksum(),

@@ -129,6 +129,7 @@ absl::Status DatabaseCheck::CheckNextKeys() {
   CAPSULE_ASSIGN_OR_RETURN(const bool is_confirmed, ComparePage(request, *page));
   if (is_confirmed) {
     checksums_.AddConfirmedPage(*page, status->raft_applied_index());
+    has_completed_pass_ = !page->more();
     last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
   }
   return absl::OkStatus();

@@ -2,6 +2,8 @@
 // keeps no checksum of its records.
 #pragma once
 
+#include <utility>
+
 #include "store/etcd_transport.h"
 #include "store/record_checksums.h"
 
@@ -21,6 +23,8 @@ class DatabaseCheck {
   // revision. Where the record checksums or the Raft log show which side has changed, they decide
   // instead, and one other member is enough.
   absl::Status CheckNextKeys();
+  // Whether the other members have confirmed every record since the last call.
+  bool TakePassCompletion() { return std::exchange(has_completed_pass_, false); }
 
  private:
   // Whether the own member's revision lies outside those that another has before and after it.
@@ -39,6 +43,7 @@ class DatabaseCheck {
   const std::filesystem::path member_directory_;
   // The last one that was compared. Empty: none.
   std::string last_key_;
+  bool has_completed_pass_ = false;
   RecordChecksums checksums_;
 };
 

@@ -222,11 +222,17 @@ uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
   return progress;
 }
 
+void AddPut(const etcdserverpb::PutRequest& put, WriteHashes& writes) {
+  writes.insert({ComputeKeyHash(put.key()), ComputeWriteHash(put.key(), put.value())});
+}
+
 void AddWrites(const etcdserverpb::TxnRequest& transaction, WriteHashes& writes) {
   for (const auto* operations : {&transaction.success(), &transaction.failure()}) {
     for (const etcdserverpb::RequestOp& operation : *operations) {
-      const etcdserverpb::PutRequest& put = operation.request_put();
-      if (operation.has_request_put()) writes.insert(ComputeWriteHash(put.key(), put.value()));
+      if (operation.has_request_put()) AddPut(operation.request_put(), writes);
+      if (operation.has_request_delete_range()) {
+        writes.insert(ComputeKeyHash(operation.request_delete_range().key()));
+      }
       if (operation.has_request_txn()) AddWrites(operation.request_txn(), writes);
     }
   }
@@ -302,7 +308,9 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
   }
   const std::vector<LogEvent> entries = ReplayEvents(segments, summary.position);
   summary.checkpoints = SelectCheckpoints(entries);
-  summary.voter_ids = ListVoters(ReadSnapshotMetadata(member_directory), entries);
+  const auto snapshot = ReadSnapshotMetadata(member_directory);
+  summary.voter_ids = ListVoters(snapshot, entries);
+  summary.snapshot_index = snapshot.index();
   if (!parse_progress) return summary;
   etcdserverpb::RaftRequest request;
   for (const Segment& segment : segments) {
@@ -314,6 +322,8 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
   }
   return summary;
 }
+
+size_t ComputeKeyHash(const std::string& key) { return std::hash<std::string>()("key " + key); }
 
 size_t ComputeWriteHash(const std::string& key, const std::string& value) {
   return std::hash<std::string>()(fmt::format("{} {}{}", key.size(), key, value));
@@ -343,8 +353,7 @@ std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, ui
       if (entry.index() > next_index) return std::nullopt;
       next_index = entry.index() + 1;
       if (!request.ParseFromString(entry.data())) continue;
-      const etcdserverpb::PutRequest& put = request.put();
-      if (request.has_put()) writes.insert(ComputeWriteHash(put.key(), put.value()));
+      if (request.has_put()) AddPut(request.put(), writes);
       AddWrites(request.txn(), writes);
     }
   }

@@ -56,6 +56,8 @@ struct LogSummary {
   uint64_t ledger_progress = 0;
   // etcd's IDs of the voters, as of the last entry that this member knows to be committed.
   std::set<uint64_t> voter_ids{};
+  // As the leader, this member may send its database to one whose log ends before this entry.
+  uint64_t snapshot_index = 0;
 };
 
 // The files of the log, oldest first.
@@ -67,8 +69,9 @@ bool HasRaftLog(const std::filesystem::path& member_directory);
 absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory,
                                        const ParseProgress& parse_progress = nullptr);
 
-// Results of ComputeWriteHash().
+// ComputeWriteHash() of each put, and ComputeKeyHash() of each put or deletion.
 using WriteHashes = std::unordered_set<size_t>;
+size_t ComputeKeyHash(const std::string& key);
 size_t ComputeWriteHash(const std::string& key, const std::string& value);
 
 // Every write that the log requests, successful or not. No value unless the log has all entries

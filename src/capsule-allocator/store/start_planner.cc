@@ -60,6 +60,22 @@ size_t CountMembersWithDatabase(const MemberReports& reports) {
   });
 }
 
+// A copy of a damaged database would confirm the reads of the original.
+absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports) {
+  for (const auto& [id, other] : reports) {
+    if (other.has_damaged_database &&
+        (own.position.index < other.snapshot_index || MayCopyDatabase(own, {{id, other}}))) {
+      return MakeError(
+          absl::StatusCode::kUnavailable,
+          "allocator {0} has a damaged record that this member could copy. Start a member with a "
+          "recent log, or restart allocator {0} on an empty directory if another has the data, or "
+          "restore a backup. `--trust-data-directory` on this allocator accepts the damage",
+          id);
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Whether a member that runs has every entry of the log of `own`.
 bool IsLogRedundant(const MemberReport& own, const MemberReports& reports) {
   return std::ranges::any_of(reports, [&own](const auto& entry) {
@@ -274,6 +290,9 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
       CountMembersWithDatabase(reports) > voter_count / 2) {
     return absl::UnavailableError(
         "the other members can form a quorum, and it compares their records before it copies them");
+  }
+  if (!options_.trust_data_directory || attempt.has_served) {
+    CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(attempt.own_report, reports));
   }
   if (cluster.is_new) cluster.token = ChooseBootstrapToken(reports);
   // What an interrupted creation of a store has left.

@@ -31,6 +31,9 @@ struct MemberReport {
   std::string cluster_token{};
   proto::StoreLineage lineage{};
   std::set<uint64_t> voter_ids{};
+  uint64_t snapshot_index = 0;
+  // Of a member that runs: a record has failed a check.
+  bool has_damaged_database = false;
 
   bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };

@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "store/database_file.h"
 #include "store/lineage.h"
 #include "store/raft_campaign.h"
 
@@ -156,16 +157,22 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
                       .ledger_progress = log.ledger_progress,
                       .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
                       .lineage = LoadLineage(member_directory_),
-                      .voter_ids = std::move(log.voter_ids)};
+                      .voter_ids = std::move(log.voter_ids),
+                      .snapshot_index = log.snapshot_index,
+                      .has_damaged_database = is_running && has_damaged_database_};
 }
 
 void Supervisor::RunLoop() {
+  has_damaged_database_ = HasDamagedDatabaseFile(member_directory_);
   TimePoint wait_start = Clock::now();
   for (Duration delay{}; SleepUnlessStopping(delay);) {
     const absl::StatusOr<InitialCluster> cluster = PlanStart(Clock::now() - wait_start);
     if (absl::IsAlreadyExists(cluster.status())) return options_.on_exit(cluster.status());
     if (cluster.ok()) {
       RunMember(*cluster);
+      if (SleepUnlessStopping({}) && HasDamagedDatabaseFile(member_directory_)) {
+        has_damaged_database_ = true;
+      }
       wait_start = Clock::now();
     } else {
       SetProblem("holding back the etcd member: " + GetMessage(cluster.status()));
@@ -202,6 +209,7 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
                           has_damaged_records_}));
   if (!HasRaftLog(member_directory_)) {
     last_failure_.is_data_unusable = has_damaged_records_ = false;
+    has_damaged_database_ = false;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }

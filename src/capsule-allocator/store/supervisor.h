@@ -72,6 +72,8 @@ class Supervisor {
   std::atomic<bool> has_leader_ = false;
   // The member last ended with an error of its own before it had served a read.
   std::atomic<bool> start_failed_ = false;
+  // From a failed check of a record until the other members have confirmed all records.
+  std::atomic<bool> has_damaged_database_ = false;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
