@@ -13,7 +13,8 @@ only if it has every entry since the pass began. Each page is compared with all 
 If the intact member cannot start or lags, nothing can be compared, and etcd answers no read before it has a quorum. So each
 supervisor reads its stopped member's database file, checks the records against its checksums and its log, and reports the
 result. Without a quorum, a member waits if its log ends before the last snapshot of a damaged one, or far behind its log.
-Always waiting for a failing member was rejected: it would keep undamaged stores down.
+Always waiting for a failing member was rejected: it would keep undamaged stores down. In a first version the waiting
+member kept its priority over the failing one, which therefore never started after its repair.
 
 **Limits.** The check finds changed records, not missing ones. It skips a key that the log writes after the file's last entry,
 because the checksums can be newer than the file, and a record that neither the checksums nor the log cover. It does not see

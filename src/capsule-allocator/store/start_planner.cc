@@ -246,6 +246,11 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   InitialCluster cluster{false, FormatMembers(options_.allocators),
                          FindClusterToken(cluster_id, reports),
                          FindRunningLineage(cluster_id, reports)};
+  const bool accepts_damage = options_.trust_data_directory && !attempt.has_served;
+  // A member that waits for this reason must not keep one with a longer log from its next attempt.
+  for (auto& [id, report] : reports) {
+    report.is_failing |= !accepts_damage && !CheckNoDamagedSource(report, reports).ok();
+  }
   size_t voter_count = options_.allocators.size();
   const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
   const absl::Status election_status = CheckNoLaggingMajority(reports, list);
@@ -291,7 +296,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     return absl::UnavailableError(
         "the other members can form a quorum, and it compares their records before it copies them");
   }
-  if (!options_.trust_data_directory || attempt.has_served) {
+  if (!accepts_damage) {
     CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(attempt.own_report, reports));
   }
   if (cluster.is_new) cluster.token = ChooseBootstrapToken(reports);
