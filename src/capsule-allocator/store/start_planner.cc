@@ -274,6 +274,9 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     CAPSULE_RETURN_IF_ERROR(MoveAside(options_.etcd.GetMemberDirectory(), ".replaced"));
     return absl::UnavailableError(attempt.data_error);
   }
+  if (!accepts_damage) {
+    CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(attempt.own_report, reports));
+  }
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {
     return absl::UnavailableError(decision.reason);
@@ -295,9 +298,6 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
       CountMembersWithDatabase(reports) > voter_count / 2) {
     return absl::UnavailableError(
         "the other members can form a quorum, and it compares their records before it copies them");
-  }
-  if (!accepts_damage) {
-    CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(attempt.own_report, reports));
   }
   if (cluster.is_new) cluster.token = ChooseBootstrapToken(reports);
   // What an interrupted creation of a store has left.
