@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "allocator_limits/limits.h"
+#include "base/timing.h"
 #include "capsule/limits.h"
 #include "capsule/node.pb.h"
 
@@ -48,6 +48,12 @@ class IdleEstimator {
   }
 
  private:
+  // Periodic reports that were not held up arrive between these intervals.
+  static constexpr Duration kMinRegularReportInterval = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxRegularReportInterval = std::chrono::milliseconds(1250);
+  // An estimated idle time must exceed the TTL by this, which covers the delay of a regular report.
+  static constexpr Duration kEstimatedExpiryMargin = std::chrono::milliseconds(1500);
+
   struct Sample {
     uint64_t capsule_count = 0;
     Duration idle_time{};

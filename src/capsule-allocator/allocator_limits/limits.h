@@ -129,11 +129,6 @@ inline constexpr Duration kPolicyConfirmationTimeout = std::chrono::milliseconds
 inline constexpr Duration kLostExpiryInterval = std::chrono::milliseconds(250);
 // It expires this long after its TTL, because a client's renewal can be delayed by a failover.
 inline constexpr Duration kLostExpiryMargin = std::chrono::seconds(3);
-// Periodic reports that were not held up arrive between these intervals. See IdleEstimator.
-inline constexpr Duration kMinRegularReportInterval = std::chrono::milliseconds(100);
-inline constexpr Duration kMaxRegularReportInterval = std::chrono::milliseconds(1250);
-// An estimated idle time must exceed the TTL by this, which covers the delay of a regular report.
-inline constexpr Duration kEstimatedExpiryMargin = std::chrono::milliseconds(1500);
 
 // ---- Stored results ----
 
