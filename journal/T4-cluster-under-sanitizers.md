@@ -18,3 +18,6 @@ The first three were not investigated. To repeat the run, copy a release build, 
 pass it to `tests/faults/run` as `CAPSULE_BUILD`.
 
 Not done: a cluster under TSan, the recorder's 15 TSan reports, and any cluster under a sanitizer in CI.
+
+A later attempt with the recorder and the nodes built for TSan wrote no history in any of five scenarios. The one report that was read
+is in `SpawnThread`. TSan probably takes its `clone` with `CLONE_VM` for a fork; that was not confirmed.
