@@ -123,9 +123,6 @@ class HttpMonitorServer final : public MonitorServer {
                         fmt::format("cell {} {}", cell.cell(),
                                     cell.has_leader_id() ? "is halted" : "has no leader"));
       }
-      if (!cell.wait_reason().empty()) {
-        return SendText(response, 503, fmt::format("cell {} waits for its switches", cell.cell()));
-      }
     }
     SendText(response, 200, "ok");
   }
