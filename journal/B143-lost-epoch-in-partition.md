@@ -37,7 +37,8 @@ and a silent switch with allocations is declared down only if it lacks half of t
 
 **Open.** A second group that is cut off in the 375 ms before the first is declared down, and forms a
 majority with it. The next epoch still waits for the fencing. `ALostEpochStopsAlthoughItsSideGrows...` is an expected
-failure. No fix was built: half of the cell would have to confirm the revocation before each loss notice.
+failure. An attempt had the probes name a switch shortly before its declaration, so that peers exchange no cell lease with it, and
+declared no switch down that knows of no peer. It passed both expected failures, but four tests of notices and recovery failed.
 
 Since [B259](B259-second-crash-without-notice.md) the second group can be declared down as well. So can a switch that is cut
 off alone while it knows of no other that is up, once the others return. Both equal crashes that P5 requires the leader to

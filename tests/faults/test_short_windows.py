@@ -10,7 +10,6 @@ from harness import (
     INCREMENT,
     add_filter_rules,
     check_promise,
-    known_bug,
     start_fleet,
     try_call,
     wait_until,
