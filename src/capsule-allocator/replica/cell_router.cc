@@ -170,7 +170,9 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   auto node = calls_.extract(found);
   node.key() = ++last_call_id_;
   PendingCall& forwarded = calls_.insert(std::move(node)).position->second;
-  const bool starts_again = ++forwarded.hop_count % kMaxHopCount == 0;
+  const bool is_in_cycle = !forwarded.visited_cells.insert(forwarded.request.cell()).second;
+  const bool starts_again = is_in_cycle && ++forwarded.hop_count % kMaxHopCount == 0;
+  if (starts_again) forwarded.visited_cells.clear();
   forwarded.request.set_cell(starts_again ? forwarded.first_cell : response.forwarding_cell());
   if (!starts_again) SendRequest(last_call_id_, forwarded);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "replica/cell_host.h"
@@ -60,6 +61,9 @@ class CellRouter {
     Duration retry_delay{};
     std::string last_error = "it has no leader";
     uint32_t first_cell = 0;
+    // Those that have forwarded the call since it last started at `first_cell`.
+    std::set<uint32_t> visited_cells;
+    // Only hops from one of `visited_cells` count: a forwarding chain can include every cell.
     uint32_t hop_count = 0;
     // Of the last forwarding response that had one.
     std::optional<proto::Allocation> exported_allocation;
