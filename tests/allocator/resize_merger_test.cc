@@ -110,5 +110,23 @@ TEST(ResizeMergerTest, EachResizeHappensOnceWheneverTheLeaderDies) {
   }
 }
 
+TEST(ResizeMergerTest, AHigherRevisionHasNoLowerVersionAfterASwitchCrash) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (const uint32_t row_count : {200, 300, 400, 500})
+    calls.push_back(fleet.Submit(MakeResize(allocation, {row_count})));
+  ASSERT_TRUE(fleet.RunUntil([&] {
+    return fleet.watched_allocations.at(allocation.id()).spec().tables(0).row_count() == 500;
+  }));
+  const proto::Allocation watched = fleet.watched_allocations.at(allocation.id());
+  fleet.KillSwitch(allocation.switch_id());
+  for (size_t index = 1; index < calls.size(); ++index) {
+    const proto::Allocation resized = fleet.Wait(calls[index]).change().allocation();
+    EXPECT_GT(resized.revision(), watched.revision());
+    EXPECT_GE(resized.version(), watched.version());
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -55,7 +55,7 @@ void ResizeMerger::FinishMergedResizes(AllocationId id) {
     if (record && record->epoch() > allocation.epoch()) {
       proto::Allocation lost = DescribeAllocation(*record);
       *lost.mutable_spec() = allocation.spec();
-      lost.set_version(allocation.version());
+      // It keeps the version of `record`, which a read may have shown at a lower revision.
       lost.set_revision(record->revision() - remaining_count--);
       allocation = std::move(lost);
     }
