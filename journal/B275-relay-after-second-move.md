@@ -1,14 +1,11 @@
-# B275: a second move, to a switch of 0.2.0, loses relayed replies (partly fixed)
+# B275: a second move, to a switch of 0.2.0, loses relayed replies (open)
 
 **Found by** the independent reviewer of B250's fix, which caused it. Twenty forwards of a client behind a NAT timed out.
 
 **Cause.** The first switch relays only under a lease that the current switch renews, and 0.2.0 renews none.
 
-**Fix.** The source of a move to a 0.2.0 switch is under no lease itself. It now renews those of earlier sources while it redirects.
-
-**Test.** `UnleasedRedirectTest`.
-
-**Cost.** Those earlier sources follow no change of the access for the rest of their 5 s, like that source.
+**Attempt, undone.** The source of a move to a 0.2.0 switch renewed the leases of earlier sources, and its unit test passed. But
+those then followed no change of the access for up to 5 s, which is worse than a timeout.
 
 **Remaining.** A first switch that cannot reach an upgraded current one stops relaying, because it would miss a revocation.
 Passing renewals through the second switch was not tried.

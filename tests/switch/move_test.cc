@@ -278,37 +278,5 @@ TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
   EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
 }
 
-// Like release 0.2.0, switch 3 grants no forwarding lease and sends no update.
-class UnleasedRedirectTest : public RedirectTest {
- protected:
-  UnleasedRedirectTest() {
-    fleet_.set_filter([](const OutgoingMessage& outgoing) {
-      const proto::TransferAck& ack = outgoing.message.transfer_ack();
-      // The fleet sends this same object.
-      if (ack.move_version() == 3)
-        const_cast<proto::TransferAck&>(ack).clear_grants_forwarding_lease();
-      return ack.redirect_update().version() != 3;
-    });
-  }
-};
-
-TEST_F(UnleasedRedirectTest, TheFirstSwitchForwardsUntilItsRedirectEnds) {
-  const TimePoint end_time = fleet_.now() + kRedirectDuration - 100ms;
-  for (; fleet_.now() < end_time; fleet_.RunFor(10ms))
-    ASSERT_GT(GetForwardingExpiry(), fleet_.now());
-  fleet_.RunFor(200ms);
-  EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
-}
-
-TEST_F(UnleasedRedirectTest, TheRenewalsEndWhenTheCurrentSwitchFails) {
-  SimulatedSwitch& source = fleet_.GetSwitch(2);
-  proto::Configure configure = source.MakeConfigure({});
-  *configure.mutable_membership()->add_cell_peers() = current_.peer();
-  source.Configure(configure);
-  source.Configure(source.MakeConfigure({}));
-  fleet_.RunFor(kForwardingFenceDelay);
-  EXPECT_LT(GetForwardingExpiry(), fleet_.now());
-}
-
 }  // namespace
 }  // namespace capsule::control

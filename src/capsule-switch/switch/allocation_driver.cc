@@ -71,10 +71,8 @@ void AllocationDriver::Remove() {
   status_.set_is_access_pending(true);
   if (destination_ && destination_->HasContents())
     destination_->TransferFormerSwitches(former_switches_);
-  if (!ForwardsWithoutLease()) {
-    if (bounds_.state == ServingState::kMoved) former_switches_.SuspendUpdates();
-    former_switches_.SetRemoved();
-  }
+  if (bounds_.state == ServingState::kMoved) former_switches_.SuspendUpdates();
+  former_switches_.SetRemoved();
   destination_.reset();
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
@@ -90,7 +88,8 @@ void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
 
 void AllocationDriver::HandleTransferAck(Address sender, const proto::TransferAck& ack) {
   if (ack.confirms_redirect_update()) {
-    former_switches_.HandleConfirmation(sender, ack, MayRenewForwardingLeases());
+    const bool may_be_sealed = source_ && (is_job_running_ || source_->IsSealed());
+    former_switches_.HandleConfirmation(sender, ack, !may_be_sealed && context_.HoldsLease());
   } else if (ack.has_redirect_update()) {
     HandleRedirectUpdate(sender, ack);
   } else if (source_) {

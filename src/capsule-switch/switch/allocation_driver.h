@@ -89,11 +89,6 @@ class AllocationDriver {
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
   void HandleRedirectUpdate(Address sender, const proto::TransferAck& request);
-  // The allocation has moved to a switch that grants no forwarding leases, and this one still
-  // redirects. It then goes on renewing those of earlier sources, whose redirects end before its
-  // own.
-  bool ForwardsWithoutLease() const;
-  bool MayRenewForwardingLeases() const;
   // Publishes and then confirms redirect_request_. Requires that no job is outstanding.
   void ApplyRedirectUpdate();
   // Holds back the completion of a change until the former switches follow it.

@@ -46,17 +46,6 @@ void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::Transfe
   redirect_request_.emplace(sender, request);
 }
 
-bool AllocationDriver::ForwardsWithoutLease() const {
-  return bounds_.state == ServingState::kMoved && bounds_.forwarding_expiry == TimePoint::max() &&
-         (is_installed_ || redirect_expiry_);
-}
-
-bool AllocationDriver::MayRenewForwardingLeases() const {
-  const bool may_be_sealed = bounds_.state == ServingState::kMoved ||
-                             (source_ && (is_job_running_ || source_->IsSealed()));
-  return context_.HoldsLease() && (!may_be_sealed || ForwardsWithoutLease());
-}
-
 void AllocationDriver::ApplyRedirectUpdate() {
   // Until its removal, a sealed source takes its access from its own placement.
   if (!redirect_request_ || (is_installed_ && bounds_.access != redirect_access_)) return;

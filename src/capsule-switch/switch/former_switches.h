@@ -36,7 +36,7 @@ class FormerSwitches {
   // See ValidatePlacement for `unix_origin`.
   void SetPlacement(const proto::Placement& placement, uint32_t version, TimePoint unix_origin);
   void SetRemoved();
-  // `may_renew_lease`: no other switch can have taken over the renewals.
+  // `may_renew_lease`: no other switch can have taken the allocation over.
   void HandleConfirmation(Address sender, const proto::TransferAck& ack, bool may_renew_lease);
 
   void RemoveExpired();
