@@ -6,7 +6,10 @@
 
 **Cause,** by reading. Only a running operation suspends the TTL. `Maintenance::DeleteExpiredAllocations` ignores the queue.
 
-**Open.** No fix has been tried.
+**Fix.** Any change that is queued or waits for another counts as activity, for a lost allocation too.
 
-**Test.** `test_allocation_does_not_expire_while_its_growth_is_queued` in `tests/faults/test_waiting_changes.py` is the
-expected failure.
+**Test.** `test_allocation_does_not_expire_while_its_growth_is_queued` in `tests/faults/test_waiting_changes.py`, which fails
+without the fix. No test has the lost allocation.
+
+**Cost.** One lookup for each allocation with a TTL in each traffic report. A new leader has no queue, so the TTL runs until
+the request is repeated.

@@ -51,7 +51,6 @@ def test_failed_move_between_cells_bills_the_allocation_once():
     check_promise(word_hours <= expected * 1.02, f"billed {word_hours}, expected {expected}")
 
 
-@known_bug("B285")
 def test_allocation_does_not_expire_while_its_growth_is_queued():
     api = start_fleet(1).connect_api()
     filler = api.create_allocation(40000, 20)

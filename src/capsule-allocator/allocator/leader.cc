@@ -23,7 +23,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       relocator_(context, state_, requests_),
       importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, ledger_, state_, requests_),
-      maintenance_(context, state_),
+      maintenance_(context, state_, scheduler_),
       filler_(context, state_),
       usage_(context, ledger_, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,

@@ -41,6 +41,7 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
     const seconds ttl(record->spec().ttl_s());
+    if (scheduler_.HasWaitingChange(id)) state_.RecordActivity(id);
     if (IsBusy(*record) || record->tenant().suspended()) continue;
     const Traffic& traffic = state_.GetAllocationTraffic(id);
     if (!record->awaits_first_use()) {
@@ -61,6 +62,7 @@ void Maintenance::DeleteExpiredLostAllocations() {
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
     if (record->tenant().suspended() || record->awaits_first_use()) continue;
+    if (scheduler_.HasWaitingChange(id)) continue;
     const Duration idle_time = lost_idle_times_[id] = previous_times[id] + kLostExpiryInterval;
     if (!IsBusy(*record) && idle_time > seconds(record->spec().ttl_s()) + kLostExpiryMargin) {
       DeleteIdleAllocation(*record);

@@ -3,13 +3,15 @@
 #pragma once
 
 #include "allocator/cell_state.h"
+#include "allocator/scheduler.h"
 #include "placement/planner.h"
 
 namespace capsule::allocator {
 
 class Maintenance {
  public:
-  Maintenance(Context& context, CellState& state) : context_(context), state_(state) {}
+  Maintenance(Context& context, CellState& state, const Scheduler& scheduler)
+      : context_(context), state_(state), scheduler_(scheduler) {}
 
   void Tick();
 
@@ -33,6 +35,7 @@ class Maintenance {
 
   Context& context_;
   CellState& state_;
+  const Scheduler& scheduler_;
   absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
   TimePoint next_lost_expiry_time_;
   // When a replica may last have run release 0.2.0, which hides memory commands from the leader.

@@ -43,6 +43,9 @@ class Scheduler {
   // Refuses the queued requests whose deadline has passed.
   void Tick();
 
+  // A change of the allocation is queued, or waits for another change.
+  bool HasWaitingChange(AllocationId id) const { return allocation_keys_.contains(id); }
+
   size_t queued_count() const { return queue_.size(); }
 
  private:
