@@ -8,6 +8,6 @@
 
 **Fix.** An origin records the versions that its own conditional updates create, and counts only the others.
 
-**Test.** `test_origin_resumes_after_its_own_late_takeover_record`.
+**Test.** `test_origin_resumes_after_its_own_late_takeover_record`. It passed one run with the fix reverted, so it is too weak.
 
 **Cost and limits.** An own update with an unknown outcome counts as foreign.

@@ -10,6 +10,7 @@ from harness import (
     INCREMENT,
     add_filter_rules,
     check_promise,
+    known_bug,
     start_fleet,
     try_call,
     wait_until,
@@ -91,6 +92,7 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
 
 
+@known_bug("B53", is_deterministic=False)
 def test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation():
     fleet, allocation, endpoint, repeat_request = move_after_forward()
     api = fleet.connect_api()

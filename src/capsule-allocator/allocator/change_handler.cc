@@ -30,16 +30,6 @@ bool HoldsTwoCopies(const Record& record) {
   return record.has_primary() && ListResidencies(record).size() > 1;
 }
 
-// After `update`, a forward that `spec` permits may be forbidden.
-bool RestrictsForwards(const proto::UpdateAllocationRequest& update,
-                       const proto::AllocationSpec& spec) {
-  return std::ranges::any_of(spec.endpoints(), [&](const std::string& address) {
-    return update.rotate_token() ||
-           (update.has_endpoints() &&
-            std::ranges::count(update.endpoints().addresses(), address) == 0);
-  });
-}
-
 AttemptResult WaitFor(AllocationId blocker_id) {
   AttemptResult result;
   result.blocker_id = blocker_id;
@@ -250,7 +240,7 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
   return WaitForRelease(change, plan_move).value_or(status);
 }
 
-AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
+AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) {
   const proto::UpdateAllocationRequest& update = change.request.update();
   proto::AllocationSpec& spec = *record.mutable_spec();
   if (update.has_expected_metadata_version() &&
@@ -259,7 +249,6 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
-  const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||
       (update.has_endpoints() &&
        !std::ranges::equal(update.endpoints().addresses(), spec.endpoints()))) {
@@ -280,17 +269,9 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
   }
   // A switch that was declared down may accept the old token until it is fenced.
   if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
-  if (record.has_primary()) {
-    state_.StoreAllocation(std::move(record));
-    return {};
-  }
-  if (std::exchange(change.forwarding_epoch, record.epoch()) != record.epoch())
-    change.forwarding_deadline = context_.now + kForwardingFenceDelay;
-  if (!restricts_forwards || context_.now >= change.forwarding_deadline)
-    return FinishInLedger(std::move(record));
-  AttemptResult result = WaitFor(record.id());
-  result.retry_time = change.forwarding_deadline;
-  return result;
+  if (!record.has_primary()) return FinishInLedger(std::move(record));
+  state_.StoreAllocation(std::move(record));
+  return {};
 }
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {

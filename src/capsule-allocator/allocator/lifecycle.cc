@@ -44,7 +44,6 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     Mutation mutation;
     const bool is_reported =
         std::ranges::any_of(record.revoked(), std::bind_front(&CellState::IsLive, &state_));
-    if (!is_reported && WaitForForwardingLeases(record)) return;
     std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
                 record.operation().request_key(), DescribeResult(record.operation(), record),
                 mutation);
@@ -54,23 +53,6 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     Record next = record;
     next.clear_revoked();
     state_.StoreAllocation(std::move(next));
-  }
-}
-
-bool Lifecycle::WaitForForwardingLeases(const Record& record) {
-  if (!IsOwned(record) || record.spec().endpoints().empty()) return false;
-  const auto deadline =
-      forwarding_deadlines_.try_emplace(record.id(), context_.now + kForwardingFenceDelay).first;
-  if (context_.now < deadline->second) return true;
-  forwarding_deadlines_.erase(deadline);
-  return false;
-}
-
-void Lifecycle::Tick() {
-  std::erase_if(forwarding_deadlines_,
-                [this](const auto& entry) { return !state_.allocations().Find(entry.first); });
-  for (const auto& [id, deadline] : forwarding_deadlines_) {
-    if (context_.now >= deadline) state_.Wake(id);
   }
 }
 

@@ -5,8 +5,6 @@
 
 #include <string>
 
-#include <map>
-
 #include "allocator/cell_state.h"
 #include "allocator/request_log.h"
 
@@ -29,12 +27,8 @@ class Lifecycle {
 
   // Why the contents of `residency`, which is not live, are gone.
   std::string DescribeFailure(const proto::Residency& residency) const;
-  void Tick();
 
  private:
-  // For a deletion that no switch has confirmed. Returns true, and wakes the allocation later,
-  // while a former switch may still repeat its forwards.
-  bool WaitForForwardingLeases(const Record& record);
   void AdvancePrimary(const Record& record);
   void HandleRejection(Record record, const std::string& error);
   void Complete(Record record, const proto::PlacementStatus& status);
@@ -42,7 +36,6 @@ class Lifecycle {
   Context& context_;
   CellState& state_;
   RequestLog& requests_;
-  std::map<AllocationId, TimePoint> forwarding_deadlines_;
 };
 
 }  // namespace capsule::allocator

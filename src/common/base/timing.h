@@ -23,11 +23,6 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1200);
 // kLeaseDuration on any clock is less than this on any other, for rates within 5% of real time.
 inline constexpr Duration kFenceDelay = kLeaseDuration * 112 / 100;
 
-// A former switch forwards and relays for this long after its seal or its last granted request.
-inline constexpr Duration kForwardingLeaseDuration = std::chrono::milliseconds(600);
-// How long a change of the access waits for a former switch. The margin is that of kFenceDelay.
-inline constexpr Duration kForwardingFenceDelay = kForwardingLeaseDuration * 112 / 100;
-
 // Returns a duration that has certainly passed on one clock while `duration` passed on another, if
 // their rates differ by at most 0.1%, as those of clocks that NTP disciplines do.
 constexpr Duration ShortenByClockDrift(Duration duration) { return duration - duration / 1000; }
