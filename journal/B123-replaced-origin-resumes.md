@@ -13,12 +13,17 @@ Replacing and restoring it raises `metadata_version` twice ([B38](B38-overwritte
 most 1 is proof. Reads from an empty table wait for that too. A successor at the very same address, as behind
 a NAT, changes no endpoint, so `Serve` raises the version twice itself unless its predecessor has handed over.
 
-**Still open.** `Serve` needs no allocator. If a successor at the same address reaches none in its whole life, and the switch then
-crashes, no record of it exists. `test_origin_that_was_replaced_at_the_same_address_does_not_resume` has that as an expected
-failure. Its other case fails without the two updates.
+At first `Serve` waited only 0.2 s for those updates. A successor that reached no allocator in its whole life left no record.
+Now `Serve` fails unless both are acknowledged within 5 s. A successor that has served is thus always on record. A handle without a
+`Client` cannot make them; as for all of its record, its caller is responsible.
+
+**Rejected.** Waiting only behind a NAT: two hosts can also share an address that moves between them.
 
 **Test.** `test_origin_without_a_lease_resumes_in_a_new_epoch_unless_it_was_replaced` in
 `tests/faults/test_cache_origin.py` fails on f9d3b18. The reproduction script and its control exit with 0.
+`test_origin_that_was_replaced_at_the_same_address_does_not_resume` fails without the updates, and its case without allocators
+fails without the wait. `test_origin_resumes_after_its_own_late_takeover_record` relied on a `Serve` without allocators. It now
+requires the wait, and then the same resumption.
 
 **Cost.** An origin that loses both its lease and its epoch while the metadata changes twice must call `Serve`
-again. A takeover waits up to 0.2 s for the allocator.
+again. After a killed origin or in a later epoch, `Serve` needs a quorum of the allocators.

@@ -9,7 +9,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -37,8 +36,11 @@ class Store(dict):
         if key == b"close":
             server.close()
         return super().get(key)
-server.serve(allocation, Store())
-print(server.address)
+try:
+    server.serve(allocation, Store())
+    print(server.address)
+except capsule.UnavailableError:
+    print("unavailable")
 input()
 """
 
@@ -108,7 +110,7 @@ def test_origin_without_a_lease_resumes_in_a_new_epoch_unless_it_was_replaced(is
         wait_until(lambda: try_call(cache.put, "key", "x")[1] is None)
 
 
-@pytest.mark.parametrize("has_allocators", [True, pytest.param(False, marks=known_bug("B123"))])
+@pytest.mark.parametrize("has_allocators", [True, False])
 def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_allocators):
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
@@ -125,14 +127,21 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     def serve_value(process, process_address, value):
         translate_address(process_address)
         print(file=process.stdin, flush=True)
-        assert process.stdout.readline()
+        output = process.stdout.readline().strip()
+        assert output
+        if output == "unavailable":
+            return False
         cache.put("key", value)
+        return True
 
-    serve_value(origin, address, "old")
+    assert serve_value(origin, address, "old")
     origin.send_signal(signal.SIGSTOP)
     stopped_nodes = [] if has_allocators else ["a1", "a2", "a3"]
     fleet.kill(*stopped_nodes)
-    serve_value(successor, successor_address, "new")
+    is_replaced = serve_value(successor, successor_address, "new")
+    assert is_replaced or not has_allocators
+    if not is_replaced:
+        check_promise(try_call(cache.put, "key", "new")[1], "a failed Serve accepted a write")
     successor.kill()
     fleet.start(*stopped_nodes)
     fleet.wait_until_ready()
@@ -143,7 +152,7 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     origin.send_signal(signal.SIGCONT)
 
     value = poll_until(lambda: try_call(cache.get, "key")[0], 3 if has_allocators else 30)
-    check_promise(value is None, f"the replaced origin returned {value}")
+    check_promise(value is None or not is_replaced, f"the replaced origin returned {value}")
 
 
 def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time():
@@ -186,7 +195,12 @@ def test_origin_resumes_after_its_own_late_takeover_record():
     wait_until(lambda: list(allocation.info.endpoints) == [address])
     fleet.pause("a1", "a2", "a3")
     server = capsule.CacheServer(address)
-    server.serve(allocation, {b"key": b"value"})
+    serve_call = run_in_background(server.serve, allocation, {b"key": b"value"})
+    time.sleep(0.5)
+    check_promise(not serve_call.done(), "Serve ended before its takeover was recorded")
+    fleet.resume("a1", "a2", "a3")
+    serve_call.result()
+    fleet.pause("a1", "a2", "a3")
     fleet.kill(f"s{allocation.info.switch_id}")
     time.sleep(7)
     fleet.resume("a1", "a2", "a3")

@@ -115,9 +115,6 @@ inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
 // For each step. Covers the start of a new epoch.
 inline constexpr std::chrono::seconds kCacheControlTimeout{5};
 inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
-// A takeover needs no allocator. After this long it goes on while it is recorded there.
-inline constexpr std::chrono::milliseconds kTakeoverRecordTimeout{200};
-inline constexpr uint32_t kMaxTakeoverRecordAttempts = 1000;
 // Clock rates may be 5% off.
 inline constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
 

@@ -49,32 +49,45 @@ bool IsInterfaceIp(uint32_t ip) {
   return is_found;
 }
 
-// Raises metadata_version by `count`, and then sets `done`. Gives up if the handle has no Client.
-void RaiseMetadataVersion(const Allocation& allocation, uint32_t count, uint32_t attempt_count,
-                          const std::shared_ptr<OwnVersions>& own_versions,
-                          const std::shared_ptr<std::promise<void>>& done) {
-  if (count == 0 || attempt_count == kMaxTakeoverRecordAttempts) return done->set_value();
+// Raises metadata_version by 1, unless another update comes first. The update may still take effect
+// after `deadline`.
+absl::Status RaiseMetadataVersion(const Allocation& allocation, TimePoint deadline,
+                                  const std::shared_ptr<OwnVersions>& own_versions) {
   const AllocationSpec spec = allocation.GetInfo().spec;
+  const auto promise = std::make_shared<std::promise<absl::Status>>();
+  std::future<absl::Status> result = promise->get_future();
   allocation.RequestUpdate(
       {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
-      [=](const absl::Status& status) {
-        if (!status.ok() && !absl::IsAborted(status) && !absl::IsUnavailable(status)) {
-          return done->set_value();
-        }
-        if (status.ok()) own_versions->AddVersion(spec.metadata_version + 1);
-        RaiseMetadataVersion(allocation, count - (status.ok() ? 1 : 0), attempt_count + 1,
-                             own_versions, done);
+      [promise, own_versions, version = spec.metadata_version + 1](absl::Status status) {
+        if (status.ok()) own_versions->AddVersion(version);
+        promise->set_value(std::move(status));
       });
+  if (result.wait_until(deadline) == std::future_status::ready) return result.get();
+  return absl::UnavailableError("no allocator has answered");
 }
 
 // The switch's record of a takeover is lost with its epoch, and the endpoints need not have
 // changed. An origin without a lease does not resume after two updates; see TrackFirstEndpoint.
-void RecordTakeoverAtAllocator(const Allocation& allocation,
-                               const std::shared_ptr<OwnVersions>& own_versions) {
-  const auto done = std::make_shared<std::promise<void>>();
-  const std::future<void> future = done->get_future();
-  RaiseMetadataVersion(allocation, /*count=*/2, /*attempt_count=*/0, own_versions, done);
-  future.wait_for(kTakeoverRecordTimeout);
+absl::Status RecordTakeoverAtAllocator(const Allocation& allocation,
+                                       const std::shared_ptr<OwnVersions>& own_versions) {
+  const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+  for (uint32_t update_count = 0; update_count < 2;) {
+    const absl::Status status = RaiseMetadataVersion(allocation, deadline, own_versions);
+    // The handle has no Client, so its caller maintains the record.
+    if (absl::IsFailedPrecondition(status)) break;
+    const bool can_retry = absl::IsAborted(status) || absl::IsUnavailable(status);
+    if (status.ok()) {
+      ++update_count;
+    } else if (can_retry && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kCacheControlRetryDelay);
+    } else {
+      return MakeError(status.code(),
+                       "the earlier origin of allocation {} has not handed over, and the takeover "
+                       "could not be recorded at the allocators ({}); serve again",
+                       FormatAllocationId(allocation.GetId()), GetMessage(status));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // The steps of TakeOverCache.
@@ -95,7 +108,7 @@ class TakeoverRun {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
       if ((words_[kHolderIndex] & kReleasedBit) == 0) {
-        RecordTakeoverAtAllocator(allocation_, result_.own_versions);
+        CAPSULE_RETURN_IF_ERROR(RecordTakeoverAtAllocator(allocation_, result_.own_versions));
       }
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
