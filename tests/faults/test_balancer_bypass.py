@@ -1,5 +1,6 @@
 """A load balancer's pinned flows while its switch is silent."""
 
+import ast
 import time
 
 import pytest
@@ -215,6 +216,47 @@ def test_active_flows_keep_their_backend_after_a_bypass_beyond_the_idle_timeout(
     clear_filter_rules()
     wait_until(lambda: not allocation.notice)
     check_promise(not poll_until(has_moved_flow, 7), "a flow moved after the bypass")
+
+
+# Prints the backend of each flow that it finds pinned.
+ROUTING_SOURCE = """
+import sys, capsule
+client = capsule.Client(sys.argv[1])
+balancer = capsule.LoadBalancer(client.open_allocation(int(sys.argv[2])), timeout=20)
+for _ in range(2):
+    replies = balancer.route_many([(flow, b"") for flow in range(int(sys.argv[3]))])
+print({reply.flow: reply.backend for reply in replies if reply.state == "pinned"})
+"""
+
+
+@pytest.mark.parametrize("eviction", ["shrink", "clear"])
+def test_bypass_does_not_follow_an_evicted_pin(eviction, monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet, flows = start_fleet(1), range(300)
+    client = fleet.connect_client()
+    allocation = client.create_allocation(capsule.LoadBalancer.make_tables(20_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    first_address, second_address, _ = backends.stdout.readline().split()
+    balancer = capsule.LoadBalancer(allocation, idle_timeout=300, timeout=20)
+    balancer.set_backend(first_address)
+    balancer.route_many([(flow, b"") for flow in flows])
+    balancer.set_backend(second_address)
+    balancer.set_backend(first_address, 0)
+    # A new flow bypasses once the scan has ended.
+    check_backends_until_bypassed(balancer, allocation, {len(flows): 1})
+
+    if eviction == "shrink":
+        client.resize_allocation(allocation, capsule.get_row_counts(allocation, 8000))
+    else:
+        client.clear_memory(allocation)
+    # Its Open restores the pool after the clear.
+    sender = start_python(ROUTING_SOURCE, fleet.profile, allocation.id, len(flows))
+    expected_backends = ast.literal_eval(sender.stdout.readline())
+    if eviction == "clear":
+        # No record shows a clear, but these replies show the new pins.
+        balancer.route_many([(flow, b"") for flow in flows])
+    assert 1 in expected_backends.values()
+    check_backends_until_bypassed(balancer, allocation, expected_backends)
 
 
 # The group ID lets a filter rule select this process. It routes a flow after a line of input.

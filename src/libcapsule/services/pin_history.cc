@@ -1,5 +1,7 @@
 #include "services/pin_history.h"
 
+#include <algorithm>
+
 #include "client_limits/limits.h"
 #include "services/known_pins.h"
 #include "services/stored_pool.h"
@@ -7,6 +9,31 @@
 namespace capsule::services {
 
 void PinHistory::ApplyRecord(const AllocationInfo& info) {
+  const std::pair earlier_target(epoch_, pool_version_);
+  // A restored ledger can have a lower revision, but then has a later epoch.
+  if (std::pair(info.epoch, info.revision) > std::pair(epoch_, revision_)) ApplyLayout(info);
+  ApplyPool(info);
+  if (std::pair(epoch_, pool_version_) != earlier_target) ++scan_number_;
+}
+
+void PinHistory::ApplyLayout(const AllocationInfo& info) {
+  revision_ = info.revision;
+  const uint32_t earlier_version = std::exchange(layout_version_, info.version);
+  const std::vector<TableSpec> earlier_tables = std::exchange(tables_, info.spec.tables);
+  const bool has_all_rows = std::ranges::equal(earlier_tables, tables_, std::less_equal(),
+                                               &TableSpec::row_count, &TableSpec::row_count);
+  // A version that this process has not received may have been a shrink.
+  if (!may_be_shrinking_ && has_all_rows && layout_version_ <= earlier_version + 1) return;
+  may_be_shrinking_ =
+      info.state == AllocationState::kResizing || info.state == AllocationState::kMoving;
+  if (may_be_shrinking_ || info.epoch != epoch_) return;
+  InvalidatePins(allocation_hash_);
+  for (auto& [flow_hash, pin] : scanned_pins_) pin.earliest_expiry_time = {};
+  needs_scan_ |= !scanned_pins_.empty();
+  ++scan_number_;
+}
+
+void PinHistory::ApplyPool(const AllocationInfo& info) {
   const AllocationSpec& spec = info.spec;
   if (std::pair(info.epoch, spec.metadata_version) <= std::pair(epoch_, metadata_version_)) return;
   const uint64_t next_version = epoch_ == 0 ? 0 : metadata_version_ + 1;
@@ -92,10 +119,12 @@ std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_
   const PinKey key = {allocation_hash_, epoch_, flow_hash};
   std::optional<uint32_t> backend = FindPin(key, idle_timeout);
   if (backend && removed_backends_[*backend]) backend.reset();
-  if (scanned != scanned_pins_.end() && Clock::now() < scanned->second.earliest_expiry_time) {
+  // A known pin that differs from the scanned one is newer, because ApplyScan discards the others.
+  if (!backend && scanned != scanned_pins_.end() &&
+      Clock::now() < scanned->second.earliest_expiry_time) {
     backend = scanned->second.backend;
   }
-  if (!backend || !backends[*backend]) {
+  if (!backend || !backends[*backend] || may_be_shrinking_) {
     return candidates.count() == 1 ? std::optional(hashed_backend) : std::nullopt;
   }
   // The flow is not idle, although the switch does not see its packets.

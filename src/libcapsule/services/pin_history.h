@@ -32,7 +32,7 @@ class PinHistory {
   void ApplyRecord(const AllocationInfo& info);
   // Whether a pool slot may have pins to more than one backend, or a scan has been requested.
   bool NeedsScan() const { return needs_scan_; }
-  // `pins` are all that the switch had in epoch(), after the update to pool_version() had
+  // `pins` are all that the switch had during scan_number(), after the update to pool_version() had
   // completed.
   void ApplyScan(const ScannedPins& pins);
 
@@ -45,12 +45,17 @@ class PinHistory {
   bool MayHaveBeenRemoved(uint32_t backend) const { return removed_backends_[backend]; }
 
   uint32_t epoch() const { return epoch_; }
+  // Rises when the rows that a scan has read so far may be outdated.
+  uint64_t scan_number() const { return scan_number_; }
   // The metadata_version from which the stored pool is known not to have changed.
   uint64_t pool_version() const { return pool_version_; }
   // Whether pool_version() follows a missed version, so that no process may be writing it.
   bool IsPoolVersionAssumed() const { return pool_version_ == assumed_pool_version_; }
 
  private:
+  void ApplyPool(const AllocationInfo& info);
+  // A shrink evicts pins, after which their flows can be pinned to other backends.
+  void ApplyLayout(const AllocationInfo& info);
   // Leaves the backends of the current pool as the only candidates.
   void ResetCandidates();
   void AddCurrentPool();
@@ -61,6 +66,13 @@ class PinHistory {
   uint64_t metadata_version_ = 0;
   uint64_t pool_version_ = 0;
   std::optional<uint64_t> assumed_pool_version_;
+  uint64_t scan_number_ = 0;
+  // Of the latest record.
+  uint64_t revision_ = 0;
+  uint32_t layout_version_ = 0;
+  std::vector<TableSpec> tables_;
+  // No pin is known to be alive meanwhile.
+  bool may_be_shrinking_ = false;
   std::vector<std::string> endpoints_;
   std::string metadata_;
   // Of the current pool. Absent before the first pool.

@@ -36,8 +36,9 @@ const Program& GetReadRowProgram() {
 
 }  // namespace
 
-void PinScanner::SetTarget(uint32_t epoch, uint64_t pool_version) {
-  if (epoch == epoch_ && pool_version == pool_version_) return;
+void PinScanner::SetTarget(uint32_t epoch, uint64_t pool_version, uint64_t scan_number) {
+  if (epoch == epoch_ && pool_version == pool_version_ && scan_number == scan_number_) return;
+  scan_number_ = scan_number;
   epoch_ = epoch;
   pool_version_ = pool_version;
   progress_ = {};

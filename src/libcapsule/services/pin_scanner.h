@@ -10,8 +10,8 @@ namespace capsule::services {
 // Not thread-safe.
 class PinScanner {
  public:
-  // Discards the progress unless it is for the same `epoch` and `pool_version`.
-  void SetTarget(uint32_t epoch, uint64_t pool_version);
+  // Discards the progress unless it is for the same arguments, which are those of a PinHistory.
+  void SetTarget(uint32_t epoch, uint64_t pool_version, uint64_t scan_number = 0);
   // Blocks while it reads the next rows. Returns every pin once it has read the last one. `channel`
   // must have no pending capsule.
   std::optional<ScannedPins> ReadRows(const Allocation& allocation, Channel& channel);
@@ -39,6 +39,7 @@ class PinScanner {
   bool lacks_pool_ = false;
   uint32_t epoch_ = 0;
   uint64_t pool_version_ = 0;
+  uint64_t scan_number_ = 0;
   Progress progress_;
   TimePoint next_read_time_;
   // Between reads. Grows when the switch throttles one, to leave the packet rate to the traffic.

@@ -40,8 +40,7 @@ TrackerTable& GetTrackerTable() {
 struct ScanStep {
   Allocation allocation;
   std::shared_ptr<PinScanner> scanner;
-  uint32_t epoch = 0;
-  uint64_t pool_version = 0;
+  uint64_t scan_number = 0;
   bool is_pool_version_assumed = false;
 };
 
@@ -66,10 +65,10 @@ std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
     if (!history.NeedsScan() || allocation.IsInherited()) continue;
     if (!steps) steps.emplace();
     if (balancer.scanner == nullptr) balancer.scanner = std::make_shared<PinScanner>();
-    balancer.scanner->SetTarget(history.epoch(), history.pool_version());
+    balancer.scanner->SetTarget(history.epoch(), history.pool_version(), history.scan_number());
     if (allocation.IsSwitchAvailable() && Clock::now() >= balancer.scanner->next_read_time()) {
-      steps->push_back({allocation, balancer.scanner, history.epoch(), history.pool_version(),
-                        history.IsPoolVersionAssumed()});
+      steps->push_back(
+          {allocation, balancer.scanner, history.scan_number(), history.IsPoolVersionAssumed()});
     }
   }
   if (!steps) table.scanning_process_id = 0;
@@ -87,9 +86,7 @@ void RunStep(TrackerTable& table, const ScanStep& step, Channel& channel) {
   const auto entry = table.balancers.find(step.allocation.GetId());
   if (entry == table.balancers.end() || entry->second.scanner != step.scanner) return;
   PinHistory& history = entry->second.history;
-  if (history.epoch() == step.epoch && history.pool_version() == step.pool_version) {
-    history.ApplyScan(*pins);
-  }
+  if (history.scan_number() == step.scan_number) history.ApplyScan(*pins);
 }
 
 void RunScans() {
