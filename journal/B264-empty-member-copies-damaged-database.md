@@ -16,13 +16,25 @@ result. Without a quorum, a member waits if its log ends before the last snapsho
 Always waiting for a failing member was rejected: it would keep undamaged stores down. In a first version the waiting
 member kept its priority over the failing one, which therefore never started after its repair.
 
-**Limits.** The check finds changed records, not missing ones. It skips a key that the log writes after the file's last entry,
-because the checksums can be newer than the file, and a record that neither the checksums nor the log cover. It does not see
-damage that arises after it, and release 0.2.0 reports none.
+That check finds changed records only, and release 0.2.0 has none. So the absence of a report of damage is not enough: the
+source must report that it has *verified* its file. The expected database is the last checksum pass plus the writes of the log since,
+and the file must equal it, with no record missing. The log does not say which transactions have failed. One counts as failed if
+an earlier one had the same conditions and replaced their guard. A wrong guess gives a mismatch, and so a wait.
+A member without a leader repeats the check every 2 s, because damage can arise while it runs.
+`--trust-data-directory` on the waiting allocator accepts an unverified source.
+
+**Open.** Damage that arises between the last check and the copy is copied. A fix needs a check of the copy before its
+member votes, but etcd receives the copy only as a voter when there is no quorum. A source of release 0.2.0 does not report its last snapshot,
+so a member that lags it by under 4,000 entries does not wait, and can still get its database. Waiting at every lag would keep a
+fleet of mixed releases down after each power loss. A key that only pending entries of the log write is not checked.
 
 **Test.** In `tests/faults/test_store_divergence.py`: `test_empty_member_waits_for_the_intact_one_after_a_power_loss`, the two
-after it, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`. The wait of a lagging member has no test.
+after it, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`.
+In `test_stale_damage_flag.py`, `test_lagging_member_does_not_copy_a_database_that_lacks_a_record` covers the lagging member, the
+missing record and the option. `test_damage_between_the_verification_and_the_copy_is_not_copied` is the expected failure.
 
 **Cost.** After a power loss an empty member no longer stands in for a slow or disconnected one. Each check makes a status
 call and reads its page from every member. While members differ, each reads its log once a second.
-Each start of a member reads its database once and its log twice more.
+Each start of a member reads its database once and its log up to three times more, and so does a member without a leader
+every 2 s, for at most a fifth of its time. A copy from a member that has just lost its quorum starts about 3 s later. A source
+that runs 0.2.0, or has neither checksums nor its whole log, needs the operator if no second member can run.

@@ -1,11 +1,16 @@
-# B288: the reported damage does not follow later comparisons (open)
+# B288: the reported damage did not follow later comparisons
 
 **Found by** the independent reviewer of B264's fix, which caused it. Each case showed in two of two runs.
 
 **Symptom.** After a torn checksum file, an intact database stayed marked as damaged. The store stayed down when both other
 disks were then emptied. Damage that was found at run time was still copied.
 
-**Cause.** `TakePassCompletion` has no caller, and `Supervisor::CheckData` neither sets nor clears the flag. No fix has been
-tried. B264's fix stays, because serving damage is worse than waiting.
+**Cause.** `Supervisor::CheckData` neither set nor cleared the flag. The checksum file is written without fsync, and nothing
+showed that it was torn.
 
-**Test.** `tests/faults/test_stale_damage_flag.py` is the expected failure of the first case.
+**Fix.** A failed comparison sets the flag, and a whole pass without a failure clears it. That alone leaves the store down if
+the power loss that tears the file also takes the other disks, so the file has a digest, and a torn one covers no record.
+
+**Test.** The first four tests of `tests/faults/test_stale_damage_flag.py`. All failed without the fix.
+
+**Cost.** Two additive fields in the checksum file. A file without a digest is ignored until the next pass replaces it.

@@ -22,6 +22,7 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_ledger_progress(report.ledger_progress);
   body.set_snapshot_index(report.snapshot_index);
   body.set_has_damaged_database(report.has_damaged_database);
+  body.set_has_verified_database(report.has_verified_database);
   body.set_cluster_token(report.cluster_token);
   *body.mutable_lineage() = report.lineage;
   body.mutable_voter_ids()->Assign(report.voter_ids.begin(), report.voter_ids.end());
@@ -48,7 +49,8 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .lineage = body.lineage(),
                              .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()},
                              .snapshot_index = body.snapshot_index(),
-                             .has_damaged_database = body.has_damaged_database()};
+                             .has_damaged_database = body.has_damaged_database(),
+                             .has_verified_database = body.has_verified_database()};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
     report.checkpoints.push_back({{entry.term(), entry.index()},
                                   entry.checksum(),

@@ -117,6 +117,12 @@ absl::StatusOr<bool> DatabaseCheck::ComparePage(const RangeRequest& request,
 }
 
 absl::Status DatabaseCheck::CheckNextKeys() {
+  absl::Status status = CompareNextKeys();
+  has_failed_in_pass_ |= !status.ok();
+  return status;
+}
+
+absl::Status DatabaseCheck::CompareNextKeys() {
   CAPSULE_RETURN_IF_ERROR(CheckRevision());
   const auto status =
       etcd_client_.CallAndWait(own_endpoint_index_, kStatusMethod, {}, kDatabaseCheckTimeout);
@@ -129,7 +135,7 @@ absl::Status DatabaseCheck::CheckNextKeys() {
   CAPSULE_ASSIGN_OR_RETURN(const bool is_confirmed, ComparePage(request, *page));
   if (is_confirmed) {
     checksums_.AddConfirmedPage(*page, status->raft_applied_index());
-    has_completed_pass_ = !page->more();
+    if (!page->more()) has_completed_pass_ = !std::exchange(has_failed_in_pass_, false);
     last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
   }
   return absl::OkStatus();

@@ -23,10 +23,12 @@ class DatabaseCheck {
   // revision. Where the record checksums or the Raft log show which side has changed, they decide
   // instead, and one other member is enough.
   absl::Status CheckNextKeys();
-  // Whether the other members have confirmed every record since the last call.
+  // Whether a pass has ended since the last call in which the other members have confirmed every
+  // record, and CheckNextKeys() has never failed.
   bool TakePassCompletion() { return std::exchange(has_completed_pass_, false); }
 
  private:
+  absl::Status CompareNextKeys();
   // Whether the own member's revision lies outside those that another has before and after it.
   bool HasOtherRevision(size_t endpoint_index);
   absl::Status CheckRevision();
@@ -44,6 +46,7 @@ class DatabaseCheck {
   // The last one that was compared. Empty: none.
   std::string last_key_;
   bool has_completed_pass_ = false;
+  bool has_failed_in_pass_ = false;
   RecordChecksums checksums_;
 };
 

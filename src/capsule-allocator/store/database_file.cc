@@ -42,6 +42,8 @@ constexpr uint16_t kLeafPage = 2;
 constexpr uint32_t kMaxElementBytes = 64 << 20;
 // The key of a deletion has one more byte.
 constexpr size_t kRevisionBytes = 17;
+// The entries before those to check show which repeated transactions have failed.
+constexpr uint64_t kEarlierEntryCount = 10'000;
 
 class DatabaseReader {
  public:
@@ -112,7 +114,7 @@ class DatabaseReader {
 
 }  // namespace
 
-bool HasDamagedDatabaseFile(const std::filesystem::path& member_directory) {
+DatabaseFileState CheckDatabaseFile(const std::filesystem::path& member_directory) {
   uint64_t applied_index = 0;
   const auto read_applied_index = [&](const std::string& key, const std::string& value) {
     if (key != "consistent_index" || value.size() != sizeof(applied_index)) return;
@@ -132,18 +134,27 @@ bool HasDamagedDatabaseFile(const std::filesystem::path& member_directory) {
   DatabaseReader reader(member_directory / "member" / "snap" / "db");
   if (!reader.VisitBucket("meta", read_applied_index) ||
       !reader.VisitBucket("key", apply_revision)) {
-    return false;
+    return DatabaseFileState::kUnverified;
+  }
+  const RecordChecksums checksums(member_directory);
+  etcdserverpb::RangeResponse page;
+  for (const auto& [key, record] : records) *page.add_kvs() = record;
+  const auto writes =
+      ListLoggedWrites(member_directory, std::min(checksums.log_index(), applied_index) + 1,
+                       applied_index, kEarlierEntryCount);
+  if (writes && checksums.MatchesDatabase(page, applied_index, *writes)) {
+    return DatabaseFileState::kVerified;
   }
   // The file lags behind the log, so the checksums may be those of a record's successor.
   const auto pending_writes = ReadLoggedWrites(member_directory, applied_index + 1, applied_index);
-  if (!pending_writes) return false;
-  etcdserverpb::RangeResponse page;
+  if (!pending_writes) return DatabaseFileState::kUnverified;
+  page.clear_kvs();
   for (auto& [key, record] : records) {
     if (!pending_writes->contains(ComputeKeyHash(key))) *page.add_kvs() = std::move(record);
   }
-  const RecordChecksums checksums(member_directory);
-  return checksums.HasChangedRecord(
+  const bool is_damaged = checksums.HasChangedRecord(
       page, ReadLoggedWrites(member_directory, checksums.log_index() + 1, applied_index));
+  return is_damaged ? DatabaseFileState::kDamaged : DatabaseFileState::kUnverified;
 }
 
 }  // namespace capsule::store

@@ -1,12 +1,20 @@
-// Reads the database file of a stopped etcd member, because etcd answers no read without a quorum.
+// Reads the database file of an etcd member, because etcd answers no read without a quorum.
 #pragma once
 
 #include <filesystem>
 
 namespace capsule::store {
 
-// Whether a record in the file fails the record checksums or the Raft log. False also if the file
-// is missing or has an unknown structure, which is for etcd to report.
-bool HasDamagedDatabaseFile(const std::filesystem::path& member_directory);
+enum class DatabaseFileState {
+  // The record checksums and the Raft log account for every record, and none is missing.
+  kVerified,
+  // A record fails the checksums or the log.
+  kDamaged,
+  // Neither is shown. Also for a missing file or an unknown structure, which is for etcd to report.
+  kUnverified,
+};
+
+// The result is reliable only while etcd does not write the file.
+DatabaseFileState CheckDatabaseFile(const std::filesystem::path& member_directory);
 
 }  // namespace capsule::store

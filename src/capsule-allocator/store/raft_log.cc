@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "allocator_limits/limits.h"
@@ -222,21 +223,60 @@ uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
   return progress;
 }
 
-void AddPut(const etcdserverpb::PutRequest& put, WriteHashes& writes) {
-  writes.insert({ComputeKeyHash(put.key()), ComputeWriteHash(put.key(), put.value())});
-}
+// Collects the writes of Raft entries, which arrive in the order of the log's files.
+class WriteCollector {
+ public:
+  void AddEntry(const etcdserverpb::RaftEntry& entry) {
+    // A later leader has replaced these.
+    while (!writes_.empty() && writes_.back().log_index >= entry.index()) writes_.pop_back();
+    if (entry.index() <= log_index_) {
+      std::erase_if(used_conditions_, [&](const auto& use) { return use.second >= entry.index(); });
+    }
+    log_index_ = entry.index();
+    if (!request_.ParseFromString(entry.data())) return;
+    if (request_.has_put()) AddPut(request_.put(), /*is_rejected=*/false);
+    AddTransaction(request_.txn(), /*is_rejected=*/false);
+  }
 
-void AddWrites(const etcdserverpb::TxnRequest& transaction, WriteHashes& writes) {
-  for (const auto* operations : {&transaction.success(), &transaction.failure()}) {
-    for (const etcdserverpb::RequestOp& operation : *operations) {
-      if (operation.has_request_put()) AddPut(operation.request_put(), writes);
-      if (operation.has_request_delete_range()) {
-        writes.insert(ComputeKeyHash(operation.request_delete_range().key()));
-      }
-      if (operation.has_request_txn()) AddWrites(operation.request_txn(), writes);
+  std::vector<LoggedWrite> TakeWrites() { return std::move(writes_); }
+
+ private:
+  void AddPut(const etcdserverpb::PutRequest& put, bool is_rejected) {
+    writes_.push_back({log_index_, ComputeKeyHash(put.key()),
+                       ComputeWriteHash(put.key(), put.value()), is_rejected});
+  }
+
+  void AddOperation(const etcdserverpb::RequestOp& operation, bool is_rejected) {
+    if (operation.has_request_put()) AddPut(operation.request_put(), is_rejected);
+    if (operation.has_request_txn()) AddTransaction(operation.request_txn(), is_rejected);
+    if (operation.has_request_delete_range()) {
+      writes_.push_back({log_index_, ComputeKeyHash(operation.request_delete_range().key()),
+                         std::nullopt, is_rejected});
     }
   }
-}
+
+  void AddTransaction(const etcdserverpb::TxnRequest& transaction, bool is_rejected) {
+    if (!transaction.compare().empty()) {
+      std::string conditions;
+      for (const auto& compare : transaction.compare()) compare.AppendToString(&conditions);
+      const size_t hash = std::hash<std::string>()(conditions);
+      is_rejected |= used_conditions_.contains(hash);
+      for (const etcdserverpb::RequestOp& operation : transaction.success()) {
+        if (operation.request_put().key() == transaction.compare(0).key()) {
+          used_conditions_.emplace(hash, log_index_);
+        }
+      }
+    }
+    for (const auto& operation : transaction.success()) AddOperation(operation, is_rejected);
+    for (const auto& operation : transaction.failure()) AddOperation(operation, true);
+  }
+
+  std::vector<LoggedWrite> writes_;
+  // By the hash of a transaction's conditions, the first entry that has made them false.
+  std::unordered_map<size_t, uint64_t> used_conditions_;
+  uint64_t log_index_ = 0;
+  etcdserverpb::RaftRequest request_;
+};
 
 // Oldest first, because a name consists of numbers in fixed-width hexadecimal.
 std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view extension) {
@@ -329,12 +369,12 @@ size_t ComputeWriteHash(const std::string& key, const std::string& value) {
   return std::hash<std::string>()(fmt::format("{} {}{}", key.size(), key, value));
 }
 
-std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, uint64_t first_index,
-                                            uint64_t last_index) {
-  WriteHashes writes;
+std::optional<std::vector<LoggedWrite>> ListLoggedWrites(const fs::path& member_directory,
+                                                         uint64_t first_index, uint64_t last_index,
+                                                         uint64_t earlier_entry_count) {
+  WriteCollector collector;
   uint64_t next_index = first_index;
   etcdserverpb::RaftEntry entry;
-  etcdserverpb::RaftRequest request;
   etcdserverpb::RaftState state;
   etcdserverpb::WalSnapshot snapshot;
   for (const fs::path& path : ListSegments(member_directory)) {
@@ -347,18 +387,27 @@ std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, ui
         return std::nullopt;
       }
       if (record.type() != WalRecord::TYPE_ENTRY || !entry.ParseFromString(record.data()) ||
-          entry.index() < first_index) {
+          entry.index() + earlier_entry_count < first_index) {
         continue;
       }
       if (entry.index() > next_index) return std::nullopt;
-      next_index = entry.index() + 1;
-      if (!request.ParseFromString(entry.data())) continue;
-      if (request.has_put()) AddPut(request.put(), writes);
-      AddWrites(request.txn(), writes);
+      next_index = std::max(entry.index() + 1, first_index);
+      collector.AddEntry(entry);
     }
   }
   if (next_index <= last_index) return std::nullopt;
-  return writes;
+  return collector.TakeWrites();
+}
+
+std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, uint64_t first_index,
+                                            uint64_t last_index) {
+  const auto writes = ListLoggedWrites(member_directory, first_index, last_index, 0);
+  if (!writes) return std::nullopt;
+  WriteHashes hashes;
+  for (const LoggedWrite& write : *writes) {
+    hashes.insert({write.key_hash, write.write_hash.value_or(write.key_hash)});
+  }
+  return hashes;
 }
 
 }  // namespace capsule::store

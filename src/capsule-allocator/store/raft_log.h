@@ -74,6 +74,22 @@ using WriteHashes = std::unordered_set<size_t>;
 size_t ComputeKeyHash(const std::string& key);
 size_t ComputeWriteHash(const std::string& key, const std::string& value);
 
+struct LoggedWrite {
+  uint64_t log_index = 0;
+  size_t key_hash = 0;
+  // No value for a deletion.
+  std::optional<size_t> write_hash;
+  // An earlier transaction with the same conditions has changed their first key, or the write is in
+  // the branch for failed conditions. A transaction can also fail without that.
+  bool is_rejected = false;
+};
+
+// The writes of the entries from `first_index` on, and of the `earlier_entry_count` entries before
+// it that the log has. No value unless the log has all entries from `first_index` to `last_index`.
+std::optional<std::vector<LoggedWrite>> ListLoggedWrites(
+    const std::filesystem::path& member_directory, uint64_t first_index, uint64_t last_index,
+    uint64_t earlier_entry_count);
+
 // Every write that the log requests, successful or not. No value unless the log has all entries
 // from `first_index` to `last_index`.
 std::optional<WriteHashes> ReadLoggedWrites(const std::filesystem::path& member_directory,

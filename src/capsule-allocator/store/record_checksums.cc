@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <unordered_map>
 
 #include "base/file.h"
 #include "security/crypto.h"
@@ -10,14 +11,16 @@
 namespace capsule::store {
 namespace {
 
+uint64_t ComputeDigest(const std::string& bytes) {
+  const std::string mac = ComputeMac(std::string(kMacKeyBytes, '\0'), bytes);
+  uint64_t digest = 0;
+  std::memcpy(&digest, mac.data(), sizeof(digest));
+  return digest;
+}
+
 uint64_t ComputeChecksum(const etcdserverpb::KeyValue& record) {
-  const std::string digest =
-      ComputeMac(std::string(kMacKeyBytes, '\0'),
-                 fmt::format("{} {} {}{}", record.mod_revision(), record.key().size(), record.key(),
-                             record.value()));
-  uint64_t checksum = 0;
-  std::memcpy(&checksum, digest.data(), sizeof(checksum));
-  return checksum;
+  return ComputeDigest(fmt::format("{} {} {}{}", record.mod_revision(), record.key().size(),
+                                   record.key(), record.value()));
 }
 
 }  // namespace
@@ -25,6 +28,41 @@ uint64_t ComputeChecksum(const etcdserverpb::KeyValue& record) {
 RecordChecksums::RecordChecksums(const std::filesystem::path& member_directory)
     : path_(member_directory / "record-checksums") {
   if (!complete_pass_.ParseFromString(ReadFile(path_).value_or(""))) complete_pass_.Clear();
+  const uint64_t digest = complete_pass_.digest();
+  complete_pass_.clear_digest();
+  if (digest != ComputeDigest(complete_pass_.SerializeAsString())) complete_pass_.Clear();
+}
+
+bool RecordChecksums::MatchesDatabase(const etcdserverpb::RangeResponse& records,
+                                      uint64_t applied_index,
+                                      const std::vector<LoggedWrite>& writes) const {
+  struct KeyState {
+    const etcdserverpb::KeyValue* record = nullptr;
+    const LoggedWrite* last_applied_write = nullptr;
+    bool has_pending_write = false;
+    bool is_in_pass = false;
+  };
+  std::unordered_map<size_t, KeyState> keys;
+  for (const auto& record : records.kvs()) keys[ComputeKeyHash(record.key())].record = &record;
+  for (const size_t key_hash : complete_pass_.key_hashes()) keys[key_hash].is_in_pass = true;
+  for (const LoggedWrite& write : writes) {
+    if (write.is_rejected) continue;
+    if (write.log_index > applied_index) {
+      keys[write.key_hash].has_pending_write = true;
+    } else {
+      keys[write.key_hash].last_applied_write = &write;
+    }
+  }
+  return std::ranges::all_of(keys, [this](const auto& entry) {
+    const auto& [record, write, has_pending_write, is_in_pass] = entry.second;
+    std::optional<size_t> write_hash;
+    if (record != nullptr) write_hash = ComputeWriteHash(record->key(), record->value());
+    if (write != nullptr && write->log_index > log_index()) return write->write_hash == write_hash;
+    // The pass may have seen the result of the pending write, which replaces the record anyway.
+    if (has_pending_write && (write == nullptr || write->write_hash == write_hash)) return true;
+    if (record == nullptr) return !is_in_pass;
+    return std::ranges::binary_search(complete_pass_.checksums(), ComputeChecksum(*record));
+  });
 }
 
 bool RecordChecksums::HasChangedRecord(const etcdserverpb::RangeResponse& page,
@@ -44,10 +82,14 @@ void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page,
     current_pass_.set_revision(page.header().revision());
     current_pass_.set_log_index(log_index);
   }
-  for (const auto& record : page.kvs()) current_pass_.add_checksums(ComputeChecksum(record));
+  for (const auto& record : page.kvs()) {
+    current_pass_.add_checksums(ComputeChecksum(record));
+    current_pass_.add_key_hashes(ComputeKeyHash(record.key()));
+  }
   if (page.more()) return;
   std::ranges::sort(*current_pass_.mutable_checksums());
   complete_pass_ = std::exchange(current_pass_, {});
+  complete_pass_.set_digest(ComputeDigest(complete_pass_.SerializeAsString()));
   // Not synced, which would delay etcd's own syncs. A member can do without the file.
   std::ofstream(path_, std::ios::binary) << complete_pass_.SerializeAsString();
 }

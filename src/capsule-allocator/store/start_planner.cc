@@ -60,16 +60,38 @@ size_t CountMembersWithDatabase(const MemberReports& reports) {
   });
 }
 
+// As MayCopyDatabase(), and also for a short lag: after a restart, etcd sends no entry from before
+// its last snapshot.
+bool MayCopyFrom(const MemberReport& own, const MemberReport& source) {
+  return source.is_running &&
+         (own.position.index < source.snapshot_index || MayCopyDatabase(own, {{0, source}}));
+}
+
 // A copy of a damaged database would confirm the reads of the original.
 absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports) {
   for (const auto& [id, other] : reports) {
-    if (other.has_damaged_database &&
-        (own.position.index < other.snapshot_index || MayCopyDatabase(own, {{id, other}}))) {
+    if (other.has_damaged_database && MayCopyFrom(own, other)) {
       return MakeError(
           absl::StatusCode::kUnavailable,
           "allocator {0} has a damaged record that this member could copy. Start a member with a "
           "recent log, or restart allocator {0} on an empty directory if another has the data, or "
           "restore a backup. `--trust-data-directory` on this allocator accepts the damage",
+          id);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Without a quorum nothing can be compared, so each source must have verified its own records.
+absl::Status CheckSourcesAreVerified(const MemberReport& own, const MemberReports& reports) {
+  CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(own, reports));
+  for (const auto& [id, other] : reports) {
+    if (!other.has_verified_database && MayCopyFrom(own, other)) {
+      return MakeError(
+          absl::StatusCode::kUnavailable,
+          "allocator {} has not verified the database that this member could copy. If that lasts, "
+          "start a member with a recent log, or restore a backup. `--trust-data-directory` on this "
+          "allocator accepts the database as it is",
           id);
     }
   }
@@ -119,7 +141,8 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& 
   if (const auto directory = options_.etcd.GetMemberDirectory(); HasRaftLog(directory)) {
     CAPSULE_ASSIGN_OR_RETURN(const std::string defect, FindDefect(attempt, reports, list));
     if (defect.empty()) {
-      if (MayCopyDatabase(attempt.own_report, reports)) {
+      if (MayCopyDatabase(attempt.own_report, reports) ||
+          !CheckNoDamagedSource(attempt.own_report, reports).ok()) {
         CAPSULE_RETURN_IF_ERROR(admin_.CheckPeerDatabases(quorum_size));
       }
       spdlog::info("store: starting the etcd member: the others have a quorum");
@@ -249,7 +272,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   const bool accepts_damage = options_.trust_data_directory && !attempt.has_served;
   // A member that waits for this reason must not keep one with a longer log from its next attempt.
   for (auto& [id, report] : reports) {
-    report.is_failing |= !accepts_damage && !CheckNoDamagedSource(report, reports).ok();
+    report.is_failing |= !accepts_damage && !CheckSourcesAreVerified(report, reports).ok();
   }
   size_t voter_count = options_.allocators.size();
   const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
@@ -275,7 +298,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     return absl::UnavailableError(attempt.data_error);
   }
   if (!accepts_damage) {
-    CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(attempt.own_report, reports));
+    CAPSULE_RETURN_IF_ERROR(CheckSourcesAreVerified(attempt.own_report, reports));
   }
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {

@@ -34,6 +34,9 @@ struct MemberReport {
   uint64_t snapshot_index = 0;
   // Of a member that runs: a record has failed a check.
   bool has_damaged_database = false;
+  // Of a member that runs without a leader: see DatabaseFileState::kVerified. Release 0.2.0 never
+  // reports it.
+  bool has_verified_database = false;
 
   bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };

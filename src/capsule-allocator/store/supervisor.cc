@@ -22,6 +22,8 @@ constexpr uintmax_t kSegmentBytes = uintmax_t{64} << 20;
 constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
 // ChildProcess::WaitForExit() adds this to a signal's number.
 constexpr int kSignalExitCodeBase = 128;
+// For the database file of a member without a leader. Longer than an election.
+constexpr Duration kFileCheckInterval = std::chrono::seconds(2);
 
 // The largest value if it cannot be read.
 uintmax_t GetFreeBytes(const fs::path& directory) {
@@ -159,20 +161,25 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
                       .lineage = LoadLineage(member_directory_),
                       .voter_ids = std::move(log.voter_ids),
                       .snapshot_index = log.snapshot_index,
-                      .has_damaged_database = is_running && has_damaged_database_};
+                      .has_damaged_database = is_running && has_damaged_database_,
+                      .has_verified_database = is_running && has_verified_database_};
+}
+
+void Supervisor::CheckFileOfStoppedMember() {
+  const DatabaseFileState state = CheckDatabaseFile(member_directory_);
+  if (state == DatabaseFileState::kDamaged) has_damaged_database_ = true;
+  has_verified_database_ = state == DatabaseFileState::kVerified;
 }
 
 void Supervisor::RunLoop() {
-  has_damaged_database_ = HasDamagedDatabaseFile(member_directory_);
+  CheckFileOfStoppedMember();
   TimePoint wait_start = Clock::now();
   for (Duration delay{}; SleepUnlessStopping(delay);) {
     const absl::StatusOr<InitialCluster> cluster = PlanStart(Clock::now() - wait_start);
     if (absl::IsAlreadyExists(cluster.status())) return options_.on_exit(cluster.status());
     if (cluster.ok()) {
       RunMember(*cluster);
-      if (SleepUnlessStopping({}) && HasDamagedDatabaseFile(member_directory_)) {
-        has_damaged_database_ = true;
-      }
+      if (SleepUnlessStopping({})) CheckFileOfStoppedMember();
       wait_start = Clock::now();
     } else {
       SetProblem("holding back the etcd member: " + GetMessage(cluster.status()));
@@ -209,7 +216,7 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
                           has_damaged_records_}));
   if (!HasRaftLog(member_directory_)) {
     last_failure_.is_data_unusable = has_damaged_records_ = false;
-    has_damaged_database_ = false;
+    has_damaged_database_ = has_verified_database_ = false;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }
@@ -256,6 +263,7 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   const TimePoint start_time = Clock::now();
   TimePoint space_check_time;
   TimePoint supersession_check_time;
+  TimePoint file_check_time = start_time + kFileCheckInterval;
   DatabaseCheck database_check = admin_.MakeDatabaseCheck(member_directory_);
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
@@ -265,6 +273,14 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
       } else {
         spdlog::warn("store: leaving the election to etcd's timeout: {}", GetMessage(status));
       }
+    }
+    if (IsHealthy()) {
+      has_verified_database_ = false;
+      file_check_time = Clock::now() + kFileCheckInterval;
+    } else if (const TimePoint now = Clock::now(); now >= file_check_time) {
+      // etcd may write the file meanwhile, so a failure does not show damage.
+      has_verified_database_ = CheckDatabaseFile(member_directory_) == DatabaseFileState::kVerified;
+      file_check_time = Clock::now() + std::max(kFileCheckInterval, 4 * (Clock::now() - now));
     }
     absl::Status status;
     if (!is_serving_) {
@@ -298,6 +314,8 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
 
 bool Supervisor::CheckData(DatabaseCheck& database_check) {
   const absl::Status status = database_check.CheckNextKeys();
+  if (database_check.TakePassCompletion()) has_damaged_database_ = false;
+  if (!status.ok()) has_damaged_database_ = true;
   // A damaged member votes until it can be replaced. No read succeeds on its answer alone.
   has_damaged_records_ = !status.ok() && CanReplaceMember();
   damage_status_ =

@@ -53,6 +53,7 @@ class Supervisor {
   void CheckHealth();
   // Returns false if the member's data is damaged or superseded.
   bool CheckData(DatabaseCheck& database_check);
+  void CheckFileOfStoppedMember();
   // Whether the store would keep or regain its quorum without the data of the running member.
   bool CanReplaceMember();
   // Two members have each begun to create a store, and the other has gained the majority.
@@ -74,6 +75,8 @@ class Supervisor {
   std::atomic<bool> start_failed_ = false;
   // From a failed check of a record until the other members have confirmed all records.
   std::atomic<bool> has_damaged_database_ = false;
+  // The last check of the database file has verified it, and the member has had no leader since.
+  std::atomic<bool> has_verified_database_ = false;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
