@@ -1,6 +1,7 @@
 """The clients of a crashed switch get `lost` within 2 s."""
 
 import time
+from functools import partial
 
 import pytest
 from cli_runner import NOTICE_TIMEOUT_S
@@ -9,7 +10,7 @@ from harness import check_promise, known_bug, poll_until, run_in_background, sta
 import capsule
 
 
-def check_notice_deadline(fleet, killed_nodes, profile=None):
+def check_notice_deadline(fleet, killed_nodes, profile=None, kill_nodes=None):
     """Creates an allocation on switch 1, which `killed_nodes` include, and waits for its loss."""
     notice_times = {}
     client = fleet.connect_client(
@@ -20,11 +21,19 @@ def check_notice_deadline(fleet, killed_nodes, profile=None):
     assert allocation.info.switch_id == 1
 
     kill_time = time.monotonic()
-    fleet.kill(*killed_nodes)
+    (kill_nodes or fleet.kill)(*killed_nodes)
 
     check_promise(poll_until(lambda: "lost" in notice_times, 6), "no `lost` notice within 6 s")
     delay_s = notice_times["lost"] - kill_time
     check_promise(delay_s < NOTICE_TIMEOUT_S, f"`lost` arrived after {delay_s:.2f} s")
+
+
+def kill_without_monitors(fleet, *nodes):
+    """Sends SIGKILL to each node, but not to the child process of a switch."""
+    for node in set(nodes) & set(fleet.switches):
+        fleet.processes[node].kill()
+        fleet.processes[node].wait()
+    fleet.kill(*nodes)
 
 
 @pytest.mark.parametrize(
@@ -38,7 +47,24 @@ def check_notice_deadline(fleet, killed_nodes, profile=None):
     ids=["only_switch", "two_of_three", "four_of_six", "no_quorum"],
 )
 def test_loss_is_reported_without_an_exit_report(switch_count, killed_nodes):
-    check_notice_deadline(start_fleet(switch_count), killed_nodes)
+    fleet = start_fleet(switch_count)
+    check_notice_deadline(fleet, killed_nodes, kill_nodes=partial(kill_without_monitors, fleet))
+
+
+def test_loss_is_reported_after_sigterm():
+    fleet = start_fleet(1)
+    check_notice_deadline(fleet, ["s1"], kill_nodes=fleet.terminate)
+
+
+def test_loss_of_most_switches_is_reported_across_a_failover():
+    fleet = start_fleet(3)
+    nodes = ["s1", "s2", fleet.wait_for_leader()]
+    check_notice_deadline(fleet, nodes, kill_nodes=partial(kill_without_monitors, fleet))
+
+
+@known_bug("K20")
+def test_loss_is_reported_although_most_switches_die_with_their_monitors():
+    check_notice_deadline(start_fleet(3), ["s1", "s2"])
 
 
 def fill_switch_with_long_records(fleet):

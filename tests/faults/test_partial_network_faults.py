@@ -35,7 +35,6 @@ asyncio.run(run_proxy())
 """
 
 
-@known_bug("B271", is_deterministic=False)
 def test_stopped_proxy_and_rejecting_firewall_cost_no_state():
     allocators, switches = "127.77.1.0/24", "127.77.2.0/24"
     proxy = start_python(PROXY_SOURCE, PROXY_IP)

@@ -116,13 +116,10 @@ void SwitchMonitor::DeclareSilentSwitchDown(const proto::SwitchRecord& record) {
 
 void SwitchMonitor::DetectEndedProcesses() {
   for (const auto& [switch_id, record] : state_.switches()) {
-    Contact& contact = GetContact(switch_id);
-    if (record.state() != proto::SWITCH_STATE_UP || !contact.has_closed_connection ||
-        IsStarved(contact) || !HasTimedOut(contact, kSilenceTimeout)) {
-      continue;
-    }
-    contact.has_exited = true;
-    DeclareSilentSwitchDown(record);
+    const Contact& contact = GetContact(switch_id);
+    if (contact.ended_incarnation != record.incarnation()) continue;
+    // After the timeout, no switch that has ended together with this one gets its allocations.
+    if (!contact.has_answered || HasTimedOut(contact, kSilenceTimeout)) RecordExit(record);
   }
 }
 

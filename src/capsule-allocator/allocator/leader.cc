@@ -80,8 +80,6 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   }
   if (message.has_heartbeat()) {
     HandleHeartbeat(message.heartbeat());
-  } else if (message.probe_request().has_closed_connection()) {
-    monitor_.HandleClosedConnection(message.sender());
   } else if (message.has_probe_request()) {
     monitor_.HandleProbeRequest(message.probe_request());
   } else if (message.has_exit_report()) {

@@ -55,7 +55,6 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   GrantCellLease(contact);
   contact.has_answered = true;
   contact.has_exited = false;
-  contact.has_closed_connection &= counter <= contact.closure_counter && !is_new_incarnation;
   contact.probe_counter = counter;
   contact.time = context_.now;
   contact.unanswered_probe_time.reset();
@@ -93,9 +92,14 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
+  const proto::SwitchRecord* record = state_.FindSwitch(request.switch_id());
+  if (request.has_ended_incarnation()) {
+    if (record != nullptr && record->incarnation() == request.ended_incarnation())
+      GetContact(request.switch_id()).ended_incarnation = request.ended_incarnation();
+    return;
+  }
   if (!request.has_starvation()) return SendProbe(request.switch_id());
   const proto::StarvationReport& report = request.starvation();
-  const proto::SwitchRecord* record = state_.FindSwitch(request.switch_id());
   if (record == nullptr || record->incarnation() != report.incarnation()) return;
   Contact& contact = GetContact(request.switch_id());
   if (report.incarnation() == contact.starvation.incarnation() &&
@@ -110,29 +114,26 @@ void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
   contact.starvation_probe_counter = probe_counter_;
 }
 
-void SwitchMonitor::HandleClosedConnection(std::string_view node_address) {
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (record.spec().node_address() != node_address) continue;
-    Contact& contact = GetContact(switch_id);
-    contact.has_closed_connection = true;
-    contact.closure_counter = probe_counter_;
-  }
-}
-
 void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
   const SwitchId switch_id = report.switch_id();
   const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
   if (record == nullptr || state_.IsHalted()) return;
   Contact& contact = GetContact(switch_id);
   if (!IsProbeAfter(report.probe(), GetSupersededCounter(contact))) return;
+  contact.probe_counter = report.probe().counter();
+  RecordExit(*record);
+}
+
+void SwitchMonitor::RecordExit(const proto::SwitchRecord& record) {
+  const SwitchId switch_id = record.spec().id();
+  Contact& contact = GetContact(switch_id);
   contact.has_answered = false;
   contact.has_exited = true;
-  contact.probe_counter = report.probe().counter();
-  if (IsFenced(*record)) return;
-  context_.RecordEvent(record->state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
+  if (IsFenced(record)) return;
+  context_.RecordEvent(record.state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
                        "switch {} exited; it held {} allocations", switch_id,
                        state_.allocations().GetSwitchUsage(switch_id).allocation_count);
-  proto::SwitchRecord next = *record;
+  proto::SwitchRecord next = record;
   next.set_state(proto::SWITCH_STATE_DOWN);
   next.set_generation(state_.IssueGeneration());
   next.clear_unfenced_generation();

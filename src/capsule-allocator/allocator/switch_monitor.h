@@ -22,8 +22,6 @@ class SwitchMonitor {
   void Tick();
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   void HandleProbeRequest(const proto::ProbeRequest& request);
-  // See ProbeRequest.has_closed_connection.
-  void HandleClosedConnection(std::string_view node_address);
   void HandleExitReport(const proto::ExitReport& report);
   // Returns false when the report is stale or from an unknown switch.
   bool HandleReport(const proto::Report& report);
@@ -42,7 +40,7 @@ class SwitchMonitor {
 
   // The switch has answered this leader recently.
   bool IsResponsive(SwitchId switch_id) const;
-  // By an exit report, or by a closed connection that the full timeout has followed.
+  // By an exit report, or by the report of its monitor process.
   bool HasExited(SwitchId switch_id) const;
   // This leader has admitted an incarnation of the switch other than its first.
   bool HasRestartedAfter(SwitchId switch_id, TimePoint time) const;
@@ -64,11 +62,10 @@ class SwitchMonitor {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
     TimePoint restart_time;
-    // A heartbeat clears these two.
+    // A heartbeat clears it.
     bool has_exited = false;
-    bool has_closed_connection = false;
-    // The round of probes when it closed the connection.
-    uint64_t closure_counter = 0;
+    // See ProbeRequest.
+    std::optional<uint64_t> ended_incarnation;
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;
@@ -117,7 +114,9 @@ class SwitchMonitor {
   void SendProbes();
   void SendProbe(SwitchId switch_id);
   void DeclareSilentSwitchDown(const proto::SwitchRecord& record);
-  // A closed connection explains a silence, however much of the cell is silent. It fences nothing.
+  // Declares the switch down and fenced, unless it is both.
+  void RecordExit(const proto::SwitchRecord& record);
+  // Acts on `ended_incarnation`, however much of the cell is silent.
   void DetectEndedProcesses();
   void DetectFailures();
   // The silent switch may be cut off together with enough of the peers that it knows of.

@@ -67,12 +67,6 @@ absl::Status Replica::Start() {
                                        [this](Address sender, proto::NodeMessage message) {
                                          HandleNodeMessage(sender, std::move(message));
                                        }));
-  message_bus_->SetClosureHandler([this](Address peer) {
-    proto::NodeMessage message;
-    message.set_sender(peer.ToString());
-    message.mutable_probe_request()->set_has_closed_connection(true);
-    HandleNodeMessage(peer, std::move(message));
-  });
   EventLoop& store_loop = cell_loops_.emplace_back("store");
   CAPSULE_ASSIGN_OR_RETURN(const auto store,
                            ConnectToStore(store_loop.io_context(), fleet, secrets_, options_.id,

@@ -62,14 +62,22 @@ void ReportExitOfProcess(const std::stop_token& stop_token, pid_t pid,
   ReportSwitchExit(options, TimePoint::max(), stop_token).IgnoreError();
 }
 
-// This process is a subreaper, so its main thread inherits the monitor of each killed switch.
-void ReapStarvationMonitors() {
-  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+// Sends SIGKILL to the monitors among the children of the main thread of `parent_pid`, and returns
+// their PIDs. A monitor would report its switch's end, which a power loss does not.
+std::vector<pid_t> KillStarvationMonitors(pid_t parent_pid) {
+  std::vector<pid_t> pids;
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", parent_pid));
   for (pid_t pid = 0; children >> pid;) {
     std::string name;
     std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
-    if (name == kStarvationMonitorName) waitpid(pid, nullptr, WNOHANG);
+    if (name == kStarvationMonitorName && kill(pid, SIGKILL) == 0) pids.push_back(pid);
   }
+  return pids;
+}
+
+// This process is a subreaper, so its main thread inherits the monitor of each ended switch.
+void ReapStarvationMonitors() {
+  for (const pid_t pid : KillStarvationMonitors(getpid())) waitpid(pid, nullptr, WNOHANG);
 }
 
 const char* GetRoleName(NodeRole role) {
@@ -88,7 +96,6 @@ NodeProcess::~NodeProcess() { BeginPowerOff(); }
 absl::Status NodeProcess::Start() {
   if (IsAlive()) return absl::OkStatus();
   Kill();
-  ReapStarvationMonitors();
   // Releases the node address.
   exit_reporter_ = {};
   const Path directory =
@@ -130,12 +137,14 @@ void NodeProcess::Kill() {
     current_cpu_seconds_ = ReadCpuSeconds(process_->pid());
   }
   process_.reset();
+  ReapStarvationMonitors();
   paused_ = false;
   earlier_cpu_seconds_ += std::exchange(current_cpu_seconds_, 0);
 }
 
 void NodeProcess::BeginPowerOff() {
   exit_reporter_.request_stop();
+  if (process_ && !process_->has_been_reaped()) KillStarvationMonitors(process_->pid());
   BeginKill();
 }
 

@@ -118,34 +118,73 @@ class StarvationCheck {
   std::array<char, 4096> buffer_{};
 };
 
-[[noreturn]] void ReportStarvation(pid_t switch_pid, LivenessRecord& record,
-                                   const net::DatagramSocket& socket, const SwitchConfig& config,
-                                   const std::vector<Address>& allocator_addresses) {
+// Sends to every allocator that the fleet file names or that has probed the switch.
+class ReportSender {
+ public:
+  ReportSender(const net::DatagramSocket& socket, const LivenessRecord& record, const Fleet& fleet,
+               const SwitchConfig& config)
+      : socket_(socket),
+        record_(record),
+        config_(config),
+        allocator_addresses_(ListAllocatorAddresses(fleet)) {}
+
+  void SendRequest(const proto::ProbeRequest& request) const {
+    proto::NodeMessage message;
+    message.set_sender(config_.node_address.ToString());
+    *message.mutable_probe_request() = request;
+    message.mutable_probe_request()->set_switch_id(config_.id);
+    const std::string payload = message.SerializeAsString();
+    for (const Address address : allocator_addresses_) socket_.Send(address, payload);
+    for (const uint64_t packed : record_.prober_addresses) {
+      const Address address = LivenessRecord::UnpackAddress(packed);
+      if (packed != 0 && std::ranges::count(allocator_addresses_, address) == 0)
+        socket_.Send(address, payload);
+    }
+  }
+
+ private:
+  const net::DatagramSocket& socket_;
+  const LivenessRecord& record_;
+  const SwitchConfig& config_;
+  const std::vector<Address> allocator_addresses_;
+};
+
+// Returns false once the switch has ended: this process gets another parent after its last thread.
+bool WaitForNextCheck(pid_t switch_pid) {
+  std::this_thread::sleep_for(kStarvationCheckInterval);
+  return getppid() == switch_pid;
+}
+
+// Returns when the switch has ended.
+void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSender& sender) {
   // The threads have their names after that.
   while (record.incarnation == 0 || record.poll_time.load() == TimePoint()) {
-    std::this_thread::sleep_for(kStarvationCheckInterval);
+    if (!WaitForNextCheck(switch_pid)) return;
   }
   StarvationCheck check(switch_pid);
-  proto::NodeMessage message;
-  message.set_sender(config.node_address.ToString());
-  message.mutable_probe_request()->set_switch_id(config.id);
-  proto::StarvationReport& report = *message.mutable_probe_request()->mutable_starvation();
+  proto::ProbeRequest request;
+  proto::StarvationReport& report = *request.mutable_starvation();
   report.set_incarnation(record.incarnation);
-  while (true) {
-    std::this_thread::sleep_for(kStarvationCheckInterval);
+  while (WaitForNextCheck(switch_pid)) {
     const TimePoint poll_time = record.poll_time;
     if (Clock::now() - poll_time < kRenewalInterval ||
         record.failed_check_count > kMaxFailedProgressChecks || !check.IsStarved(poll_time)) {
       continue;
     }
     report.set_number(++record.report_count);
-    const std::string payload = message.SerializeAsString();
-    for (const Address address : allocator_addresses) socket.Send(address, payload);
-    for (const uint64_t packed : record.prober_addresses) {
-      const Address address = LivenessRecord::UnpackAddress(packed);
-      if (packed != 0 && std::ranges::count(allocator_addresses, address) == 0)
-        socket.Send(address, payload);
-    }
+    sender.SendRequest(request);
+  }
+}
+
+void ReportEndedIncarnation(uint64_t incarnation, const ReportSender& sender) {
+  // A reader of the switch's output waits until every writer has closed it.
+  close(STDOUT_FILENO);
+  close(STDERR_FILENO);
+  proto::ProbeRequest request;
+  request.set_ended_incarnation(incarnation);
+  for (const TimePoint deadline = Clock::now() + kEndReportDuration; Clock::now() < deadline;) {
+    sender.SendRequest(request);
+    std::this_thread::sleep_for(kHeartbeatInterval);
   }
 }
 
@@ -154,7 +193,8 @@ class StarvationCheck {
   closefrom(STDERR_FILENO + 1);
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   prctl(PR_SET_NAME, kStarvationMonitorName);
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != switch_pid) _exit(EXIT_FAILURE);
+  // A monitor that was stopped together with its switch must resume when the switch ends.
+  if (prctl(PR_SET_PDEATHSIG, SIGCONT) != 0) _exit(EXIT_FAILURE);
   setsid();
   // Refused unless RLIMIT_NICE allows it.
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
@@ -162,7 +202,10 @@ class StarvationCheck {
   const auto socket = net::DatagramSocket::Bind({config.node_address.ip, 0}, datagram_key);
   // The switch cannot bind its own address either, and says why.
   if (!socket.ok()) _exit(EXIT_FAILURE);
-  ReportStarvation(switch_pid, record, *socket, config, ListAllocatorAddresses(fleet));
+  const ReportSender sender(*socket, record, fleet, config);
+  ReportStarvation(switch_pid, record, sender);
+  if (record.incarnation != 0) ReportEndedIncarnation(record.incarnation, sender);
+  _exit(EXIT_SUCCESS);
 }
 
 }  // namespace
@@ -211,7 +254,9 @@ void StarvationMonitor::RestartIfEnded(char** argv) {
 }
 
 StarvationMonitor::~StarvationMonitor() {
-  if (pid_ > 0 && kill(pid_, SIGKILL) == 0) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  // The monitor of a switch that has started stays to report its end.
+  if (record_.incarnation == 0 && pid_ > 0 && kill(pid_, SIGKILL) == 0)
+    TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
   munmap(&record_, sizeof(record_));
 }
 

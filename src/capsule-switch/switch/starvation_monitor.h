@@ -1,4 +1,5 @@
-// A child process that tells the allocators when the switch is silent only for lack of a core.
+// A child process that tells the allocators when the switch is silent only for lack of a core,
+// and when it has ended.
 //
 // The kernel delays a thread that needs more than its share of a core. The monitor needs a small
 // fraction of what the switch does and has a session, and so a share, of its own. It therefore runs
@@ -19,7 +20,7 @@ namespace capsule::control {
 
 class StarvationMonitor {
  public:
-  // Forks, so this process must have one thread. The child ends with that thread.
+  // Forks, so this process must have one thread. The child outlives it by kEndReportDuration.
   static absl::StatusOr<std::unique_ptr<StarvationMonitor>> Start(const Fleet& fleet,
                                                                   const SwitchConfig& config,
                                                                   const std::string& datagram_key);

@@ -44,6 +44,8 @@ inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
 inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
 // The starvation monitor's first report follows two checks, well within kMaxPauseDuration.
 inline constexpr Duration kStarvationCheckInterval = std::chrono::milliseconds(200);
+// The monitor repeats the report of its switch's end for this long, which covers a failover.
+inline constexpr Duration kEndReportDuration = std::chrono::seconds(3);
 // A short slice puts a thread that wakes ahead of busy ones.
 inline constexpr Duration kStarvationMonitorTimeSlice = std::chrono::microseconds(100);
 // After more than this, a thread hangs, and starvation no longer explains the switch's silence.

@@ -35,13 +35,6 @@ void ClearBuffer(std::string& buffer) {
   if (buffer.capacity() > kScratchBytes) buffer.shrink_to_fit();
 }
 
-bool HasReceivedFin(tcp::socket& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  return getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-         info.tcpi_state == TCP_CLOSE_WAIT;
-}
-
 }  // namespace
 
 Connection::Connection(tcp::socket socket, TlsSession session, Address peer_address,
@@ -56,9 +49,6 @@ template <typename Continuation>
 auto Connection::BindContinuation(Continuation continuation) {
   return [self = shared_from_this(), continuation](const std::error_code& error, auto... results) {
     if (self->listener_ == nullptr) return;
-    // A read also finds the end of the stream after a write has taken the error of a reset.
-    const bool is_reset = error == asio::error::eof && !HasReceivedFin(self->socket_);
-    self->socket_error_ = is_reset ? asio::error_code(asio::error::connection_reset) : error;
     if (error) return self->Fail(error.message());
     continuation(results...);
   };
@@ -145,7 +135,7 @@ void Connection::DeliverFrames() {
       break;
     }
     delivered_bytes_ += sizeof(length) + length;
-    listener_->OnFrame(*this, *peer_role_, unread.substr(sizeof(length), length));
+    listener_->OnFrame(*peer_role_, unread.substr(sizeof(length), length));
     if (listener_ == nullptr) return;
     if (Clock::now() >= deadline) {
       const auto resume = BindContinuation([this] { DeliverFrames(); });

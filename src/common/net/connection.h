@@ -29,8 +29,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // No method is called after OnClosed() or Close().
   class Listener {
    public:
-    virtual void OnFrame(const Connection& connection, NodeRole peer_role,
-                         std::string_view payload) = 0;
+    virtual void OnFrame(NodeRole peer_role, std::string_view payload) = 0;
     virtual void OnFramesDropped(size_t frame_count) = 0;
     virtual void OnClosed(Connection& connection, std::string_view reason) = 0;
 
@@ -50,8 +49,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close();
 
   Address peer_address() const { return peer_address_; }
-  // Set if an error of the socket, or the peer's FIN (eof), has closed the connection.
-  asio::error_code socket_error() const { return socket_error_; }
   bool is_inbound() const { return inbound_; }
   bool is_established() const { return peer_role_.has_value(); }
 
@@ -83,7 +80,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Address peer_address_;
   // Null once closed.
   Listener* listener_;
-  asio::error_code socket_error_;
   bool inbound_ = false;
   std::optional<NodeRole> peer_role_;
   bool closes_when_idle_ = false;

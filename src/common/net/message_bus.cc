@@ -23,9 +23,6 @@ using net::DatagramSocket;
 using net::MakeEndpoint;
 using proto::NodeMessage;
 
-// A failure that follows a FIN within this time has the same cause.
-constexpr Duration kMaxClosureAge = std::chrono::milliseconds(300);
-
 // How a kind of message travels, and which of its ends must hold the allocator certificate.
 struct Route {
   bool datagram = false;
@@ -140,10 +137,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void ReceiveDeferredMessages() { ReceiveDatagrams(deferred_socket_); }
 
-  void SetClosureHandler(std::function<void(Address)> handler) {
-    closure_handler_ = std::move(handler);
-  }
-
   BusCounters GetCounters() const {
     return {sent_count_, received_count_, dropped_count_, rejected_count_};
   }
@@ -189,9 +182,8 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (!stopped_ && batch_end_handler_) batch_end_handler_();
   }
 
-  // `peer_role` and `connection` are absent for a datagram.
-  void Deliver(std::string_view payload, std::optional<NodeRole> peer_role,
-               const Connection* connection = nullptr) {
+  // `peer_role` is absent for a datagram.
+  void Deliver(std::string_view payload, std::optional<NodeRole> peer_role) {
     NodeMessage message;
     if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
       return Reject("malformed message");
@@ -208,7 +200,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
       deferred_ports_[*sender] = message.deferred_port();
     }
     ++received_count_;
-    if (connection != nullptr && closure_handler_) inbound_senders_[connection] = *sender;
     if (message.has_connect_back()) {
       GetConnection(*sender);
     } else {
@@ -263,10 +254,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     return *connection;
   }
 
-  void OnFrame(const Connection& connection, NodeRole peer_role,
-               std::string_view payload) override {
+  void OnFrame(NodeRole peer_role, std::string_view payload) override {
     const auto self = shared_from_this();  // The handler may destroy the bus.
-    Deliver(payload, peer_role, &connection);
+    Deliver(payload, peer_role);
     EndBatch();
   }
 
@@ -279,35 +269,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                        connection.peer_address().ToString(), reason));
     }
     if (connection.is_inbound()) {
-      // A process that ends with unread data resets that connection. This one carries none to it.
-      if (const auto sender = inbound_senders_.extract(&connection);
-          sender && connection.socket_error() == asio::error::eof && !stopped_) {
-        closure_times_[sender.mapped()] = Clock::now();
-        GetConnection(sender.mapped());
-      }
       inbound_.erase(&connection);
     } else {
-      RemoveOutboundConnection(connection);
-    }
-  }
-
-  void RemoveOutboundConnection(const Connection& connection) {
-    const Address peer = connection.peer_address();
-    const asio::error_code error = connection.socket_error();
-    const bool was_established = connection.is_established();
-    outbound_.erase(peer);
-    if (!closure_handler_ || stopped_) return;
-    if (was_established && error == asio::error::eof) closure_times_[peer] = Clock::now();
-    const auto closure = closure_times_.find(peer);
-    if (closure == closure_times_.end() || Clock::now() - closure->second > kMaxClosureAge) return;
-    // A process that closes its listening socket during the attempt resets it.
-    const bool is_refused = error == asio::error::connection_refused ||
-                            error == asio::error::connection_reset ||
-                            error == asio::error::broken_pipe || error == asio::error::eof;
-    if (was_established) {
-      GetConnection(peer);
-    } else if (is_refused) {
-      closure_handler_(peer);
+      outbound_.erase(connection.peer_address());
     }
   }
 
@@ -344,10 +308,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   tcp::endpoint accepted_endpoint_;
   asio::steady_timer accept_timer_{io_context_};
   absl::flat_hash_map<Address, std::shared_ptr<Connection>> outbound_;
-  std::function<void(Address)> closure_handler_;
-  // These two are empty without that handler. The times are those of each peer's last FIN.
-  absl::flat_hash_map<const Connection*, Address> inbound_senders_;
-  absl::flat_hash_map<Address, TimePoint> closure_times_;
   absl::flat_hash_map<const Connection*, std::shared_ptr<Connection>> inbound_;
   // Inbound connections in order of arrival, from the oldest that may still be in its handshake.
   std::deque<std::weak_ptr<Connection>> handshakes_;
@@ -386,10 +346,6 @@ void MessageBus::Send(Address recipient, NodeMessage message) {
 void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
 
 bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }
-
-void MessageBus::SetClosureHandler(std::function<void(Address peer)> handler) {
-  impl_->SetClosureHandler(std::move(handler));
-}
 
 BusCounters MessageBus::GetCounters() const { return impl_->GetCounters(); }
 

@@ -75,11 +75,6 @@ class MessageBus {
   // did nothing.
   bool ConnectBothWays(Address peer);
 
-  // Call it before the io_context runs. `handler` gets each peer that closes its end of a TLS
-  // connection and then refuses a new one, as the host of an ended process does. A partition or a
-  // firewall causes only timeouts and resets.
-  void SetClosureHandler(std::function<void(Address peer)> handler);
-
   // Thread-safe.
   BusCounters GetCounters() const;
 
