@@ -4,6 +4,7 @@
 #include "allocator/fleet_fixture.h"
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
+#include "base/forwarding_lease.h"
 
 namespace capsule::allocator {
 namespace {
@@ -43,6 +44,48 @@ class TokenTest : public testing::Test {
 TEST_F(TokenTest, TheSwitchHasTheDeadlineWhenTheRotationIsAnswered) {
   const proto::Allocation second = RunRotation(seconds(1));
   ExpectFirstTokenExpiresWithoutAllocators(second, fleet_.now() + seconds(1));
+}
+
+TEST_F(TokenTest, ARotationThatALossInterruptsIsAnsweredOnlyOnceTheOldTokenIsRefused) {
+  // The switch keeps its leases, but hears no allocator.
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    const uint64_t incarnation = fleet_.GetSwitch(1).process->peer().incarnation();
+    return message.configure().incarnation() != incarnation &&
+           message.heartbeat().incarnation() != incarnation;
+  };
+  const proto::Allocation second = RunRotation(seconds(0));
+  EXPECT_EQ(second.epoch(), 2);
+  EXPECT_NE(second.token(), first_.token());
+  EXPECT_EQ(fleet_.Increment(first_), std::nullopt);
+  EXPECT_EQ(fleet_.WaitUntilServing(first_, 2).token(), second.token());
+}
+
+TEST_F(TokenTest, ARotationThatACrashInterruptsWaitsForTheForwardingLeasesAcrossAFailover) {
+  fleet_.GetSwitch(1).is_paused = true;
+  const auto rotation = fleet_.Submit(MakeRotation(seconds(0)));
+  fleet_.RunFor(milliseconds(50));
+  fleet_.GetSwitch(1).is_paused = false;
+  fleet_.KillSupervisedSwitch(1);
+  const TimePoint crash_time = fleet_.now();
+  ASSERT_TRUE(
+      fleet_.RunUntil([&] { return fleet_.watched_allocations[first_.id()].epoch() == 2; }));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_OK(GetStatus(fleet_.Wait(rotation)));
+  EXPECT_GE(fleet_.now() - crash_time, kForwardingFenceDelay);
+  EXPECT_EQ(fleet_.Increment(fleet_.WaitUntilServing(first_, 2)), 1);
+}
+
+TEST_F(TokenTest, ARotationIsNotConfirmedWhileItsSwitchCannotBeFenced) {
+  fleet_.KillSwitch(1);
+  const auto rotation = fleet_.Submit(MakeRotation(seconds(0)));
+  ASSERT_TRUE(
+      fleet_.RunUntil([&] { return fleet_.watched_allocations[first_.id()].epoch() == 2; }));
+  for (const SwitchId id : {2, 3}) fleet_.KillSwitch(id);
+  fleet_.RunFor(kFencingTimeout + seconds(1));
+  ASSERT_TRUE(rotation->response);
+  EXPECT_THAT(*rotation->response, FailsWith(StatusCode::kUnknown, "cannot be fenced"));
+  for (const SwitchId id : {1, 2, 3}) fleet_.RestartSwitch(id);
+  EXPECT_NE(fleet_.WaitUntilServing(first_, 2).token(), first_.token());
 }
 
 TEST_F(TokenTest, MovesAndANewEpochKeepTheDeadline) {

@@ -10,7 +10,7 @@ from harness import (
     INCREMENT,
     add_filter_rules,
     check_promise,
-    known_bug,
+    run_in_background,
     start_fleet,
     try_call,
     wait_until,
@@ -92,19 +92,34 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
 
 
-@known_bug("B53", is_deterministic=False)
-def test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation():
+@pytest.mark.parametrize("change", ["update", "interrupted_update", "deletion", "tenant_update"])
+def test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation(change):
     fleet, allocation, endpoint, repeat_request = move_after_forward()
     api = fleet.connect_api()
+    operator = fleet.connect_client()
+
+    def remove_endpoints():
+        api.call("UpdateAllocation", allocation_id=allocation.id, endpoints={"addresses": []})
+
     for switch_id in (1, 3, 4):
         fleet.run_cli("switch", "drain", switch_id)
     # Switch 1 answers probes, but does not learn of the crash.
     leader_ip = fleet.get_ip(fleet.wait_for_leader())
     add_filter_rules(f"ip saddr {leader_ip} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop")
     fleet.kill("s2")
+    if change == "interrupted_update":
+        update = run_in_background(remove_endpoints)
+        wait_until(lambda: not api.get_allocation(allocation.id).spec.endpoints, interval_s=0.01)
     fleet.start("s2", arguments=["--report-exit"])
     wait_until(lambda: api.get_allocation(allocation.id).epoch == 2, interval_s=0.01)
-    api.call("UpdateAllocation", allocation_id=allocation.id, endpoints={"addresses": []})
+    if change == "interrupted_update":
+        update.result()
+    elif change == "update":
+        remove_endpoints()
+    elif change == "deletion":
+        api.call("DeleteAllocation", allocation_id=allocation.id)
+    else:
+        operator.update_tenant("acme", allowed_networks=["127.0.0.0/24"])
     count_forwards(endpoint)
 
     repeat_request()

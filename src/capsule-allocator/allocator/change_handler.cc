@@ -7,6 +7,7 @@
 #include "allocator/queries.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
+#include "base/forwarding_lease.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -38,13 +39,6 @@ AttemptResult WaitFor(AllocationId blocker_id) {
 
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
   return plan.ok() && !plan->neighbor_move;
-}
-
-Tables TakeLargerRowCounts(Tables tables, const Tables& other) {
-  for (int index = 0; index < tables.size(); ++index) {
-    tables[index].set_row_count(std::max(tables[index].row_count(), other[index].row_count()));
-  }
-  return tables;
 }
 
 // `cell` has `own_word_count` now. What it has gained since the count came from the other cells.
@@ -240,7 +234,7 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
   return WaitForRelease(change, plan_move).value_or(status);
 }
 
-AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) {
+AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
   const proto::UpdateAllocationRequest& update = change.request.update();
   proto::AllocationSpec& spec = *record.mutable_spec();
   if (update.has_expected_metadata_version() &&
@@ -249,6 +243,7 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
+  const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||
       (update.has_endpoints() &&
        !std::ranges::equal(update.endpoints().addresses(), spec.endpoints()))) {
@@ -269,9 +264,17 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
   }
   // A switch that was declared down may accept the old token until it is fenced.
   if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
-  if (!record.has_primary()) return FinishInLedger(std::move(record));
-  state_.StoreAllocation(std::move(record));
-  return {};
+  if (record.has_primary()) {
+    state_.StoreAllocation(std::move(record));
+    return {};
+  }
+  if (std::exchange(change.forwarding_epoch, record.epoch()) != record.epoch())
+    change.forwarding_deadline = context_.now + kForwardingFenceDelay;
+  if (!restricts_forwards || context_.now >= change.forwarding_deadline)
+    return FinishInLedger(std::move(record));
+  AttemptResult result = WaitFor(record.id());
+  result.retry_time = change.forwarding_deadline;
+  return result;
 }
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {

@@ -25,6 +25,10 @@ struct PendingChange {
   uint32_t merged_resize_count = 0;
   // A resize has already tried a move at the current size, to a switch or cell where it can run.
   bool has_moved_first = false;
+  // Until then an update of an unplaced allocation waits for the leases of its former switches.
+  std::optional<TimePoint> forwarding_deadline = std::nullopt;
+  // The epoch of the allocation when that wait began.
+  uint32_t forwarding_epoch = 0;
 };
 
 // By default: the request has started or has been answered.
@@ -61,7 +65,7 @@ class ChangeHandler {
   AttemptResult Resize(PendingChange& change, Record record);
   AttemptResult ResizeOnSwitch(PendingChange& change, Record record, Tables tables);
   AttemptResult Move(PendingChange& change, Record record);
-  AttemptResult Update(const PendingChange& change, Record record);
+  AttemptResult Update(PendingChange& change, Record record);
   // Finds a switch for a record that has none.
   AttemptResult Place(PendingChange& change, Record record);
   AttemptResult OfferToCell(const PendingChange& change, Record record, const Tables& tables);

@@ -48,6 +48,7 @@ void Leader::Tick() {
   voters_.Tick();
   policy_barrier_.Tick();
   verifier_.Tick();
+  lifecycle_.Tick();
   // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
   RunWorkList();
   scheduler_.Tick();

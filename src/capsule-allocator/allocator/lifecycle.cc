@@ -5,6 +5,7 @@
 
 #include "allocator/placer.h"
 #include "allocator_limits/limits.h"
+#include "base/forwarding_lease.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -39,11 +40,19 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     AdvancePrimary(record);
     return;
   }
-  if (!state_.IsCommitted(record.id()) || !state_.AreRevocationsComplete(record)) return;
+  if (!state_.IsCommitted(record.id())) return;
+  if (IsVisible(record) && record.has_operation() && !IsCreate(record.operation()))
+    return AdvanceInterruptedUpdate(record);
+  if (!state_.AreRevocationsComplete(record)) return;
   if (IsOwned(record) ? !IsVisible(record) : !record.has_forwarding_cell()) {
     Mutation mutation;
     const bool is_reported =
         std::ranges::any_of(record.revoked(), std::bind_front(&CellState::IsLive, &state_));
+    // Without a switch that confirms the deletion, a former switch may still repeat forwards.
+    if (!is_reported && IsOwned(record) && !record.spec().endpoints().empty() &&
+        WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)) {
+      return;
+    }
     std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
                 record.operation().request_key(), DescribeResult(record.operation(), record),
                 mutation);
@@ -56,7 +65,52 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
   }
 }
 
+void Lifecycle::AdvanceInterruptedUpdate(const Record& record) {
+  const bool is_fenced = state_.AreRevocationsComplete(record);
+  if (is_fenced ? WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)
+                : WaitForDelay(fencing_deadlines_, record.id(), kFencingTimeout)) {
+    return;
+  }
+  Record next = record;
+  if (!is_fenced) {
+    FailOperation(next, MakeError(absl::StatusCode::kUnknown,
+                                  "the update is stored, but allocation {:016x} is lost, and its "
+                                  "switch cannot be fenced and may still follow the earlier access",
+                                  record.id()));
+  }
+  ClearDeadlines(record.id());
+  FinishInLedger(context_, state_, requests_, std::move(next));
+}
+
+bool Lifecycle::WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const {
+  const auto deadline = deadlines.try_emplace(id, context_.now + delay).first;
+  if (context_.now < deadline->second) return true;
+  deadlines.erase(deadline);
+  return false;
+}
+
+void Lifecycle::ClearDeadlines(AllocationId id) {
+  fencing_deadlines_.erase(id);
+  forwarding_deadlines_.erase(id);
+}
+
+void Lifecycle::Tick() {
+  for (Deadlines* deadlines : {&fencing_deadlines_, &forwarding_deadlines_}) {
+    std::erase_if(*deadlines, [this](const auto& entry) {
+      const RecordPointer record = state_.allocations().Find(entry.first);
+      return !record || !IsBusy(*record) || record->has_primary();
+    });
+    for (const auto& [id, deadline] : *deadlines) {
+      if (context_.now >= deadline) state_.Wake(id);
+    }
+  }
+}
+
 void Lifecycle::DeclareLost(Record record, std::string reason) {
+  // An update of the access is the only request that leaves the state as it is.
+  const bool is_updating = record.state() == proto::ALLOCATION_STATE_SERVING &&
+                           !record.operation().request_key().empty() && !record.has_move();
+  ClearDeadlines(record.id());
   ClearPendingGrowth(record);
   if ((record.has_move() && !HasGrownForExport(record)) || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
@@ -80,7 +134,8 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
   record.set_revision(CellState::GetNextRevision(record));
 
   Mutation mutation;
-  if (const proto::Operation& operation = record.operation(); !IsCreate(operation)) {
+  if (const proto::Operation& operation = record.operation();
+      !IsCreate(operation) && !is_updating) {
     if (!operation.row_counts().empty()) {
       // The ResizeMerger gives the skipped revisions to the resizes that were merged into this one.
       record.set_revision(record.revision() + kMaxMergedChangeCount);

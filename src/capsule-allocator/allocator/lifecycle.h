@@ -3,6 +3,7 @@
 // alone, so a new leader continues where the last one stopped.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "allocator/cell_state.h"
@@ -21,14 +22,22 @@ class Lifecycle {
   // Takes at most one step. `record` is current and has no move.
   void AdvanceAllocation(const Record& record);
 
-  // Commits the loss notice: a higher epoch and no switch. Ends the
-  // operation in progress, except for a create, which continues in the new epoch.
+  // Commits the loss notice: a higher epoch and no switch. Ends the operation in progress, except
+  // for a create, which continues in the new epoch, and an update, which waits for the fencing.
   void DeclareLost(Record record, std::string reason);
 
   // Why the contents of `residency`, which is not live, are gone.
   std::string DescribeFailure(const proto::Residency& residency) const;
+  void Tick();
 
  private:
+  using Deadlines = std::map<AllocationId, TimePoint>;
+
+  // Answers the update that a loss has interrupted, once no switch can follow the earlier access.
+  void AdvanceInterruptedUpdate(const Record& record);
+  // Returns true until `delay` after the first call for `id`. Tick then wakes the allocation.
+  bool WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const;
+  void ClearDeadlines(AllocationId id);
   void AdvancePrimary(const Record& record);
   void HandleRejection(Record record, const std::string& error);
   void Complete(Record record, const proto::PlacementStatus& status);
@@ -36,6 +45,10 @@ class Lifecycle {
   Context& context_;
   CellState& state_;
   RequestLog& requests_;
+  // When an interrupted update stops waiting for the fencing.
+  Deadlines fencing_deadlines_;
+  // When the forwarding leases of a fenced allocation's former switches have ended.
+  Deadlines forwarding_deadlines_;
 };
 
 }  // namespace capsule::allocator

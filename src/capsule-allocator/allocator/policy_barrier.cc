@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator_limits/limits.h"
+#include "base/forwarding_lease.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -15,9 +16,13 @@ void PolicyBarrier::RespondAfterConfirmations(RequestHandle handle, uint32_t ten
   waiter.response.set_tenant_words(usage.CountQuotaWords());
   for (const AllocationId id : usage.ids) {
     const RecordPointer record = state_.allocations().Find(id);
+    const bool has_endpoints = !record->spec().endpoints().empty();
+    if (has_endpoints && IsOwned(*record) && !record->has_primary())
+      waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
     for (const proto::Residency* residency : ListResidencies(*record)) {
       Confirmation& confirmation = waiter.missing_confirmations.emplace_back();
       confirmation.allocation_id = id;
+      confirmation.has_endpoints = has_endpoints;
       confirmation.residency.mutable_host()->set_switch_id(residency->host().switch_id());
       confirmation.residency.set_generation(residency->generation());
     }
@@ -38,7 +43,7 @@ void PolicyBarrier::Tick() {
 }
 
 bool PolicyBarrier::IsConfirmed(const Confirmation& confirmation) const {
-  const auto& [id, residency, sequence] = confirmation;
+  const auto& [id, residency, sequence, has_endpoints] = confirmation;
   if (!state_.IsLive(residency)) return state_.IsFenced(residency);
   const SwitchSession* session = publisher_.FindSession(residency.host().switch_id());
   return session != nullptr && !session->IsAccessPending(id) &&
@@ -46,8 +51,14 @@ bool PolicyBarrier::IsConfirmed(const Confirmation& confirmation) const {
 }
 
 bool PolicyBarrier::RespondIfDue(Waiter& waiter) {
-  std::erase_if(waiter.missing_confirmations, std::bind_front(&PolicyBarrier::IsConfirmed, this));
+  std::erase_if(waiter.missing_confirmations, [&](const Confirmation& confirmation) {
+    if (!IsConfirmed(confirmation)) return false;
+    if (confirmation.has_endpoints && !state_.IsLive(confirmation.residency))
+      waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
+    return true;
+  });
   if (waiter.missing_confirmations.empty()) {
+    if (context_.now < waiter.forwarding_deadline) return false;
     context_.Respond(waiter.handle, std::move(waiter.response));
     return true;
   }

@@ -27,6 +27,7 @@ class PolicyBarrier {
     proto::Residency residency;
     // The switch's last change when the policy was committed.
     uint64_t sequence = 0;
+    bool has_endpoints = false;
   };
 
   struct Waiter {
@@ -34,6 +35,8 @@ class PolicyBarrier {
     proto::CellResponse response;
     std::vector<Confirmation> missing_confirmations;
     TimePoint deadline;
+    // Until then a former switch of a lost allocation may repeat forwards.
+    TimePoint forwarding_deadline = TimePoint::min();
   };
 
   bool IsConfirmed(const Confirmation& confirmation) const;

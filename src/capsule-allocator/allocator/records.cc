@@ -135,6 +135,13 @@ Tables TakeSmallerRowCounts(Tables tables, const Tables& other) {
   return tables;
 }
 
+Tables TakeLargerRowCounts(Tables tables, const Tables& other) {
+  for (int index = 0; index < tables.size(); ++index) {
+    tables[index].set_row_count(std::max(tables[index].row_count(), other[index].row_count()));
+  }
+  return tables;
+}
+
 bool HasMoreRows(const Tables& tables, const Tables& other) {
   return !std::ranges::equal(tables, other, std::less_equal<>(), &proto::Table::row_count,
                              &proto::Table::row_count);

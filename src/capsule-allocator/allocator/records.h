@@ -61,6 +61,7 @@ std::vector<uint32_t> CountArrayBlocks(const Tables& tables);
 Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts);
 
 Tables TakeSmallerRowCounts(Tables tables, const Tables& other);
+Tables TakeLargerRowCounts(Tables tables, const Tables& other);
 
 // Some table of `tables` has more rows than the same table of `other`.
 bool HasMoreRows(const Tables& tables, const Tables& other);

@@ -168,6 +168,15 @@ absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell) {
   return ParseUnicastAddress("node_address", spec.node_address()).status();
 }
 
+bool RestrictsForwards(const proto::UpdateAllocationRequest& update,
+                       const proto::AllocationSpec& spec) {
+  return std::ranges::any_of(spec.endpoints(), [&](const std::string& address) {
+    return update.rotate_token() ||
+           (update.has_endpoints() &&
+            std::ranges::count(update.endpoints().addresses(), address) == 0);
+  });
+}
+
 bool IsInAllowedNetworks(std::string_view endpoint, const proto::Tenant& tenant) {
   if (endpoint.empty()) return false;
   const absl::StatusOr<Address> address = Address::Parse(endpoint);

@@ -29,6 +29,10 @@ absl::Status ValidateEndpoints(const google::protobuf::RepeatedPtrField<std::str
 absl::Status ValidateUpdate(const proto::UpdateAllocationRequest& update,
                             const proto::AllocationSpec& spec);
 
+// After `update`, a forward that `spec` permits may be forbidden.
+bool RestrictsForwards(const proto::UpdateAllocationRequest& update,
+                       const proto::AllocationSpec& spec);
+
 absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell);
 
 // False when `endpoint` is not an address.

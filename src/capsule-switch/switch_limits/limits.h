@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/forwarding_lease.h"
 #include "base/timing.h"
 
 namespace capsule::control {
@@ -79,10 +80,6 @@ inline constexpr Duration kRedirectDuration = std::chrono::seconds(5);
 // resumes without a lease.
 inline constexpr Duration kRedirectUpdateDuration = kRedirectDuration + kFenceDelay;
 inline constexpr Duration kRedirectUpdateInterval = std::chrono::milliseconds(100);
-// A former switch forwards and relays for this long after its seal or its last granted request.
-inline constexpr Duration kForwardingLeaseDuration = std::chrono::milliseconds(600);
-// How long a change of the access waits for a former switch. The margin is that of kFenceDelay.
-inline constexpr Duration kForwardingFenceDelay = kForwardingLeaseDuration * 112 / 100;
 // Keeps a Heartbeat within one datagram.
 inline constexpr int kMaxSealedMovesPerHeartbeat = 32;
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
