@@ -19,9 +19,11 @@ just before it would time out.
 
 **Cost.** A scan of 64 addresses for each repeated forward, and that of B250. Nothing waits for a switch of 0.2.0.
 
-**Remaining.** A change that completes after such a crash, while no switch has the new epoch, does not wait for
-the rest of the lease, which is at most 0.6 s. No fix was attempted.
-`test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation` is expected to fail.
+**Unplaced allocations.** While no switch has the new epoch, the leader itself waits 0.67 s after the fencing before it answers the
+removal of an endpoint, a token rotation, a deletion or a tenant update, if the allocation has endpoints.
 
-In 1eb2981, changes of an unplaced allocation waited 0.67 s for the forwarding leases, and the expected failure passed. It was
-reverted unreviewed, because it took `change_handler.cc` past the line limit.
+An update in progress at the loss used to be answered with it, even before the fencing, while the old token still worked. It now stays
+in the record, so that a new leader waits too, and is answered 0.67 s after the fencing. That delays the new epoch of this allocation by as much.
+After 5 s without a fencing it gets `UNKNOWN`.
+
+`test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation` and three `TokenTest.ARotation...` tests cover these.

@@ -12,13 +12,11 @@ also sent in the second, where it erases live contents.
 Surviving witnesses can show that a particular switch has no lease, but not that its memory is gone. Without a quorum no
 epoch can be raised at all.
 
-**Fix for ended processes.** The independent reviewer of earlier fixes noted that the host of a killed process closes its TCP
-connections in an orderly way, which no partition or firewall does. That, a refused reconnection and the full timeout now
-declare a switch down, however much of its cell is silent. It does not fence the switch. The evidence is lost if the leader
-changes within the timeout.
+**Fix for ended processes.** The switch's monitor process outlives it, and reports its end to the allocators for 3 s. That declares
+the switch down and fenced, however much of its cell is silent.
 
-**Failed attempts.** The first version took any end of the stream for a FIN, and `firewall_reject` lost 21 live allocations:
-after a write has taken the error of a reset, a read returns 0 too. The socket must now be in the state CLOSE_WAIT.
-Watching only the connection to the switch missed 2 of 72 cases, probably because a process with unread data resets it.
+**Failed attempts.** The evidence was first a closed TCP connection and a refused new one. Taking any end of the stream for a FIN lost 21
+live allocations in `firewall_reject`. Requiring the state CLOSE_WAIT still let a proxy erase a cell: [B271](B271-proxy-closes-connections.md).
 
-**Test.** `test_loss_is_reported_without_an_exit_report`. Its case without a quorum stays an expected failure.
+**Test.** `test_loss_is_reported_without_an_exit_report`, whose case without a quorum is an expected failure. So is
+`test_loss_is_reported_although_most_switches_die_with_their_monitors`, which equals a power loss.
