@@ -355,16 +355,15 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
 }
 
 AttemptResult ChangeHandler::WaitForFencing(const Record& record) const {
-  const std::chrono::milliseconds age(
-      std::abs(context_.options.get_unix_time_ms() - record.loss_unix_ms()));
-  if (age >= kFencingTimeout) {
+  const Duration remaining_time = GetRemainingFencingTime(context_, record);
+  if (remaining_time <= Duration::zero()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {:016x} is lost, and its switch cannot be fenced until it or its "
                      "witnesses return or the operator removes it",
                      record.id());
   }
   AttemptResult result = WaitFor(record.id());
-  result.retry_time = context_.now + kFencingTimeout - age;
+  result.retry_time = context_.now + remaining_time;
   return result;
 }
 

@@ -35,6 +35,12 @@ void FinishInLedger(const Context& context, CellState& state, RequestLog& reques
   state.StoreRevision(std::move(record), std::move(mutation));
 }
 
+Duration GetRemainingFencingTime(const Context& context, const Record& record) {
+  const std::chrono::milliseconds age(
+      std::abs(context.options.get_unix_time_ms() - record.loss_unix_ms()));
+  return kFencingTimeout - age;
+}
+
 void Lifecycle::AdvanceAllocation(const Record& record) {
   if (record.has_primary()) {
     AdvancePrimary(record);
@@ -68,7 +74,8 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
 void Lifecycle::AdvanceInterruptedUpdate(const Record& record) {
   const bool is_fenced = state_.AreRevocationsComplete(record);
   if (is_fenced ? WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)
-                : WaitForDelay(fencing_deadlines_, record.id(), kFencingTimeout)) {
+                : WaitForDelay(fencing_deadlines_, record.id(),
+                               GetRemainingFencingTime(context_, record))) {
     return;
   }
   Record next = record;

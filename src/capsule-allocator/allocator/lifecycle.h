@@ -14,6 +14,9 @@ namespace capsule::allocator {
 // Stores `record` without its operation, which succeeds and involves no switch.
 void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record);
 
+// How much longer a change of the lost `record` waits for the fencing. 0 or less: not at all.
+Duration GetRemainingFencingTime(const Context& context, const Record& record);
+
 class Lifecycle {
  public:
   Lifecycle(Context& context, CellState& state, RequestLog& requests)
