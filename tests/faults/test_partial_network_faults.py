@@ -3,6 +3,7 @@
 import os
 import time
 
+import pytest
 from harness import (
     add_filter_rules,
     check_promise,
@@ -35,7 +36,8 @@ asyncio.run(run_proxy())
 """
 
 
-def test_stopped_proxy_and_rejecting_firewall_cost_no_state():
+@pytest.mark.parametrize("first_fault", ["proxy", "udp_filter"])
+def test_stopped_proxy_and_rejecting_firewall_cost_no_state(first_fault):
     allocators, switches = "127.77.1.0/24", "127.77.2.0/24"
     proxy = start_python(PROXY_SOURCE, PROXY_IP)
     rule = f"ip saddr {allocators} ip daddr {switches} ip protocol tcp dnat to {PROXY_IP}:9000"
@@ -44,6 +46,9 @@ def test_stopped_proxy_and_rejecting_firewall_cost_no_state():
     for _ in range(12):
         client.create_allocation([capsule.Table(1)])
 
+    if first_fault == "udp_filter":
+        # No heartbeat can follow the proxy's FIN.
+        add_filter_rules(f"ip saddr {switches} ip daddr {allocators} ip protocol udp drop")
     proxy.kill()
     add_filter_rules(
         f"ip saddr {allocators} ip daddr {switches} reject",
