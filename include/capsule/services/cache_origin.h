@@ -127,7 +127,7 @@ class CacheOrigin {
 
   // Replaces any earlier origin and discards what the switch holds. Waits for the switch, and fails
   // if that has not answered within 5 s. Also waits up to 5.6 s for the lease of an earlier origin,
-  // unless both have the same `endpoint_address`, that of their Endpoint. Unless that origin has
+  // unless both have the same `endpoint_address`, that of their Endpoint. Unless an origin has
   // handed over, also needs an answer of the allocators within 5 s. `store` must outlive the
   // origin.
   static absl::StatusOr<std::unique_ptr<CacheOrigin>> Open(const Allocation& allocation,

@@ -28,6 +28,8 @@ constexpr Word kMaxRandomAddend = kGenerationStep / 8;
 constexpr Word kMaxGeneration = Word{1} << 60;
 // With more inherited slots, an origin frees them and treats their writes as unregistered.
 constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotIndex - 16;
+// The updates with which an origin records its takeover at the allocators.
+constexpr uint32_t kTakeoverUpdateCount = 2;
 
 bool IsRegistration(Word slot_word) { return (slot_word & kFingerprintMask) != 0; }
 
@@ -71,7 +73,7 @@ absl::Status RaiseMetadataVersion(const Allocation& allocation, TimePoint deadli
 absl::Status RecordTakeoverAtAllocator(const Allocation& allocation,
                                        const std::shared_ptr<OwnVersions>& own_versions) {
   const TimePoint deadline = Clock::now() + kCacheControlTimeout;
-  for (uint32_t update_count = 0; update_count < 2;) {
+  for (uint32_t update_count = 0; update_count < kTakeoverUpdateCount;) {
     const absl::Status status = RaiseMetadataVersion(allocation, deadline, own_versions);
     // The handle has no Client, so its caller maintains the record.
     if (absl::IsFailedPrecondition(status)) break;
@@ -82,8 +84,8 @@ absl::Status RecordTakeoverAtAllocator(const Allocation& allocation,
       std::this_thread::sleep_for(kCacheControlRetryDelay);
     } else {
       return MakeError(status.code(),
-                       "the earlier origin of allocation {} has not handed over, and the takeover "
-                       "could not be recorded at the allocators ({}); serve again",
+                       "the new origin of allocation {} could not be recorded at the allocators "
+                       "({}); serve again",
                        FormatAllocationId(allocation.GetId()), GetMessage(status));
     }
   }
@@ -104,10 +106,18 @@ class TakeoverRun {
 
   absl::StatusOr<Takeover> Run() {
     CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
-    if (predecessor != 0 || result_.epoch > 1) {
+    const bool seems_new = predecessor == 0 && result_.epoch == 1;
+    if (seems_new) {
+      // A clear empties the table too, so the first origin leaves a record for its successors.
+      CAPSULE_RETURN_IF_ERROR(RecordTakeoverAtAllocator(allocation_, result_.own_versions));
+      const uint64_t version = allocation_.GetInfo().spec.metadata_version;
+      is_first_origin_ =
+          result_.own_versions->CountForeignVersions(0, version) < kTakeoverUpdateCount;
+    }
+    if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      if ((words_[kHolderIndex] & kReleasedBit) == 0) {
+      if (!seems_new && (words_[kHolderIndex] & kReleasedBit) == 0) {
         CAPSULE_RETURN_IF_ERROR(RecordTakeoverAtAllocator(allocation_, result_.own_versions));
       }
       // Frees the slots that the predecessor has cleared meanwhile.
@@ -234,7 +244,7 @@ class TakeoverRun {
       CAPSULE_RETURN_IF_ERROR(
           UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
       const Word holder = words_[kHolderIndex];
-      const bool is_vacant = holder == 0 ? result_.epoch == 1 : (holder & kReleasedBit) != 0;
+      const bool is_vacant = (holder & kReleasedBit) != 0;
       // No new read reaches a holder whose address this origin has.
       if (is_vacant || (packed_address_ != 0 && GetHolderAddress() == result_.registered_address)) {
         return absl::OkStatus();
@@ -259,7 +269,7 @@ class TakeoverRun {
       if (index == kOwnerIndex) return word;
       if (index == kAddressIndex) return result_.address_word;
       const bool is_complete = index == kCompletenessIndex && !lacks_slots &&
-                               (word == kAllWritesRegistered || (word == 0 && result_.epoch == 1));
+                               (word == kAllWritesRegistered || (word == 0 && is_first_origin_));
       return is_complete ? kAllWritesRegistered : result_.generation;
     });
   }
@@ -268,6 +278,7 @@ class TakeoverRun {
   Channel& channel_;
   // 0 unless the origin is endpoint 0.
   Word packed_address_ = 0;
+  bool is_first_origin_ = false;
   // What the switch is expected to hold.
   std::array<Word, kCacheControlWordCount> words_{};
   Takeover result_;

@@ -1,0 +1,41 @@
+"""Tenants are served after the operator has changed the switches of the fleet."""
+
+from harness import INCREMENT, check_promise, known_bug, start_fleet
+
+import capsule
+
+
+@known_bug("B300")
+def test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address():
+    fleet = start_fleet(4)
+    fleet.run_cli("switch", "drain", 4)
+    fleet.terminate("s4")
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    fleet.write_fleet_file()
+    fleet.start("s4")
+    fleet.wait_until_ready()
+    allocation_id = fleet.run_cli("alloc", "create", "counts")["id"]
+    fleet.try_cli("switch", "add", 4)
+    fleet.try_cli("alloc", "move", allocation_id, "--switch", 4)
+
+    allocation = fleet.connect_client().open_allocation(int(allocation_id, 16))
+
+    try:
+        capsule.Channel().call(allocation, INCREMENT)
+    except capsule.CapsuleError as error:
+        check_promise(False, f"the allocation does not answer: {error}")
+
+
+@known_bug("B301")
+def test_new_tenant_with_a_quota_allocates_after_a_cell_was_emptied():
+    fleet = start_fleet(4, cell_count=2)
+    for switch_id in (3, 4):
+        fleet.run_cli("switch", "drain", switch_id)
+        fleet.run_cli("switch", "remove", switch_id)
+
+    operator_profile = fleet.restrict_profile(["a1"])
+    for name in ("first", "second"):
+        options = ["--quota-words", 100_000, "--output-profile", fleet.make_profile_path()]
+        fleet.run_cli("tenant", "create", name, *options, profile=operator_profile)
+        output = fleet.try_cli("alloc", "create", "--tenant", name)
+        check_promise("error" not in output, f"tenant {name} cannot allocate: {output}")
