@@ -7,11 +7,14 @@
 | A stall of the machine made a lost epoch inconclusive | A loss without a switch fault is always a violation | `CheckerTest.NoStallExcusesALoss`, which failed before |
 | CI passed with any number of inconclusive scenarios | More than eight fail it | `test_required_tests.py` |
 | A history with no capsule, call or list passed, as did a drain scenario with no drain | Each is a `coverage` violation | The existing check of required statistics |
-
-No stall ever excused a wrong answer. With these rules all 49 scenarios passed once, on three cores of a busy machine.
+| A pause explained a loss if it lasted over 1 s together with any stall of the recorder around it | Only the time in which that switch was certainly stopped counts | `OnlyTheCertainPartOfAPauseExplainsALoss` |
+| A stall made a healthy switch's refusal, such as `rejected`, inconclusive | A stall explains only `timeout` or `unavailable` after over 200 ms | `AStallExplainsATimeoutButNoRefusal` |
+| On a busy machine, too few samples for P4 were inconclusive | Always a violation | `NoStallExcusesTooFewSamples` |
+| On a busy machine, a P4 miss of any size was inconclusive | A violation if it exceeds the longest delay that the recorder measured | `RejectsAnExcessBeyondTheLongestWaitForACpu` |
+| A scenario passed if its faults gave a check nothing to examine | Crashes require notices, a leader's fault a failover, a short pause that it stayed short, and likewise for quotas, queues, caches, snapshots and P4 | `Scenario::ListRequiredStatistics` |
 
 ## What remains
 
-- A capsule without an answer is still inconclusive if the machine stalled for half of its timeout. A stall does cause that.
-- A P4 miss of any size is still inconclusive if the echo's p99 reaches 0.5 ms, or the allocators waited for a CPU for 1% of
-  the run. A stricter rule needs runs on an idle machine to show that it is stable, and none was available.
+- A capsule that times out is inconclusive if the machine stalled for half of its timeout. A stall does cause that.
+- Only `bystander_latency` compares the latencies of P4, and CI lists it but passes if it is inconclusive.
+  [K21](K21-bystander-latency.md) is open, so that comparison can miss on any busy machine.

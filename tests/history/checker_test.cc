@@ -247,6 +247,26 @@ TEST_F(CheckerTest, NoStallExcusesALoss) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
 }
 
+TEST_F(CheckerTest, OnlyTheCertainPartOfAPauseExplainsALoss) {
+  history.faults = {{"pause", true, 1, 500'000, 700'000, 1'790'000, 1'900'000, 1'700'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
+  ++history.faults[0].recovery_started;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, AStallExplainsATimeoutButNoRefusal) {
+  history.stalls = {{StallKind::kScheduler, 6'000'000, 7'000'000}};
+  Capsule& capsule = AddFailedSwap(6000, 4, Effect::kNotExecuted);
+  capsule.status = "unavailable";
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
+  capsule.completed = 7'000'000;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  for (const char* status : {"rejected", "invalid", "throttled"}) {
+    capsule.status = status;
+    EXPECT_THAT(GetFailedChecks(), ElementsAre("availability")) << status;
+  }
+}
+
 TEST_F(CheckerTest, RejectsAnIdleClientWithoutANotice) {
   history.notices.pop_back();
   EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));

@@ -21,9 +21,14 @@ bool EndsProcess(const Fault& fault) { return fault.kind == "power_off" || fault
 // The scenarios reject the traffic of all switches, or that of one for less than kHarmlessPause.
 bool IsRejection(const Fault& fault) { return fault.kind.starts_with("reject"); }
 
+// Counts only the time in which the node was certainly stopped. A stall of the recorder before or
+// after that time lengthens [started, recovered], but not the pause.
+bool IsHarmlessPause(const Fault& fault) {
+  return fault.kind == "pause" && fault.recovery_started - fault.injected <= kHarmlessPause;
+}
+
 bool CanLoseState(const Fault& fault) {
-  return fault.is_switch && !IsRejection(fault) &&
-         (fault.kind != "pause" || fault.recovered - fault.started > kHarmlessPause);
+  return fault.is_switch && !IsRejection(fault) && !IsHarmlessPause(fault);
 }
 
 bool HasQuorum(const CheckContext& context, Micros start, Micros end) {
@@ -224,6 +229,12 @@ bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
          });
 }
 
+// Any other failure is a wrong answer, which no stall explains.
+bool HasTimedOut(const Capsule& capsule) {
+  return (capsule.status == "timeout" || capsule.status == "unavailable") &&
+         capsule.completed - capsule.invoked > kMaxExecutionDelay;
+}
+
 // Whether switches were faulty during `call`, but no allocator and no switch of a cell in which the
 // allocation's epoch has been. The call must not be one that can move it to another cell.
 bool OverlapsOnlyFaultsOfOtherCells(const CheckContext& context, const Call& call) {
@@ -243,6 +254,9 @@ bool OverlapsOnlyFaultsOfOtherCells(const CheckContext& context, const Call& cal
 }  // namespace
 
 void CheckLossCauses(CheckContext& context) {
+  for (const Fault& fault : context.history.faults) {
+    if (fault.is_switch && IsHarmlessPause(fault)) context.Count("harmless_pauses");
+  }
   for (auto lost = context.epochs.begin(); lost != context.epochs.end(); ++lost) {
     const auto next = std::next(lost);
     const uint64_t allocation = lost->first.first;
@@ -297,9 +311,13 @@ void CheckAvailability(CheckContext& context) {
       continue;
     }
     if (!RequiresAnswer(context, capsule)) continue;
-    context.AddLateness("availability", "a healthy switch did not execute " + FormatEvent(capsule),
-                        capsule.invoked, capsule.completed,
-                        (capsule.completed - capsule.invoked) / 2, false);
+    const std::string description = "a healthy switch did not execute " + FormatEvent(capsule);
+    if (HasTimedOut(capsule)) {
+      context.AddLateness("availability", description, capsule.invoked, capsule.completed,
+                          (capsule.completed - capsule.invoked) / 2, false);
+    } else {
+      context.AddViolation("availability", description);
+    }
   }
 }
 
@@ -328,6 +346,7 @@ void CheckFailover(CheckContext& context) {
         first_answer = std::min(first_answer, listing.completed);
     }
     const Micros delay = first_answer - fault.started;
+    context.Count("failovers");
     context.RaiseMaximum("max_failover_ms", delay / kMillisecond);
     if (delay <= kFailoverLimit) continue;
     context.AddLateness("failover",

@@ -117,6 +117,7 @@ absl::Status FaultInjector::Inject(ActiveStep& active) {
 }
 
 absl::Status FaultInjector::Recover(ActiveStep& active) {
+  active.times.recovery_started = recording_.GetTime();
   for (const pid_t thread_id : active.thread_ids) ptrace(PTRACE_DETACH, thread_id, 0, 0);
   if (active.step.UsesFirewall()) CAPSULE_RETURN_IF_ERROR(RemoveFirewallRules());
   if (const absl::StatusOr<FaultKind> kind = GetLauncherFault(active.step.kind); kind.ok()) {
@@ -142,9 +143,10 @@ absl::Status FaultInjector::RunEpisode(const Episode& episode) {
   const absl::Status readiness = cluster_.WaitUntilReady(kTimeout);
   for (const ActiveStep& active : steps) {
     for (const NodeId node : active.nodes) {
-      recording_.Append(&History::faults, {active.step.kind, node.role == NodeRole::kSwitch,
-                                           node.id, active.times.started, active.times.injected,
-                                           active.times.recovered, recording_.GetTime()});
+      recording_.Append(&History::faults,
+                        {active.step.kind, node.role == NodeRole::kSwitch, node.id,
+                         active.times.started, active.times.injected, active.times.recovered,
+                         recording_.GetTime(), active.times.recovery_started});
     }
   }
   return readiness;

@@ -56,7 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatagramFaultCounts, copied_count, dropped_co
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, replica, invoked, completed, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientNotice, time, client, allocation, kind, epoch, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, is_switch, node_id, started, injected, recovered,
-                                   ready)
+                                   ready, recovery_started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drain, switch_id, invoked, acknowledged, emptied, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, kind, started, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Echo, invoked, completed)

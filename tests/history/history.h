@@ -35,7 +35,7 @@ constexpr uint64_t MakeWord(uint64_t value, uint32_t array, uint32_t row) {
 }
 
 struct Header {
-  uint32_t format = 3;
+  uint32_t format = 4;
   std::string scenario{};
   uint64_t seed = 0;
   // False when the recorder did not control the fleet. Checks that need fault times are skipped.
@@ -258,6 +258,8 @@ struct Fault {
   Micros recovered = 0;
   // When the launcher next found the whole fleet ready.
   Micros ready = kNever;
+  // The fault ends between `recovery_started` and `recovered`.
+  Micros recovery_started = 0;
 };
 
 // What the network did to datagrams during the whole history. A delay is a drop and a copy.

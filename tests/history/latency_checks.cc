@@ -62,6 +62,16 @@ bool HadCpuShortage(const History& history) {
   return 100 * total_wait > history.echoes.back().completed - start;
 }
 
+// The longest time that the machine delayed an echo, a sleeping thread or an allocator.
+Micros GetLongestDelay(const History& history) {
+  Micros delay = 0;
+  for (const Echo& echo : history.echoes) delay = std::max(delay, echo.completed - echo.invoked);
+  for (const Stall& stall : history.stalls) {
+    if (stall.kind != StallKind::kDisk) delay = std::max(delay, stall.ended - stall.started);
+  }
+  return delay;
+}
+
 }  // namespace
 
 void CheckBystanderLatency(CheckContext& context) {
@@ -90,9 +100,7 @@ void CheckBystanderLatency(CheckContext& context) {
   for (const Echo& echo : context.history.echoes) add_sample(echoes, echo);
   if (std::min(capsules.during_changes.size(), capsules.between_changes.size()) < kMinSampleCount ||
       echoes.during_changes.empty()) {
-    (HadCpuShortage(context.history) ? context.report.inconclusive : context.report.violations)
-        .push_back({"latency", "too few capsules during or between changes"});
-    return;
+    return context.AddViolation("latency", "too few capsules during or between changes");
   }
   const Micros changing_p99 = GetP99(capsules.during_changes);
   const Micros quiet_p99 = GetP99(capsules.between_changes);
@@ -100,14 +108,18 @@ void CheckBystanderLatency(CheckContext& context) {
   context.RaiseMaximum("bystander_p99_during_changes_us", changing_p99);
   context.RaiseMaximum("bystander_p99_between_changes_us", quiet_p99);
   context.RaiseMaximum("echo_p99_us", echo_p99);
+  context.Count("latency_comparisons");
   const Micros excess = changing_p99 - quiet_p99 - kMaxP99Increase;
   if (excess < 0) return;
   const bool is_machine_busy =
       echo_p99 >= std::min(excess, kMaxEchoP99) || HadCpuShortage(context.history);
-  (is_machine_busy ? context.report.inconclusive : context.report.violations)
+  const Micros longest_delay = GetLongestDelay(context.history);
+  (is_machine_busy && longest_delay >= excess ? context.report.inconclusive
+                                              : context.report.violations)
       .push_back({"latency", fmt::format("the bystanders' p99 rose from {} to {} us during changes "
-                                         "(the p99 of an echo was {} us)",
-                                         quiet_p99, changing_p99, echo_p99)});
+                                         "(the p99 of an echo was {} us, and the machine's longest "
+                                         "delay {} us)",
+                                         quiet_p99, changing_p99, echo_p99, longest_delay)});
 }
 
 void CheckCallIsolation(CheckContext& context) {

@@ -40,8 +40,10 @@ TEST_F(BystanderLatencyTest, RejectsMoreOnAnIdleMachine) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
 }
 
-TEST_F(BystanderLatencyTest, IsInconclusiveWhenAnEchoIsSlowToo) {
+TEST_F(BystanderLatencyTest, IsInconclusiveOnlyWhenASlowEchoCoversTheExcess) {
   AddTraffic(3000, 600);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
+  history.echoes.back().completed = history.echoes.back().invoked + 1900;
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
   EXPECT_THAT(CheckHistory(history).inconclusive, ElementsAre(Field(&Violation::check, "latency")));
 }
@@ -52,6 +54,19 @@ TEST_F(BystanderLatencyTest, IsInconclusiveWhenTheAllocatorsWaitForACpu) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
   history.stalls.push_back({StallKind::kAllocator, 13'000'000, 13'030'000});
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(BystanderLatencyTest, RejectsAnExcessBeyondTheLongestWaitForACpu) {
+  AddTraffic(70'000, 50);
+  history.stalls = {{StallKind::kAllocator, 12'000'000, 12'060'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
+}
+
+TEST_F(BystanderLatencyTest, NoStallExcusesTooFewSamples) {
+  AddTraffic(100, 50);
+  history.capsules.resize(2500);
+  history.stalls = {{StallKind::kAllocator, 12'000'000, 13'000'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
 }
 
 TEST_F(CheckerTest, AnExpensiveTenantDelaysNoCallBeyondOneSecond) {

@@ -211,19 +211,6 @@ class Recorder {
   std::unique_ptr<Client> operator_client_ = ConnectClient(recording_.operator_options());
 };
 
-void AddRequiredStatistics(const Workload& workload, std::vector<std::string>& names) {
-  names.insert(names.end(), {"register_operations", "acknowledged_calls", "listings"});
-  if (workload.drain_scope != DrainScope::kNone) names.emplace_back("drains");
-  if (workload.tenant_name_count > 0)
-    names.insert(names.end(), {"tenant_changes", "revoked_credential_calls"});
-  if (workload.memory_driver_count > 0) names.emplace_back("memory_operations");
-  if (workload.repeats_memory_commands) names.emplace_back("repeated_memory_commands");
-  if (workload.datagram_faults != DatagramFaults::kNone) names.emplace_back("copied_datagrams");
-  if (workload.datagram_faults == DatagramFaults::kDuplicationAndLoss) {
-    names.emplace_back("dropped_datagrams");
-  }
-}
-
 }  // namespace
 
 absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
@@ -238,7 +225,7 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .has_expensive_tenant =
           options.scenario.workload.expensive_requests != ExpensiveRequests::kNone};
   Workload workload = options.scenario.workload;
-  AddRequiredStatistics(workload, header.required_statistics);
+  header.required_statistics = options.scenario.ListRequiredStatistics();
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,
                            ConnectClient(operator_options)->GetFleetStatus());
   for (const CellInfo& cell : fleet.cells) {

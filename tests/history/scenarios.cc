@@ -61,9 +61,15 @@ std::vector<Scenario> MakeSingleCellScenarios() {
         {{"pause", "rack:2", 0, 900}},
         {{"pause", "switch:any", 0, 900}, {"kill", "allocator:leader", 300, 1500}},
         {{"pause", "all", 0, 900}}}},
-      {"long_pause", {{MakeLongFault("pause", "switch:any")}}},
-      {"hung_packet_thread", {{MakeLongFault("hang", "switch:any")}}},
-      {"switch_partition", {{MakeLongFault("partition", "switch:any")}}},
+      {.name = "long_pause",
+       .episodes = {{MakeLongFault("pause", "switch:any")}},
+       .required_statistics = {"required_notices", "superseded_capsules"}},
+      {.name = "hung_packet_thread",
+       .episodes = {{MakeLongFault("hang", "switch:any")}},
+       .required_statistics = {"required_notices"}},
+      {.name = "switch_partition",
+       .episodes = {{MakeLongFault("partition", "switch:any")}},
+       .required_statistics = {"superseded_capsules"}},
       // A refused connection is no proof of a crash, so none of these may cost state.
       {"firewall_reject",
        {{MakeLongFault("reject", "switch:all")},
@@ -84,7 +90,9 @@ std::vector<Scenario> MakeSingleCellScenarios() {
          MakeLongFault("pause", "allocator:2"),
          {"power_off", "switch:2", 300, 3000},
          {"power_off", "switch:5", 300, 300}}}},
-      {"all_allocators_down", {{MakeLongFault("kill", "allocator:all")}}},
+      {.name = "all_allocators_down",
+       .episodes = {{MakeLongFault("kill", "allocator:all")}},
+       .required_statistics = {"answers_without_quorum"}},
       {"wiped_disk", {MakeStaleMajorityEpisode("wipe_disk")}},
       {"old_disk", {{{"save_disk", "allocator:1"}}, MakeStaleMajorityEpisode("restore_disk")}},
       {"cluster_kill", {{{"power_off", "all", 0, 1500}}}},
@@ -121,12 +129,13 @@ std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
                     {MakeLongFault("pause", "allocator:leader")}},
        .switch_count = 4,
        .workload = {.flood_thread_count = 3}},
-      {"cell_kill",
-       {{MakeLongFault("power_off", second_cell)}},
-       12,
-       6,
-       2,
-       {.tenant_count = 12, .move_weight = 0}},
+      {.name = "cell_kill",
+       .episodes = {{MakeLongFault("power_off", second_cell)}},
+       .switch_count = 12,
+       .rack_count = 6,
+       .cell_count = 2,
+       .workload = {.tenant_count = 12, .move_weight = 0},
+       .required_statistics = {"calls_beside_faulty_cell"}},
   };
 }
 
@@ -224,7 +233,52 @@ std::vector<Scenario> MakeIsolationScenarios() {
   };
 }
 
+void AddRequiredStatistics(const Workload& workload, std::vector<std::string>& names) {
+  names.insert(names.end(), {"register_operations", "acknowledged_calls", "listings",
+                             "cache_operations", "scans", "snapshots", "granted_blocks"});
+  if (workload.raw_capsules_per_s > 0) names.emplace_back("unauthorized_capsules");
+  if (workload.call_phase_time > 0) names.emplace_back("latency_comparisons");
+  if (workload.quota_words > 0) names.emplace_back("quota_refusals");
+  if (workload.fill_memory) names.emplace_back("refusals");
+  if (workload.queue_timeout.count() > 0) names.emplace_back("queue_timeouts");
+  if (workload.drain_scope != DrainScope::kNone) names.emplace_back("drains");
+  if (workload.tenant_name_count > 0)
+    names.insert(names.end(), {"tenant_changes", "revoked_credential_calls"});
+  if (workload.memory_driver_count > 0) names.emplace_back("memory_operations");
+  if (workload.repeats_memory_commands) names.emplace_back("repeated_memory_commands");
+  if (workload.datagram_faults != DatagramFaults::kNone) names.emplace_back("copied_datagrams");
+  if (workload.datagram_faults == DatagramFaults::kDuplicationAndLoss) {
+    names.emplace_back("dropped_datagrams");
+  }
+}
+
+void AddRequiredStatistics(const Episode& episode, std::vector<std::string>& names) {
+  constexpr uint32_t kMaxHarmlessPauseMs = 900;
+  std::vector<std::string> allocator_targets;
+  for (const FaultStep& step : episode) {
+    if (step.target.starts_with("allocator:")) {
+      allocator_targets.push_back(step.target);
+    } else if (step.kind == "power_off" || step.kind == "kill") {
+      names.emplace_back("required_notices");
+    } else if (step.kind == "pause" && step.end_ms - step.start_ms <= kMaxHarmlessPauseMs) {
+      names.emplace_back("harmless_pauses");
+    }
+  }
+  if (allocator_targets.size() == 1 && allocator_targets[0].starts_with("allocator:leader")) {
+    names.emplace_back("failovers");
+  }
+}
+
 }  // namespace
+
+std::vector<std::string> Scenario::ListRequiredStatistics() const {
+  std::vector<std::string> names = required_statistics;
+  AddRequiredStatistics(workload, names);
+  for (const Episode& episode : episodes) AddRequiredStatistics(episode, names);
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  return names;
+}
 
 bool Scenario::HasPartition() const {
   return std::ranges::any_of(episodes, [](const Episode& episode) {

@@ -38,7 +38,12 @@ struct Scenario {
   uint32_t min_duration_ms = 0;
   // Of every protocol, once the fleet has started.
   uint32_t packet_loss_percent = 0;
+  // Statistics of the checker that must not be 0, besides those that ListRequiredStatistics
+  // derives.
+  std::vector<std::string> required_statistics{};
 
+  // One for each check that the workload and the faults must give something to examine.
+  std::vector<std::string> ListRequiredStatistics() const;
   bool HasPartition() const;
   bool HasDatagramFaults() const { return workload.datagram_faults != DatagramFaults::kNone; }
 };
