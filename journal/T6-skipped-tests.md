@@ -4,7 +4,7 @@
 
 `scripts/check_required_tests.py` looked only at five name prefixes, and ctest counted a pytest file with skipped tests as
 passed. Now ctest reports such a file as skipped, and any skipped test of the release build fails CI. Two kinds are only listed:
-the tests of the AVX2 and AVX-512 interpreters on a processor without them, and a few inconclusive history scenarios.
+the tests of the AVX2 and AVX-512 interpreters if `/proc/cpuinfo` lacks their flags, and a few inconclusive history scenarios.
 `tests/repository/test_required_tests.py` has a case for each rule.
 
 Not investigated: the one failure of a store test on etcd 3.5.30, and the one timeout of memcached's `binary-extstore` test.

@@ -8,10 +8,16 @@ be inconclusive, and are only listed.
 
 import argparse
 import sys
+from pathlib import Path
 from xml.etree import ElementTree
 
-# Each tests an interpreter that only processors with its vector extension can run.
-OPTIONAL_PREFIX = "ModelTest.GroupsEqualSerialExecutionWithAvx"
+# The flags in /proc/cpuinfo that each test's interpreter needs.
+AVX2_FLAGS = {"avx2", "bmi1", "bmi2"}
+AVX512_FLAGS = AVX2_FLAGS | {"avx512f", "avx512dq", "avx512vl", "avx512bw"}
+REQUIRED_CPU_FLAGS = {
+    "ModelTest.GroupsEqualSerialExecutionWithAvx2": AVX2_FLAGS,
+    "ModelTest.GroupsEqualSerialExecutionWithAvx512": AVX512_FLAGS,
+}
 MAX_INCONCLUSIVE_COUNT = 8
 
 
@@ -19,7 +25,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", help="the file from `ctest --output-junit`")
     parser.add_argument("prefixes", nargs="+")
+    parser.add_argument("--cpuinfo", type=Path, default="/proc/cpuinfo")
     arguments = parser.parse_args()
+    cpu_flags = set(arguments.cpuinfo.read_text().split())
     cases = list(ElementTree.parse(arguments.results).iter("testcase"))
     errors = [
         f"no test name starts with {prefix}"
@@ -33,7 +41,7 @@ def main() -> None:
         if name.startswith("History.") and skip_by_output is not None:
             inconclusive_count += 1
             print(f"{name} was inconclusive: repeat it on an idle machine")
-        elif name.startswith(OPTIONAL_PREFIX) and skip_by_output is not None:
+        elif skip_by_output is not None and REQUIRED_CPU_FLAGS.get(name, set()) - cpu_flags:
             print(f"{name} needs another processor")
         elif case.attrib["status"] != "run":
             errors.append(f"{name} did not run")

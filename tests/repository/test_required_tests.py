@@ -11,6 +11,7 @@ add_test({name} sh -c "{command}")
 set_tests_properties({name} PROPERTIES SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION SKIPPED)
 """
 INCONCLUSIVE = "echo SKIPPED && exit 75"
+VECTOR_TEST = "ModelTest.GroupsEqualSerialExecutionWithAvx"
 
 
 @pytest.mark.parametrize(
@@ -20,7 +21,8 @@ INCONCLUSIVE = "echo SKIPPED && exit 75"
         ({}, "Renamed.", "no test name starts with Renamed."),
         ({"ByCode.a": "exit 77"}, "Passed.", "ByCode.a did not run"),
         ({"ByOutput.a": "echo SKIPPED"}, "Passed.", "ByOutput.a did not run"),
-        ({"ModelTest.GroupsEqualSerialExecutionWithAvx2": "echo SKIPPED"}, "Passed.", ""),
+        ({f"{VECTOR_TEST}512": "echo SKIPPED"}, "Passed.", ""),
+        ({f"{VECTOR_TEST}2": "echo SKIPPED"}, "Passed.", f"{VECTOR_TEST}2 did not run"),
         ({"History.unsupported": "exit 77"}, "History.", "History.unsupported did not run"),
         ({f"History.{index}": INCONCLUSIVE for index in range(8)}, "History.", ""),
         (
@@ -35,6 +37,7 @@ def test_fails_for_a_skipped_or_missing_test(tmp_path, commands, prefix, expecte
     text = "".join(TEST_TEMPLATE.format(name=name, command=command) for name, command in tests)
     (tmp_path / "CTestTestfile.cmake").write_text(text)
     subprocess.run(["ctest", "--test-dir", tmp_path, "--output-junit", "results.xml"], check=True)
-    command = [SCRIPT, tmp_path / "results.xml", prefix]
+    (tmp_path / "cpuinfo").write_text("flags : avx2 bmi1 bmi2")
+    command = [SCRIPT, tmp_path / "results.xml", prefix, "--cpuinfo", tmp_path / "cpuinfo"]
     result = subprocess.run(command, capture_output=True, text=True)
     assert (result.returncode, result.stderr.strip()) == (bool(expected_error), expected_error)
