@@ -14,3 +14,6 @@ without the fix. The tester's script exits with 0.
 
 **Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write. A malformed `set` with
 `noreply` has no reply that shows its failure, so the token is then taken and returned, as after a restart.
+
+**Still open.** In those two cases a plain get changes the cas value. Both are expected failures in
+`test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply`, with a control.

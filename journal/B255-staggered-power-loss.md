@@ -13,10 +13,11 @@ needs half of them, which undoes the fix of B176. A switch that is silent alone 
 reports a wait reason, so `status` shows a fault and `/readyz` answers 503.
 
 **Test.** `RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. `TheLastVoterDoesNotConfirm...` replaces a test that
-asserted the wait, and checks the rollback that the wait prevented.
+asserted the wait, and checks the rollback that the wait prevented. `LastVoterTest` runs that test's drain and failover, and then
+the rollback with each of the 64 sets of reachable switches.
 
 **Limits.** Only the leader that admitted a switch knows of its restart. If it fails before it stores the new voters, exactly
 half needs another switch or restart. If the last two switches stay off together, changes resume but their allocations get
-no loss notice, since they may be serving each other.
+no loss notice, since they may be serving each other. `KnownIssueTest` has an expected failure for each of these two.
 
 **Cost.** B176 is open again, and B143 and K7 each have a further case.

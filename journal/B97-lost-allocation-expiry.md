@@ -18,3 +18,6 @@ too. A watch that does not set `allows_expiry`, as of a 0.2.0 client, keeps it f
 
 **Cost.** Two additive fields, and one get a second for each such allocation in use. A client that neither watches nor
 renews cannot be told from an idle one.
+
+**Still open.** Such a client includes one that is cut off from every allocator. Its capsules reach no node, so nothing can
+record them. `test_lost_allocation_does_not_expire_while_a_client_sends_capsules` is the expected failure, with a control.

@@ -28,5 +28,43 @@ TEST(KnownIssueTest, ATenantsOwnResultsDisplaceNoRecentOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
 }
 
+void PowerOffInTurn(RunningFleet& fleet, std::initializer_list<SwitchId> switch_ids) {
+  for (const SwitchId switch_id : switch_ids) {
+    fleet.KillSwitch(switch_id);
+    fleet.RunFor(seconds(3));
+  }
+}
+
+// B255.
+TEST(KnownIssueTest, HalfOfTheSwitchesEndAStaggeredPowerLossAcrossAFailover) {
+  const auto get_wait_reason = [](Duration failover_delay) {
+    RunningFleet fleet;
+    PowerOffInTurn(fleet, {6, 5, 4, 3, 2, 1});
+    for (const SwitchId switch_id : {4, 5, 6}) fleet.RestartSwitch(switch_id);
+    fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }, seconds(3));
+    fleet.RunFor(failover_delay);
+    fleet.RestartReplica(fleet.FindLeader().value());
+    fleet.RunFor(seconds(10));
+    return fleet.GetCellStatus().wait_reason();
+  };
+  EXPECT_EQ(get_wait_reason(seconds(1)), "");
+  const std::string wait_reason = get_wait_reason(seconds(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_reason, ""), "silent: 1, 2, 3");
+}
+
+// B255.
+TEST(KnownIssueTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  PowerOffInTurn(fleet, {6, 5, 4, 3});
+  fleet.KillSwitch(2);
+  PowerOffInTurn(fleet, {1});
+  for (const SwitchId switch_id : {3, 4, 5, 6}) fleet.RestartSwitch(switch_id);
+  fleet.RunFor(seconds(30));
+  fleet.Create(100);
+  const uint32_t epoch = fleet.Get(allocation).epoch();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(epoch, 2), "Which is: 1");
+}
+
 }  // namespace
 }  // namespace capsule::allocator
