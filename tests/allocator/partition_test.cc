@@ -241,11 +241,24 @@ TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayRe
     return values;
   };
   const std::string records = read_switch_records();
-  fleet_.KillReplica(*fleet_.FindLeader());
+  const uint32_t first_leader_id = *fleet_.FindLeader();
+  fleet_.KillReplica(first_leader_id);
   const auto has_refused_or_changed = [&] {
     return !fleet_.Increment(allocation_) || read_switch_records() != records;
   };
   EXPECT_FALSE(fleet_.RunUntil(has_refused_or_changed, seconds(3)));
+
+  // Capsules make the leader store usage counts. Without them, a failover stores only the new term.
+  fleet_.RestartReplica(first_leader_id);
+  fleet_.RunFor(seconds(3));
+  fleet_.GetCellStatus();
+  const uint64_t sequence = fleet_.GetCellStatus().sequence();
+  fleet_.KillReplica(*fleet_.FindLeader());
+  fleet_.RunFor(seconds(3));
+  fleet_.GetCellStatus();
+  EXPECT_EQ(fleet_.GetCellStatus().sequence(), sequence + 1);
+  EXPECT_EQ(read_switch_records(), records);
+  EXPECT_TRUE(ServesThroughout(seconds(1)));
 }
 
 TEST_F(PartitionTest, AResizeWaitsUntilItsSwitchReachesOneOtherAndServes) {

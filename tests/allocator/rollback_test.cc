@@ -223,7 +223,12 @@ TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfAChangeThatTheOthersAckn
   ExpectWaitAndHalt();
 }
 
-TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfADrainAndAFailover) {
+// Bit N - 1 of the parameter isolates switch N after the rollback.
+class LastVoterTest : public RollbackTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(IsolatedSwitches, LastVoterTest, testing::Range(0, 64));
+
+TEST_P(LastVoterTest, NoSetOfSwitchesConfirmsTheLossOfADrainAndAFailover) {
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
   fleet_.RunFor(seconds(3));
   IsolateSwitches({1});
@@ -236,9 +241,15 @@ TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfADrainAndAFailover) {
   ASSERT_OK(GetStatus(fleet_.Wait(drain)));
   fleet_.store = saved;
   fleet_.watched_allocations.clear();
-  IsolateSwitches({2, 3, 4, 5, 6});
+  for (SwitchId id = 1; id <= 6; ++id) {
+    fleet_.GetSwitch(id).is_isolated = (GetParam() >> (id - 1) & 1) != 0;
+  }
   RestartReplicas();
-  ExpectWaitAndHalt();
+  // Only switches 2 to 6 know of the drain.
+  if (GetParam() >> 1 == 0b11111) return ExpectWaitAndHalt();
+  const auto get = fleet_.Submit(MakeGet(allocation_));
+  ExpectHalt();
+  EXPECT_THAT(fleet_.Wait(get), FailsWith(StatusCode::kFailedPrecondition, "halted"));
 }
 
 TEST_F(RollbackTest, AMinorityThatReturnsAcknowledgesNothingWithoutTheLastVoter) {

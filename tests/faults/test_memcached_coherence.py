@@ -66,8 +66,13 @@ def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
     check_flush(client)
 
 
-@pytest.mark.parametrize(("is_cut_off", "is_killed"), [(True, False), (True, True), (False, True)])
-def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_cut_off, is_killed):
+@pytest.mark.parametrize(
+    ("is_cut_off", "fault"),
+    [(True, None), (True, "pause"), (False, "pause"), (True, "kill"), (False, "kill")],
+)
+def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_cut_off, fault):
+    """The kernel must discard the write of a killed front end, and delivers every other."""
+    is_killed = fault == "kill"
     if is_cut_off and is_killed:
         # The origin misses the resets, so only a keepalive probe, by default after 2 h, shows it
         # that the connections of the first front end have ended.
@@ -84,23 +89,25 @@ def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_c
     wait_until(lambda: b"backoff" in subprocess.check_output(list_sockets))
     if is_cut_off:
         add_filter_rules(f"ip daddr 127.0.0.2 tcp dport {ORIGIN_PORT} drop")
-    if is_killed:
-        first_front_end.kill()
+    if fault:
+        first_front_end.send_signal(signal.SIGKILL if is_killed else signal.SIGSTOP)
     start_front_end(fleet, "--max-age", 600, port=SECOND_PORT)
     reader = Connection(SECOND_PORT)
     poll_until(lambda: read_and_count_hits(reader, "key"), 5)
 
     clear_filter_rules()
     origin = Connection(ORIGIN_PORT)
-    # The write of a killed process may also be discarded. Its next retransmission is due in 8 s.
+    # The write of a killed process would be retransmitted within 8 s.
     is_applied = poll_until(
         lambda: origin.get_value("key") != "old", 15 if is_killed else 60, 0.002
     )
     assert is_applied or is_killed
+    check_promise(not (is_applied and is_killed), "the write of a killed front end was applied")
     expected_value = "n" * 200 if is_applied else "old"
     check_promise(
         reader.get_value("key") == expected_value, "the successor differs from the origin"
     )
+    first_front_end.send_signal(signal.SIGCONT)
     check_promise(b"STORED" not in writer.input.readline(), "the late write was acknowledged")
     assert poll_until(lambda: first_front_end.poll() is not None, 60)
     wait_for_hit(reader, "key")

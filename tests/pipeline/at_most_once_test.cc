@@ -93,6 +93,21 @@ TEST_P(AtMostOnceTest, CopyAfterAMoveRepeatsTheForwardInsteadOfRedirecting) {
   EXPECT_EQ(second.replies.at(0).header.status, kDuplicate);
 }
 
+TEST_P(AtMostOnceTest, FormerSwitchRepeatsAndRelaysOnlyUntilItsForwardingLeaseEnds) {
+  const Bytes datagram = MakeDatagram(forward_);
+  ASSERT_EQ(Deliver(datagram).forwards.size(), 1);
+  bounds_.state = ServingState::kMoved;
+  bounds_.forwarding_expiry = TimePoint(2s);
+  pipeline_.Publish(bounds_);
+  target_.token = wire::MakeEndpointToken(target_.token, wire::DeriveForwardSecret(target_.token));
+  for (const TimePoint now : {TimePoint(2s) - 1ns, TimePoint(2s), TimePoint(4s)}) {
+    pipeline_.SetTime(now, 0);
+    const size_t expected_count = now < bounds_.forwarding_expiry ? 1 : 0;
+    EXPECT_EQ(Deliver(datagram).forwards.size(), expected_count);
+    EXPECT_EQ(SendRelay({wire::PackAddress(kClient), 3}).datagrams.size(), expected_count);
+  }
+}
+
 TEST_P(AtMostOnceTest, CopyOfARefusedDatagramStaysRefused) {
   pipeline_.Remove(1);
   const Bytes unknown = MakeDatagram(increment_);

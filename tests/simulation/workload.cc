@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 8;
 constexpr size_t kMaxAllocationsPerSwitch = 5;
 constexpr Duration kResponseTimeout = seconds(60);
-// Counted from the end of the last pause of a switch of the allocation.
+// In total since the allocation's last answer, without the pauses of its switches.
 constexpr Duration kMaxHarmlessSilence = milliseconds(500);
 // In an upgrade this tenant has a quota, so its allocations stay in their cells.
 constexpr uint32_t kConfinedTenantId = 5;
@@ -121,6 +121,9 @@ void Workload::Step() {
     if (call->response) HandleResponse(*call);
     return call->response.has_value();
   });
+  for (auto& [id, duration] : silence_durations_) {
+    if (!HasPausedSwitch(id)) duration += allocator::kStepDuration;
+  }
   if (!tenants_.empty()) SendCapsule();
 }
 
@@ -169,18 +172,20 @@ void Workload::SendCapsule() {
     world_.ReportViolation("P3: allocation {:x} was lost without cause: {}", id,
                            watched.loss_reason());
   }
-  const auto is_paused = [this](SwitchId switch_id) {
-    return switch_id != 0 && world_.fleet.GetSwitch(switch_id).is_paused;
-  };
-  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0 ||
-      is_paused(target.switch_id()) || is_paused(watched.switch_id()) ||
-      is_paused(watched.move_destination_switch_id())) {
-    silence_start_times_.erase(id);
-  } else if (const TimePoint start =
-                 silence_start_times_.emplace(id, world_.fleet.now()).first->second;
-             world_.fleet.now() - start > kMaxHarmlessSilence) {
+  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0) {
+    silence_durations_.erase(id);
+  } else if (silence_durations_[id] > kMaxHarmlessSilence) {
     world_.ReportViolation("P4: allocation {:x} stopped answering without a change or a crash", id);
   }
+}
+
+bool Workload::HasPausedSwitch(AllocationId allocation_id) const {
+  const proto::Allocation& watched = world_.fleet.watched_allocations.at(allocation_id);
+  const std::array switch_ids = {tenants_.at(allocation_id).acknowledged.switch_id(),
+                                 watched.switch_id(), watched.move_destination_switch_id()};
+  return std::ranges::any_of(switch_ids, [this](SwitchId switch_id) {
+    return switch_id != 0 && world_.fleet.GetSwitch(switch_id).is_paused;
+  });
 }
 
 bool Workload::WaitForResponses() {

@@ -45,6 +45,7 @@ class Workload {
   void Submit(proto::CellRequest request);
   void HandleResponse(const allocator::Call& call);
   void SendCapsule();
+  bool HasPausedSwitch(AllocationId allocation_id) const;
   proto::CellResponse RunQuery(const proto::CellRequest& request);
 
   World& world_;
@@ -56,8 +57,8 @@ class Workload {
   std::vector<AllocationId> live_ids_;
   std::list<std::shared_ptr<allocator::Call>> calls_;
   std::optional<SwitchId> draining_switch_;
-  // When each allocation was first found unanswered, if it has not answered since.
-  std::map<AllocationId, TimePoint> silence_start_times_;
+  // Of each allocation whose last capsule got no answer. Pauses of its switches do not count.
+  std::map<AllocationId, Duration> silence_durations_;
   uint64_t request_count_ = 0;
   uint64_t change_count_ = 0;
 };

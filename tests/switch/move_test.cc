@@ -247,6 +247,7 @@ TEST_F(RedirectTest, ASourceThatReturnsAfterItsLeaseEndsTheRedirectOfARemovedAll
   EXPECT_LT(GetForwardingExpiry(), fleet_.now());
   fleet_.set_filter([](const OutgoingMessage& /*outgoing*/) { return true; });
   fleet_.RunFor(200ms);
+  EXPECT_FALSE(current_.FindStatus(1));
   for (const SwitchId switch_id : {1, 2, 3}) {
     EXPECT_EQ(fleet_.GetSwitch(switch_id).pipeline().FindBounds(1), nullptr) << switch_id;
   }
