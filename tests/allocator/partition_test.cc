@@ -119,14 +119,13 @@ TEST_F(PartitionTest, SwitchesThatReturnDuringAPartitionDoNotOutvoteTheSideThatS
   EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
 }
 
-// An expected failure for the known issue B143.
 TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSideGrowsJustBeforeTheDeclaration) {
   CutOff(ListSide(5));
   fleet_.RunFor(seconds(1));
   CutOff(ListSide(8));
   fleet_.RunFor(seconds(4));
   const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
+  EXPECT_FALSE(is_lost && fleet_.Increment(allocation_));
 }
 
 // An expected failure for the known issue B143.
@@ -138,6 +137,50 @@ TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther) {
   fleet_.RunFor(seconds(6));
   const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
+}
+
+// The parameter is the time between the two partitions, in milliseconds.
+class GrowingPartitionTest : public PartitionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(GrowingPartitionTest, NoLostEpochOfEitherGroupAnswers) {
+  std::vector<proto::Allocation> allocations;
+  for (SwitchId id = 1; id <= kSwitchCount; ++id) allocations.push_back(fleet_.CreateOn(id, 100));
+  CutOff(ListSide(5));
+  fleet_.RunFor(milliseconds(GetParam()));
+  CutOff(ListSide(8));
+  fleet_.RunFor(seconds(8));
+  for (const proto::Allocation& allocation : allocations) {
+    const bool is_lost = fleet_.watched_allocations[allocation.id()].epoch() > 1;
+    EXPECT_FALSE(is_lost && fleet_.Increment(allocation)) << allocation.switch_id();
+  }
+  fleet_.draw_link_delays = nullptr;
+  fleet_.RunFor(seconds(3));
+  for (const proto::Allocation& allocation : allocations) {
+    EXPECT_TRUE(fleet_.Increment(fleet_.watched_allocations[allocation.id()]));
+  }
+}
+
+TEST_P(GrowingPartitionTest, ANewLeaderAnnouncesNoLossOfAnEpochThatAnswers) {
+  CutOff(ListSide(5));
+  fleet_.RunFor(milliseconds(GetParam()));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  ASSERT_TRUE(fleet_.RunUntil([&] { return fleet_.FindLeader().has_value(); }));
+  fleet_.RunFor(milliseconds(GetParam() / 50 - 10));
+  CutOff(ListSide(8));
+  fleet_.RunFor(seconds(8));
+  const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
+  EXPECT_FALSE(is_lost && fleet_.Increment(allocation_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, GrowingPartitionTest, testing::Range(500, 1400, 50));
+
+TEST_F(PartitionTest, ASwitchThatResumesInTimeServesWithoutAnAllocatorAgain) {
+  fleet_.GetSwitch(1).is_paused = true;
+  fleet_.RunFor(milliseconds(950));
+  fleet_.GetSwitch(1).is_paused = false;
+  fleet_.RunFor(3 * kHeartbeatInterval);
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  EXPECT_TRUE(ServesThroughout(seconds(4)));
 }
 
 TEST(SmallCellPartitionTest, ACrashJustBeforeAnotherIsDeclaredGetsALossNotice) {

@@ -6,6 +6,16 @@
 #include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A switch is excluded this long before its timeout, so that every peer that is still responsive at
+// the timeout has confirmed the exclusion.
+constexpr Duration kExclusionLeadTime =
+    kSuspicionTimeout + 2 * kHeartbeatInterval + kProbeRoundMargin;
+// Keeps a Probe within one datagram.
+constexpr size_t kMaxExcludedSwitches = 200;
+
+}  // namespace
 
 void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
   record.set_state(proto::SWITCH_STATE_DOWN);
@@ -18,8 +28,11 @@ void SwitchMonitor::StoreNewState(proto::SwitchRecord record) {
   const SwitchId switch_id = record.spec().id();
   record.clear_unaware_switch_ids();
   for (const auto& [other_id, other] : state_.switches()) {
-    // Not listed, so that it gets a loss notice if it has just crashed.
-    if (record.state() == proto::SWITCH_STATE_DOWN && IsResponsive(other_id)) continue;
+    // A peer that excludes the switch takes no grant from it, like one that knows it to be down.
+    if (record.state() == proto::SWITCH_STATE_DOWN &&
+        IsResponsiveSince(other_id, GetExclusionCounter(switch_id))) {
+      continue;
+    }
     if (other_id != switch_id && other.state() == proto::SWITCH_STATE_UP &&
         IsCellLeaseGrantor(switch_id, state_.switches().size())) {
       record.add_unaware_switch_ids(other_id);
@@ -50,14 +63,60 @@ void SwitchMonitor::UpdateUnawareSwitches(const proto::SwitchRecord& record) {
   }
 }
 
-bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id) const {
+void SwitchMonitor::UpdateExclusions() {
+  // Those that are up first, and then the newest declarations.
+  std::vector<std::pair<uint64_t, SwitchId>> ranked_ids;
+  for (const auto& [switch_id, record] : state_.switches()) {
+    // A recovery declares every switch down, and waits for each to confirm that.
+    if (record.state() == proto::SWITCH_STATE_DOWN && !state_.cell().recovering()) {
+      ranked_ids.emplace_back(record.generation(), switch_id);
+    } else if (GetContact(switch_id).is_exclusion_due && !state_.IsHalted()) {
+      ranked_ids.emplace_back(UINT64_MAX, switch_id);
+    } else {
+      GetContact(switch_id).exclusion_counter.reset();
+    }
+  }
+  std::ranges::sort(ranked_ids, std::greater{});
+  excluded_ids_.clear();
+  for (const auto& [rank, switch_id] : ranked_ids) {
+    std::optional<uint64_t>& counter = GetContact(switch_id).exclusion_counter;
+    if (excluded_ids_.size() < kMaxExcludedSwitches) {
+      excluded_ids_.push_back(switch_id);
+      counter = counter.value_or(probe_counter_);
+    } else {
+      counter.reset();
+    }
+  }
+}
+
+void SwitchMonitor::AddExclusions(SwitchId recipient_id, proto::Probe& probe) {
+  const SwitchSession* recipient = publisher_.FindSession(recipient_id);
+  for (const SwitchId switch_id : excluded_ids_) {
+    const Contact& contact = GetContact(switch_id);
+    const SwitchSession* session = state_.FindCommittedSession(switch_id);
+    const bool is_known_down = session != nullptr && recipient != nullptr &&
+                               session->record().state() == proto::SWITCH_STATE_DOWN &&
+                               recipient->confirmed_sequence() >= contact.state_sequence;
+    if (contact.exclusion_counter && !is_known_down) probe.add_excluded_switch_ids(switch_id);
+  }
+}
+
+uint64_t SwitchMonitor::GetExclusionCounter(SwitchId switch_id) {
+  return GetContact(switch_id).exclusion_counter.value_or(UINT64_MAX);
+}
+
+bool SwitchMonitor::IsResponsiveSince(SwitchId switch_id, uint64_t min_probe_counter) const {
+  return IsResponsive(switch_id) && !IsAwaitingAnswer(switch_id, min_probe_counter);
+}
+
+bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const {
   size_t silent_count = 0;
   size_t responsive_count = 0;
   for (const auto& [peer_id, peer] : state_.switches()) {
     if (peer_id == switch_id || !IsCellLeaseGrantor(peer_id, state_.switches().size())) continue;
     const bool is_up = peer.state() == proto::SWITCH_STATE_UP;
     const bool is_state_known = std::ranges::count(peer.unaware_switch_ids(), switch_id) == 0;
-    if (IsResponsive(peer_id)) {
+    if (IsResponsiveSince(peer_id, min_probe_counter)) {
       if (is_up && is_state_known) ++responsive_count;
     } else if (is_up || (!is_state_known && !HasExited(peer_id))) {
       ++silent_count;
@@ -130,7 +189,8 @@ void SwitchMonitor::DetectFailures() {
   std::vector<WitnessCandidate> candidates;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (record.state() != proto::SWITCH_STATE_UP) continue;
-    const Contact& contact = GetContact(switch_id);
+    Contact& contact = GetContact(switch_id);
+    contact.is_exclusion_due = false;
     ++up_count;
     if (!IsResponsive(contact)) unresponsive_ids.push_back(switch_id);
     if (IsSuspected(contact)) {
@@ -160,18 +220,29 @@ void SwitchMonitor::DetectFailures() {
   isolation_time_.reset();
   // A new leader that has heard few switches may be on the small side of a partition.
   if (2 * unresponsive_ids.size() > up_count) return;
+  bool is_exclusion_late = false;
   for (const SwitchId switch_id : unresponsive_ids) {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     const Duration timeout = GetSilenceTimeout(record);
-    const Contact& contact = GetContact(switch_id);
-    if (IsStarved(contact)) continue;
+    Contact& contact = GetContact(switch_id);
+    const bool has_allocations = !state_.allocations().GetSwitchUsage(switch_id).ids.empty();
+    if (IsStarved(contact) || (has_allocations && MayKeepCellLease(switch_id, 0))) continue;
+    contact.is_exclusion_due = context_.now - contact.time >= timeout - kExclusionLeadTime;
     const Duration remaining_timeout = std::max(
         std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
     if (!HasTimedOut(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
       continue;
-    const auto& usage = state_.allocations().GetSwitchUsage(switch_id);
-    if (!usage.ids.empty() && MayKeepCellLease(switch_id)) continue;
+    if (has_allocations && MayKeepCellLease(switch_id, GetExclusionCounter(switch_id))) {
+      is_exclusion_late |= !contact.exclusion_counter;
+      continue;
+    }
     DeclareSilentSwitchDown(record);
+  }
+  // A new leader can find the timeout over, and must not delay the notice by a round.
+  if (is_exclusion_late && excluded_ids_.size() < kMaxExcludedSwitches) {
+    probe_time_ = context_.now;
+    StartProbeRound();
+    SendProbes();
   }
 }
 

@@ -55,6 +55,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   GrantCellLease(contact);
   contact.has_answered = true;
   contact.has_exited = false;
+  contact.is_exclusion_due = false;
   contact.probe_counter = counter;
   contact.time = context_.now;
   contact.unanswered_probe_time.reset();
@@ -267,6 +268,7 @@ void SwitchMonitor::StartProbeRound() {
   absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
   for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
   ++probe_counter_;
+  UpdateExclusions();
   ScheduleProbes();
   steady_change_count_.reset();
 }
@@ -311,6 +313,7 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   if (contact.granted_request && record->state() == proto::SWITCH_STATE_UP) {
     *probe.mutable_granted_request() = *contact.granted_request;
   }
+  AddExclusions(switch_id, probe);
   context_.Send(record->spec().node_address(), std::move(message));
 }
 
@@ -340,6 +343,7 @@ void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
   const SwitchId switch_id = record.spec().id();
   context_.RecordEvent("switch_up", "switch {} {}", switch_id, cause);
   GetContact(switch_id).leaseless_heartbeat_count = 0;
+  GetContact(switch_id).exclusion_counter.reset();
   const bool was_up = record.state() == proto::SWITCH_STATE_UP;
   record.set_state(proto::SWITCH_STATE_UP);
   witnesses_.AppendWitnessSet(record);

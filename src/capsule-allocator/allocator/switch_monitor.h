@@ -85,6 +85,10 @@ class SwitchMonitor {
     uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
+    // Every probe from this round on excludes the switch. See Probe.excluded_switch_ids.
+    std::optional<uint64_t> exclusion_counter;
+    // The switch is up, and the next round is to exclude it.
+    bool is_exclusion_due = false;
     // See Probe.
     std::optional<proto::LeaseRequest> granted_request;
   };
@@ -120,7 +124,14 @@ class SwitchMonitor {
   void DetectEndedProcesses();
   void DetectFailures();
   // The silent switch may be cut off together with enough of the peers that it knows of.
-  bool MayKeepCellLease(SwitchId switch_id) const;
+  // A responsive peer is on the leader's side if it has answered round `min_probe_counter`.
+  bool MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const;
+  bool IsResponsiveSince(SwitchId switch_id, uint64_t min_probe_counter) const;
+  // The first round whose answer confirms the exclusion of the switch. UINT64_MAX without one.
+  uint64_t GetExclusionCounter(SwitchId switch_id);
+  // Chooses `excluded_ids_` for the current round.
+  void UpdateExclusions();
+  void AddExclusions(SwitchId recipient_id, proto::Probe& probe);
   // Stores `record`, whose state has changed, with every other switch that is up as unaware.
   void StoreNewState(proto::SwitchRecord record);
   // Drops from `unaware_switch_ids` those that have confirmed the state, or are not up.
@@ -146,6 +157,7 @@ class SwitchMonitor {
   TimePoint probe_retry_time_;
   // The switches that the current round has not probed yet.
   std::vector<SwitchId> unprobed_ids_;
+  std::vector<SwitchId> excluded_ids_;
   bool has_finished_first_round_ = false;
   bool has_caught_up_ = false;
   // Set while most switches are silent.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "membership/lease_holder.h"
@@ -30,6 +31,16 @@ class CellLease {
                                                                  : membership.cell_subjects());
   }
 
+  // See Probe.excluded_switch_ids. Ignores a probe that a later round has overtaken.
+  void SetExclusions(const proto::Probe& probe) {
+    const std::pair round(probe.term(), probe.counter());
+    if (round < exclusion_round_) return;
+    exclusion_round_ = round;
+    excluded_ids_.assign(probe.excluded_switch_ids().begin(), probe.excluded_switch_ids().end());
+  }
+  // The terms of another cell are unrelated.
+  void ResetExclusionRound() { exclusion_round_ = {}; }
+
   proto::LeaseRequest MakeRequest(TimePoint now) const {
     proto::LeaseRequest request = holder_.MakeRequest(now);
     request.set_is_for_cell_lease(true);
@@ -38,10 +49,11 @@ class CellLease {
 
   std::optional<proto::LeaseGrant> HandleRequest(TimePoint now,
                                                  const proto::LeaseRequest& request) {
+    if (IsExcluded(request.switch_id())) return std::nullopt;
     return witness_.HandleRequest(now, request);
   }
   void HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
-    holder_.HandleGrant(now, grant);
+    if (!IsExcluded(grant.witness_id())) holder_.HandleGrant(now, grant);
   }
   void HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request) {
     holder_.HandleLeaderGrant(now, request);
@@ -71,8 +83,15 @@ class CellLease {
   TimePoint expiry() const { return holder_.expiry(); }
 
  private:
+  bool IsExcluded(SwitchId switch_id) const {
+    return std::ranges::count(excluded_ids_, switch_id) > 0;
+  }
+
   LeaseHolder holder_;
   Witness witness_;
+  std::vector<SwitchId> excluded_ids_;
+  // The term and counter of the probe that listed them.
+  std::pair<uint64_t, uint64_t> exclusion_round_;
   TimePoint request_time_ = TimePoint::min();
 };
 

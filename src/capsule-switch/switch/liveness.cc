@@ -55,11 +55,14 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
   if (result == CellBinding::Result::kOtherCell) return;
   if (result == CellBinding::Result::kChangedCell) {
     unanswered_probes_.clear();
+    cell_lease_.ResetExclusionRound();
     max_ledger_renewal_ = max_probe_sequence_ = 0;
   }
   max_ledger_renewal_ = std::max(max_ledger_renewal_, probe.renewal());
   if (probe.sequence() == 0) {
-    unanswered_probes_[{sender, probe.term()}] = probe;
+    cell_lease_.SetExclusions(probe);
+    proto::Probe& echo = unanswered_probes_[{sender, probe.term()}] = probe;
+    echo.clear_excluded_switch_ids();
     cell_lease_.HandleLeaderGrant(now_, probe.granted_request());
     return;
   }
