@@ -35,11 +35,16 @@ joined during a partition outvoted the side that still served. Each record now l
 and a silent switch with allocations is declared down only if it lacks half of the peers that it knew of.
 `LargeCellPartitionTest` and `SwitchesThatReturnDuringAPartition...` failed without these changes.
 
-**Open.** A second group that is cut off in the 375 ms before the first is declared down, and forms a
-majority with it. The next epoch still waits for the fencing. `ALostEpochStopsAlthoughItsSideGrows...` is an expected
-failure. An attempt had the probes name a switch shortly before its declaration, so that peers exchange no cell lease with it, and
-declared no switch down that knows of no peer. It passed both expected failures, but four tests of notices and recovery failed.
+**A growing partition.** A second group that was cut off in the 375 ms before the first was declared down still seemed to answer,
+and formed a majority with the first. The probes now name a silent switch from 0.6 s before its timeout, and their recipients exchange no
+cell lease with it. Only a peer that has answered such a probe counts for the declaration. The cost: if all allocators fail just then, a switch
+that returns in time keeps its contents, but pauses until there is a leader.
 
-Since [B259](B259-second-crash-without-notice.md) the second group can be declared down as well. So can a switch that is cut
-off alone while it knows of no other that is up, once the others return. Both equal crashes that P5 requires the leader to
-announce. `ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther` is an expected failure.
+The first version of that delayed the notices of a new leader by a round of probes, which now starts at once. It also excluded the switches
+that a recovery declares down. `GrowingPartitionTest` and `tests/faults/test_growing_partition.py` fail without the fix.
+
+**Open.** A switch that is the only one up in its cell needs no lease. If it is cut off and others then return, it is declared down and keeps
+answering. The next epoch still waits for the fencing. To the leader this equals a crash, and to the switch an outage of the allocators. So one of three
+must give way: the notice of that crash, service during that outage, or the end of the lost epoch. An attempt withheld the notice, and failed
+`RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. Pausing such a switch without a leader was not tried. It would also have to apply to every fleet of one
+switch, because switches can be added during the partition. `ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther` is the expected failure.

@@ -13,4 +13,4 @@ serving side were declared down first, and then the rest.
 
 **Test.** `SmallCellPartitionTest.ACrashJustBeforeAnotherIsDeclaredGetsALossNotice`.
 
-**Cost.** In the open case of B143, which these crashes equal, the second group's lost epochs can answer too.
+**Cost.** None since [B143](B143-lost-epoch-in-partition.md)'s exclusions: a switch counts as aware only if it has confirmed one.

@@ -162,10 +162,10 @@ TEST_P(GrowingPartitionTest, NoLostEpochOfEitherGroupAnswers) {
 
 TEST_P(GrowingPartitionTest, ANewLeaderAnnouncesNoLossOfAnEpochThatAnswers) {
   CutOff(ListSide(5));
-  fleet_.RunFor(milliseconds(GetParam()));
+  fleet_.RunFor(milliseconds(500));
   fleet_.KillReplica(*fleet_.FindLeader());
   ASSERT_TRUE(fleet_.RunUntil([&] { return fleet_.FindLeader().has_value(); }));
-  fleet_.RunFor(milliseconds(GetParam() / 50 - 10));
+  fleet_.RunFor(milliseconds(GetParam() - 500));
   CutOff(ListSide(8));
   fleet_.RunFor(seconds(8));
   const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
