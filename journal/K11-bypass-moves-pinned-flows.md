@@ -23,13 +23,24 @@ built one backend at a time leaves most slots uncertain for good. A snapshot ins
 **Where promises conflict.** Keeping the pin wins over bypassing within 200 ms, and over the proxy's 100 ms, in two cases:
 before the scan has ended, and for a flow with a pin of an earlier pool that this process cannot prove alive.
 
-**Still open.** A process that reaches neither the switch nor an allocator misses a later pool, and bypasses by the earlier one.
-Waiting there would end every bypass during an outage of the allocators. That has an expected-failure test. Two more cases are from reading: a known pin that a
-shrink evicted and another process replaced, and an uncertain pin at a proxy whose lookups are throttled for 100 ms.
+**A sender that also lacks the allocators.** It missed a later pool, and bypassed by the earlier one. Now each bypass waits for a
+linearizable read of the record that began after the packet's submission, and goes ahead only if the record is unchanged. A later pool is then
+concurrent with the packet. The proxy does the same for each new flow.
+
+The bypass within 200 ms cannot hold there together with the pins. Take two runs in which a sender reaches only the backends. In one the pool
+is unchanged. In the other, the first backend is drained and another process pins the flow to the second. The sender sees the same in both, and
+each backend is wrong in one. So either the sender waits, or every pool change waits for all senders.
+
+A lease of the pool was rejected, from reading: every pool change would wait for it, changes by 0.2.0 clients would not, and idle processes
+would have to renew it. The sender would still wait once its lease had ended.
 
 **Test.** In `tests/faults/test_balancer_bypass.py`, five cases fail with the first fix alone, as do both of
 `test_second_proxy_agrees_while_the_switch_is_silent`. The earlier tests required an answer during one endless silence. They
 now repeat silences, check every backend in each, and require that in the end no packet waits.
 
-**Cost.** The waits above. One capsule for every 8 words in each process after `Open` and each pool change, within the
+`test_sender_that_reaches_no_allocator_does_not_follow_an_earlier_pool`, its counterpart for the proxy, and
+`test_bypass_waits_for_the_allocators_and_then_continues` fail without the read.
+
+**Cost.** The waits above. No bypass without a quorum of the allocators. A bypassed packet waits for one or two reads, of which a process makes up to
+200 a second for each silent balancer. One capsule for every 8 words in each process after `Open` and each pool change, within the
 tenant's packet rate. 9 KiB for each open balancer. The speed was not measured.

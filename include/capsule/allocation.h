@@ -5,6 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -178,6 +179,10 @@ class Allocation {
   void AdoptEpoch(uint32_t epoch) const;
   // Applies `info` unless the handle has seen a higher revision.
   void Update(const AllocationInfo& info) const;
+  // Whether the handle is known to have every change that the allocators had made by `time`. If
+  // not, starts a read of the record, so that a later call can return true. Does not block. Always
+  // true for a handle that has never had a Client.
+  bool ConfirmRecord(std::chrono::steady_clock::time_point time) const;
   // Client::UpdateAllocationAsync on the client that opened the handle. Fails without that client.
   void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const;
 

@@ -83,6 +83,11 @@ struct Request {
   uint8_t bypass_endpoint_index = 0;
   // Becomes Forward::words. Copied by Submit.
   std::span<const Word> bypass_words{};
+  // For kAlways and kIfLost, without `idempotent`: the AllocationInfo::revision from which the
+  // endpoint was chosen. The bypass then waits for Allocation::ConfirmRecord. If the switch returns
+  // first or the record has changed, the capsule is treated as kIfLost. After a loss it completes
+  // with Outcome::kLost if metadata_version has changed.
+  std::optional<uint64_t> bypass_revision{};
 };
 
 // The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.

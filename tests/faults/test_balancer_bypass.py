@@ -8,7 +8,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -278,7 +277,6 @@ except capsule.UnavailableError:
 """
 
 
-@known_bug("K11")
 def test_sender_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet = start_fleet(1)
@@ -300,3 +298,19 @@ def test_sender_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkey
     output = sender.communicate("\n", timeout=60)[0].strip()
     assert output
     check_promise(output != "0", "the flow reached the backend of the earlier pool")
+
+
+def test_bypass_waits_for_the_allocators_and_then_continues(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(100_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    balancer = capsule.LoadBalancer(allocation, timeout=60)
+    balancer.set_backend(backends.stdout.readline().split()[0])
+    silence_switch(allocation)
+    fleet.pause("a1", "a2", "a3")
+    call = run_in_background(balancer.route, 0)
+    time.sleep(0.3)
+    check_promise(not call.done(), "the packet bypassed by an unconfirmed pool")
+    fleet.resume("a1", "a2", "a3")
+    check_promise(call.result().state == "unpinned", "the packet did not bypass")

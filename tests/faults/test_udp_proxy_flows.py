@@ -1,5 +1,6 @@
 """The pins and source ports of `capsule balancer serve` follow its flows."""
 
+import os
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ from harness import (
     run_shell,
     wait_until,
 )
+from harness.network import add_nft_rules
 from harness.store import poll_for_allocations, restore_backup, save_backup
 from harness.udp_proxy import PROXY_PORT, UdpServer, create_balancer, create_clients, query_servers
 
@@ -255,3 +257,24 @@ def test_switch_crash_does_not_revive_the_entries_of_an_outdated_proxy():
     wait_for_output("the switch lost its pins", [proxy])
     time.sleep(1)
     check_second_proxy_agrees(clients, ["B"] * len(clients))
+
+
+def test_proxy_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy()
+    # The group ID lets a filter rule select the second proxy.
+    os.setgid(4242)
+    balancer.start_proxy(port=SECOND_PORT)
+    os.setgid(0)
+    match = f"meta skgid 4242 ip daddr {balancer.fleet.ip_prefix}.0.0/16"
+    rules = [f"{match} ip protocol tcp reject with tcp reset", f"{match} drop"]
+    add_nft_rules("proxy", "type filter hook output priority 0", rules)
+    balancer.change_server("add", servers[1])
+    balancer.change_server("drain", servers[0])
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == {"B"})
+
+    names = set(query_servers(clients, ("127.0.0.1", SECOND_PORT)))
+    check_promise("A" not in names, "the second proxy followed the earlier pool")

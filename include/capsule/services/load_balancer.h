@@ -104,8 +104,9 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // While the switch is unavailable, a packet goes straight to FindBypassBackend(flow). Without
-  // such a backend it waits, up to the channel's timeout, for the switch or the loss of the epoch.
+  // While the switch is unavailable, a packet goes straight to FindBypassBackend(flow), once an
+  // allocator has confirmed the pool. Without such a backend it waits, up to the channel's timeout,
+  // for the switch or the loss of the epoch.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -119,7 +120,8 @@ class LoadBalancer {
   // instead of forwarding. Parse the reply with ParseReply. Requires IsSwitchReady().
   [[nodiscard]] bool SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const;
   // The backend that the switch would choose for `flow`, without asking it. Returns nothing if that
-  // depends on a pin that this process does not know, or if no pool is stored.
+  // depends on a pin that this process does not know, or if no pool is stored. It follows the
+  // handle's record, so call it after Allocation::ConfirmRecord has returned true.
   std::optional<uint32_t> FindBypassBackend(uint64_t flow) const;
 
   // For a backend. Returns nothing for a forward of another program.

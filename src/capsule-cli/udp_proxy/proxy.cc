@@ -67,9 +67,10 @@ void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
   Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
-  if (!queued_payloads_.contains(client) && !SubmitLookup(client, Clock::now())) {
-    if (!NeedsSwitch(client)) return SendToServer(AddFlow({client, Clock::now()}), payload);
-    unfinished_lookups_.push_back({client, Clock::now()});
+  if (const Lookup lookup = {client, Clock::now()};
+      !queued_payloads_.contains(client) && !SubmitLookup(client, lookup.start_time)) {
+    if (!NeedsSwitch(lookup)) return SendToServer(AddFlow(lookup), payload);
+    unfinished_lookups_.push_back(lookup);
   }
   queued_payloads_[client].emplace_back(payload);
   queued_bytes_ += CountQueuedBytes(payload);
@@ -103,7 +104,7 @@ bool Proxy::FinishLookup(const Lookup& lookup) {
       Clock::now() + kPeriodicTaskInterval < lookup.start_time + kLookupTimeout) {
     return false;
   }
-  const bool needs_switch = !lookup.backend && !lookup.was_throttled && NeedsSwitch(lookup.client);
+  const bool needs_switch = !lookup.backend && NeedsSwitch(lookup);
   if (needs_switch && Clock::now() < lookup.start_time + kUnknownPinTimeout) return false;
   Flow* const flow = needs_switch ? nullptr : AddFlow(lookup);
   const auto payloads = queued_payloads_.extract(lookup.client);
@@ -114,10 +115,11 @@ bool Proxy::FinishLookup(const Lookup& lookup) {
   return true;
 }
 
-bool Proxy::NeedsSwitch(const Path& client) {
-  const Flow* const flow = flows_.FindFlow(client);
+bool Proxy::NeedsSwitch(const Lookup& lookup) {
+  const Flow* const flow = flows_.FindFlow(lookup.client);
   return slots_ && (flow == nullptr || !usable_servers_.contains(flow->server.peer)) &&
-         !balancer_.FindBypassBackend(GetFlowId(client));
+         !(balancer_.GetAllocation().ConfirmRecord(lookup.start_time) &&
+           balancer_.FindBypassBackend(GetFlowId(lookup.client)));
 }
 
 Flow* Proxy::AddFlow(const Lookup& lookup) {
@@ -271,6 +273,12 @@ void Proxy::RunPeriodicTasks() {
   // Restores the pool of a new epoch before the first new flow needs it.
   balancer_.IsSwitchReady();
   ReadPool();
+  // A lookup that may time out then finds the record confirmed.
+  for (const auto& [tag, lookup] : lookups_) {
+    if (now >= lookup.start_time + kLookupTimeout / 2) {
+      balancer_.GetAllocation().ConfirmRecord(lookup.start_time);
+    }
+  }
   std::erase_if(unfinished_lookups_, [&](const Lookup& lookup) {
     const bool should_retry = !lookup.backend && now < lookup.start_time + kUnknownPinTimeout;
     return (should_retry && SubmitLookup(lookup.client, lookup.start_time)) || FinishLookup(lookup);

@@ -66,9 +66,9 @@ class Proxy {
   // a backend that this proxy may be about to learn of, if a throttled lookup has time for a
   // retry, or while the flow waits for a silent switch.
   bool FinishLookup(const Lookup& lookup);
-  // Whether `client` has no open flow with a usable server, and may have a pin that only the switch
-  // knows.
-  bool NeedsSwitch(const Path& client);
+  // Whether the client has no open flow with a usable server, and may have a pin that only the
+  // switch knows. Any flow may, until an allocator has confirmed the pool.
+  bool NeedsSwitch(const Lookup& lookup);
   // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.

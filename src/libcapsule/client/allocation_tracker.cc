@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/record_observer.h"
+#include "client_limits/limits.h"
 
 namespace capsule::client {
 namespace {
@@ -67,6 +68,30 @@ void AllocationTracker::SetUpdateFunction(UpdateFunction function) {
   update_function_ = std::move(function);
 }
 
+void AllocationTracker::SetReadFunction(ReadFunction function) {
+  const std::scoped_lock lock(mutex_);
+  read_function_ = std::move(function);
+}
+
+std::optional<ConfirmedRecord> AllocationTracker::ConfirmRecord(TimePoint time) {
+  const TimePoint now = Clock::now();
+  ReadFunction read_function;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!read_function_ || confirmed_time_ >= time) return {{info_.revision, metadata_revision_}};
+    if (now < next_read_time_) return std::nullopt;
+    next_read_time_ = now + kMinRecordReadInterval;
+    read_function = read_function_;
+  }
+  read_function(id_);
+  return std::nullopt;
+}
+
+void AllocationTracker::MarkConfirmed(TimePoint read_start_time) {
+  const std::scoped_lock lock(mutex_);
+  confirmed_time_ = std::max(confirmed_time_, read_start_time);
+}
+
 std::optional<Notice> AllocationTracker::GetNotice() const {
   const std::scoped_lock lock(mutex_);
   if (state_.deleted) return MakeNotice(NoticeKind::kDeleted);
@@ -96,6 +121,7 @@ void AllocationTracker::Update(const AllocationInfo& info) {
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
   if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
   state_.SetToken(info.token);
+  if (info.spec.metadata_version != info_.spec.metadata_version) metadata_revision_ = info.revision;
   info_ = info;
   if (info.epoch > state_.latest_epoch) {
     RaiseEpoch(info.epoch, info.loss_reason);

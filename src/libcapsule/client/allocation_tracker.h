@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/fork.h"
+#include "base/timing.h"
 #include "capsule/allocation.h"
 #include "client/route.h"
 
@@ -17,6 +18,14 @@ namespace capsule::client {
 using NoticeSink = std::function<void(Notice)>;
 // Implements Allocation::RequestUpdate.
 using UpdateFunction = std::function<void(AllocationId, const AllocationUpdate&, StatusCallback)>;
+// Starts a linearizable read of the record, which ends in Update and MarkConfirmed.
+using ReadFunction = std::function<void(AllocationId)>;
+
+struct ConfirmedRecord {
+  uint64_t revision = 0;
+  // The first revision that the handle has received with the current metadata_version.
+  uint64_t metadata_revision = 0;
+};
 
 // Merges what the allocator and the switches report, and publishes the result in a Route.
 // Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
@@ -38,9 +47,14 @@ class AllocationTracker {
   // Null for a handle without a Client.
   UpdateFunction GetUpdateFunction() const;
   void SetUpdateFunction(UpdateFunction function);
+  void SetReadFunction(ReadFunction function);
+  // See Allocation::ConfirmRecord.
+  std::optional<ConfirmedRecord> ConfirmRecord(TimePoint time);
 
   // From the allocator.
   void Update(const AllocationInfo& info);
+  // Follows the Update with the result of a read that began at `read_start_time`.
+  void MarkConfirmed(TimePoint read_start_time);
   void MarkDeleted();
 
   // The switch at `source` has handed `version` of the allocation to `destination`.
@@ -71,6 +85,10 @@ class AllocationTracker {
   mutable ForkSafeMutex mutex_;
   AllocationInfo info_;
   UpdateFunction update_function_;
+  ReadFunction read_function_;
+  TimePoint confirmed_time_;
+  TimePoint next_read_time_;
+  uint64_t metadata_revision_ = 0;
   // The last value stored in route_.
   RouteState state_;
   std::string loss_reason_;

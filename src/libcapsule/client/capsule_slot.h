@@ -49,6 +49,7 @@ struct SlotExtension {
   std::array<Word, kMaxArgumentWords> arguments;
   uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
+  std::optional<uint64_t> bypass_revision;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.

@@ -60,7 +60,9 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 
 void Channel::Impl::Flush() {
   if (one_way_samples_ != nullptr) ReceiveOneWayAnswers(ReadPollingClock());
-  const bool has_bypasses = GetBypassDeadline() == TimePoint();
+  const bool has_bypasses =
+      GetBypassDeadline() == TimePoint() ||
+      (bypass_ != nullptr && bypass_->confirmation_flush_deadline != TimePoint());
   if (has_bypasses) SendBypasses(Clock::now());
   if (first_open_ == nullptr && sender_id_request_count_ == 0 && !has_bypasses) return;
   TimePoint now = ReadPollingClock();
@@ -73,7 +75,9 @@ void Channel::Impl::Flush() {
   }
   const auto get_wait_deadline = [&] {
     return std::max(sender_id_request_count_ > 0 ? sender_id_deadline_ : TimePoint(),
-                    has_bypasses ? bypass_->query_deadline : TimePoint());
+                    has_bypasses
+                        ? std::max(bypass_->query_deadline, bypass_->confirmation_flush_deadline)
+                        : TimePoint());
   };
   while (now < get_wait_deadline()) {
     socket_->WaitUntilReadable(std::min(get_wait_deadline(), GetNextDeadline()) - now);

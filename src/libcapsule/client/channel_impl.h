@@ -200,6 +200,10 @@ class alignas(64) Channel::Impl {
   TimePoint GetBypassTime(const CapsuleSlot& slot);
   // Queues the capsule for its endpoint, or completes it. Sends nothing.
   void StartBypass(uint32_t slot_index);
+  // StartBypass, after a confirmation of the record if the capsule has a bypass_revision.
+  void ConfirmAndBypass(uint32_t slot_index);
+  // Passes on the capsules whose wait for a confirmation has ended.
+  void CheckConfirmations(TimePoint now);
   // Does the first sends, and the retransmissions and timeouts that are due.
   void SendBypasses(TimePoint now);
   // Returns false if `buffer` is full.
@@ -208,7 +212,9 @@ class alignas(64) Channel::Impl {
   bool AnswerClockQuery(wire::RecordReader& reader, Address source);
   TimePoint GetBypassDeadline() const {
     if (bypass_ == nullptr) return TimePoint::max();
-    return bypass_->unsent_count > 0 ? TimePoint() : bypass_->check_time;
+    return bypass_->unsent_count > 0
+               ? TimePoint()
+               : std::min(bypass_->check_time, bypass_->confirmation_check_time);
   }
 
   // channel_retransmit.cc

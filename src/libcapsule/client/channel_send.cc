@@ -48,7 +48,8 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     return slot_index;
   }
   if (request.arguments.size() <= slot.arguments.size() && request.payload.empty() &&
-      request.bypass_endpoint_index == 0 && request.bypass_words.empty()) {
+      request.bypass_endpoint_index == 0 && request.bypass_words.empty() &&
+      !request.bypass_revision) {
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
     if (!request.arguments.empty()) {
       slot.arguments[0] = request.arguments.front();
@@ -59,7 +60,8 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     return slot_index;
   }
   if (request.bypass != Bypass::kNever) {
-    if (request.bypass == (request.idempotent ? Bypass::kIfLost : Bypass::kIfUnavailable)) {
+    if (request.bypass == (request.idempotent ? Bypass::kIfLost : Bypass::kIfUnavailable) ||
+        (request.idempotent && request.bypass_revision)) {
       CompleteWithoutReply(slot_index, Outcome::kInvalid);
       return slot_index;
     }
@@ -69,7 +71,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
       return slot_index;
     }
     if (request.bypass == Bypass::kAlways || !route.IsSwitchAvailable()) {
-      StartBypass(slot_index);
+      ConfirmAndBypass(slot_index);
       return slot_index;
     }
   }
@@ -142,6 +144,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   CopyWords(request.arguments, extension.arguments.data());
   extension.bypass_endpoint_index = request.bypass_endpoint_index;
   extension.bypass_words.assign(request.bypass_words.begin(), request.bypass_words.end());
+  extension.bypass_revision = request.bypass_revision;
   extension.payload.clear();
   if (!request.payload.empty()) extension.payload.append(request.payload);
   return true;
@@ -152,7 +155,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   const client::RouteState route = slot.route->Load();
   if (slot.progress.may_bypass && !slot.progress.idempotent &&
       route.generation == slot.route_generation) {
-    if (slot.epoch < route.latest_epoch) return StartBypass(slot_index);
+    if (slot.epoch < route.latest_epoch) return ConfirmAndBypass(slot_index);
     if (!route.deleted && (route.is_silent || !route.IsUsable(slot.epoch))) return Park(slot_index);
     slot.progress.may_bypass = false;
   }

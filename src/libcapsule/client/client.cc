@@ -89,6 +89,9 @@ void Client::Impl::Stop() {
 Allocation Client::Impl::Open(const AllocationInfo& info) {
   const auto tracker = registry.Open(info);
   tracker->SetUpdateFunction(std::bind_front(&client::ClientLink::RequestUpdate, link));
+  tracker->SetReadFunction([this, client_link = link](AllocationId id) {
+    client_link->RunIfOpen([&] { loop.RunAfter({}, [this, id] { watcher.Refresh(id); }); });
+  });
   Allocation allocation(tracker);
   loop.RunAfter({}, [this, id = info.id, tenant = info.tenant] { watcher.Track(id, tenant); });
   return allocation;

@@ -27,6 +27,13 @@ class ClientLink {
         [callback = std::move(callback)](const auto& change) { callback(change.status()); });
   }
 
+  // Runs `action` unless the client is closed, which waits for it.
+  template <typename Action>
+  void RunIfOpen(const Action& action) {
+    const std::scoped_lock lock(mutex_);
+    if (client_ != nullptr) action();
+  }
+
  private:
   // A callback that runs at once may request another update.
   std::recursive_mutex mutex_;

@@ -48,13 +48,19 @@ void Watcher::StartRefreshes() {
     proto::GetAllocationRequest request;
     request.set_allocation_id(id);
     request.set_renews_ttl(renewing_ids_.erase(id) > 0);
-    loop_.Call(rpc::kGetAllocation, request, {},
-               [this, id](const absl::StatusOr<proto::Allocation>& record) {
-                 --refresh_call_count_;
-                 if (refreshing_ids_.erase(id) > 0 && record.ok()) ApplyRecord(FromProto(*record));
-                 if (absl::IsNotFound(record.status())) ApplyDeletion(id);
-                 StartRefreshes();
-               });
+    loop_.Call(
+        rpc::kGetAllocation, request, {},
+        [this, id, start_time = Clock::now()](const absl::StatusOr<proto::Allocation>& record) {
+          --refresh_call_count_;
+          if (refreshing_ids_.erase(id) > 0 && record.ok()) {
+            // A handle that is opened after ApplyRecord may start from an older record.
+            const auto tracker = registry_.Find(id);
+            ApplyRecord(FromProto(*record));
+            if (tracker) tracker->MarkConfirmed(start_time);
+          }
+          if (absl::IsNotFound(record.status())) ApplyDeletion(id);
+          StartRefreshes();
+        });
   }
 }
 

@@ -132,6 +132,10 @@ inline constexpr std::chrono::milliseconds kOfferCheckInterval{1};
 
 // A capsule with Bypass::kIfUnavailable waits this long for its switch.
 inline constexpr std::chrono::milliseconds kBypassDelay{100};
+// Between the reads of one record that Allocation::ConfirmRecord starts.
+inline constexpr std::chrono::milliseconds kMinRecordReadInterval{5};
+// For the capsules that wait for such a read.
+inline constexpr std::chrono::milliseconds kConfirmationCheckInterval{1};
 // A check visits every entry.
 inline constexpr std::chrono::milliseconds kBypassCheckInterval{10};
 

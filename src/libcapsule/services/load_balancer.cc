@@ -148,9 +148,12 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
     if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
     return *program;
   }
+  // Read before the choice, so that a concurrent change cannot be taken for confirmed.
+  request.bypass_revision = allocation_.GetRevision();
   const std::optional<uint32_t> certain_backend = FindBypassBackend(flow);
   state_->last_bypass_time = Clock::now();
-  words[kRouteBackend] = certain_backend.value_or(*backend);
+  words[kRouteBackend] =
+      certain_backend ? *certain_backend : FindHashedBackend(flow).value_or(*backend);
   words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
   request.bypass = certain_backend ? Bypass::kAlways : Bypass::kIfLost;
   request.bypass_endpoint_index = words[kRouteBackend];
