@@ -8,8 +8,7 @@
 delay. Every resize restarted it.
 
 **Fix.** After missed versions the scanning process writes the stored pool itself if the switch keeps lacking it. The
-delay is at most 4 s. Growth moves pins only to added rows, so the scan continues. It also prefers a handle that can
-reach the current epoch, which has no test.
+delay is at most 4 s. Growth moves pins only to added rows, so the scan continues.
 
 **Test.** `ScanEndsAfterMissedVersionsThatChangedNoPool` and `ScanFindsEveryPinWhileTheTablesGrow` of
 `LoadBalancerTest`.

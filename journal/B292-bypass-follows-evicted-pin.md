@@ -12,7 +12,7 @@ preferred the scanned pin to a newer one from a reply.
 its known pins and the scanned deadlines, and scans again. A pin from a reply takes precedence over the scanned one.
 
 **Limit.** A clear or a load changes no record. A process learns of the pins that follow from its own replies, or from the scan
-after the next update of the pool.
+after the next update of the pool. The case `unseen_clear` is an expected failure. A fix needs the allocators to commit a revision before each clear or load, which was not tried.
 
 **Test.** `test_bypass_does_not_follow_an_evicted_pin` in `tests/faults/test_balancer_bypass.py`. Both cases fail without the fix.
 

@@ -185,6 +185,9 @@ class Allocation {
   bool ConfirmRecord(std::chrono::steady_clock::time_point time) const;
   // Client::UpdateAllocationAsync on the client that opened the handle. Fails without that client.
   void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const;
+  // Private to the library. Equal only for handles of one allocation from one Client: two fleets
+  // can use the same ID.
+  uint32_t GetHandleHash() const;
 
  private:
   friend class Channel;

@@ -109,12 +109,9 @@ struct Completion {
   std::span<const TraceStep> trace{};
   // The endpoint replied to a bypass, so no switch took part.
   bool bypassed = false;
-  // Private to the library: HashAllocationId of the capsule's allocation.
+  // Private to the library: Allocation::GetHandleHash of the capsule's handle.
   uint32_t allocation_hash = 0;
 
-  static constexpr uint32_t HashAllocationId(AllocationId id) {
-    return id * 0x9e3779b97f4a7c15 >> 32;
-  }
   bool IsOk() const { return outcome <= Outcome::kEndpointReplied; }
 };
 

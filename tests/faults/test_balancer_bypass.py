@@ -5,9 +5,11 @@ import time
 
 import pytest
 from harness import (
+    Fleet,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
+    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -194,13 +196,17 @@ def test_flows_keep_a_backend_that_reuses_an_index(monkeypatch):
     check_backends_until_bypassed(balancer, allocation, expected_backends)
 
 
-def test_active_flows_keep_their_backend_after_a_bypass_beyond_the_idle_timeout(monkeypatch):
+@pytest.mark.parametrize("changes_object", [False, True])
+def test_active_flows_keep_their_backend_after_a_bypass_beyond_the_idle_timeout(
+    changes_object, monkeypatch
+):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet = start_fleet(1)
     allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(100_000))
     backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
     first_address, second_address, _ = backends.stdout.readline().split()
     balancer = capsule.LoadBalancer(allocation, idle_timeout=6, timeout=20)
+    other_balancer = capsule.LoadBalancer(allocation, idle_timeout=6, timeout=20)
     balancer.set_backend(first_address)
 
     def has_moved_flow():
@@ -214,6 +220,8 @@ def test_active_flows_keep_their_backend_after_a_bypass_beyond_the_idle_timeout(
     check_promise(not poll_until(has_moved_flow, 7), "a flow moved during the bypass")
     clear_filter_rules()
     wait_until(lambda: not allocation.notice)
+    if changes_object:
+        balancer = other_balancer
     check_promise(not poll_until(has_moved_flow, 7), "a flow moved after the bypass")
 
 
@@ -228,7 +236,9 @@ print({reply.flow: reply.backend for reply in replies if reply.state == "pinned"
 """
 
 
-@pytest.mark.parametrize("eviction", ["shrink", "clear"])
+@pytest.mark.parametrize(
+    "eviction", ["shrink", "clear", pytest.param("unseen_clear", marks=known_bug("B292"))]
+)
 def test_bypass_does_not_follow_an_evicted_pin(eviction, monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet, flows = start_fleet(1), range(300)
@@ -314,3 +324,28 @@ def test_bypass_waits_for_the_allocators_and_then_continues(monkeypatch):
     check_promise(not call.done(), "the packet bypassed by an unconfirmed pool")
     fleet.resume("a1", "a2", "a3")
     check_promise(call.result().state == "unpinned", "the packet did not bypass")
+
+
+def test_balancers_with_the_same_id_in_two_fleets_keep_their_own_pins(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    packets = [(flow, b"") for flow in range(FLOW_COUNT)]
+
+    def start_balancer(ip_prefix, weights):
+        fleet = Fleet(1, allocator_count=1)
+        fleet.ip_prefix = ip_prefix
+        fleet.start_all()
+        tables = capsule.LoadBalancer.make_tables(20_000)
+        allocation = fleet.connect_client().create_allocation(tables)
+        addresses = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id).stdout
+        balancer = capsule.LoadBalancer(allocation, idle_timeout=300, timeout=20)
+        for address, weight in zip(addresses.readline().split(), weights, strict=True):
+            balancer.set_backend(address, weight)
+        return allocation, balancer
+
+    allocation, balancer = start_balancer("127.77", [8, 1, 1])
+    other_allocation, other_balancer = start_balancer("127.78", [1, 1, 8])
+    assert allocation.id == other_allocation.id
+    expected_backends = {reply.flow: reply.backend for reply in balancer.route_many(packets)}
+    check_backends_until_bypassed(balancer, allocation, expected_backends)
+    other_balancer.route_many(packets)
+    check_backends_until_bypassed(balancer, allocation, expected_backends)

@@ -50,17 +50,25 @@ def test_report_states_that_it_may_lack_the_highest_key(rival_count, table_count
     check_promise(report.omitted_count_bound >= HIGHEST_COUNT, "the bound is below the count")
 
 
-def test_next_reset_reports_the_counts_of_one_that_timed_out():
+@pytest.mark.parametrize("is_repeat_denied", [False, True])
+def test_next_reset_reports_the_counts_of_one_that_timed_out(is_repeat_denied):
     fleet = start_fleet(3)
-    client = fleet.connect_client()
+    profile = fleet.create_tenant("acme")
+    client = fleet.connect_client(profile)
     allocation = client.create_allocation(capsule.HeavyHitters.make_tables(20_000))
     counter = capsule.HeavyHitters(allocation, timeout=20)
     counter.add_many(range(5000))
     add_filter_rules(f"ip saddr {fleet.ip_prefix}.2.0/24 ip protocol tcp ip length > 8000 drop")
-    _, error = try_call(counter.read, fleet.connect_client(timeout=3), reset=True)
+    _, error = try_call(counter.read, fleet.connect_client(profile, timeout=3), reset=True)
     assert isinstance(error, capsule.UnavailableError)
     fleet.heal_partitions()
     wait_until(lambda: counter.read(client).total == 0)
+    if is_repeat_denied:
+        fleet.run_cli("tenant", "suspend", "acme")
+        wait_until(lambda: try_call(counter.read, client)[1])
+        assert try_call(counter.read, client, reset=True)[1]
+        fleet.run_cli("tenant", "resume", "acme")
+        wait_until(lambda: try_call(counter.read, client)[0])
     counter.add(0, 7)
 
     totals = [counter.read(client, reset=True).total for _ in range(3)]

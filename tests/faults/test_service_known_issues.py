@@ -3,20 +3,15 @@
 import time
 
 from harness import (
-    add_filter_rules,
     check_promise,
-    clear_filter_rules,
     known_bug,
-    run_in_background,
     start_fleet,
     start_python,
     try_call,
     wait_until,
 )
-from harness.udp_proxy import create_balancer, create_clients, query_servers
 from test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
 from test_overload import SLOW_ENDPOINT_SOURCE
-from test_udp_proxy_flows import SECOND_PORT, check_second_proxy_agrees, start_servers
 
 import capsule
 
@@ -70,27 +65,3 @@ def test_new_flows_bypass_after_repeated_shrinks(monkeypatch):
     assert {reply.backend for reply in replies} == {1}
     waiting_count = sum(reply.state != "unpinned" for reply in replies)
     check_promise(waiting_count == 0, f"{waiting_count} new flows waited for the switch")
-
-
-@known_bug("B243", is_deterministic=False)
-def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
-    servers = start_servers()
-    balancer = create_balancer(servers[:2])
-    options = ["--idle-timeout", 300, "--health-interval", 0.2]
-    balancer.start_proxy(*options)
-    balancer.start_proxy(*options, port=SECOND_PORT)
-    servers[1].stop()
-    # The first scans end.
-    time.sleep(5)
-    # These pins cause a scan request, and the next request follows 5 s later.
-    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
-    time.sleep(3)
-    clients = create_clients(60)
-    assert set(query_servers(clients)) == {"A"}
-    servers[1].start()
-    wait_until(lambda: "B" in query_servers(create_clients(8), ("127.0.0.1", SECOND_PORT)))
-
-    add_filter_rules("udp dport 7410 drop")
-    run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
-    check_second_proxy_agrees(clients, ["A"] * len(clients))

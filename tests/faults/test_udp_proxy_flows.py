@@ -28,6 +28,22 @@ def start_servers():
     return [UdpServer(name, port) for port, name in enumerate("ABC", 7001)]
 
 
+def start_isolatable_proxy(balancer, *options):
+    """Starts the second proxy with a group ID that a filter rule can select."""
+    os.setgid(4242)
+    balancer.start_proxy(*options, port=SECOND_PORT)
+    os.setgid(0)
+
+
+def isolate_proxy(balancer, keeps_switch):
+    match = f"meta skgid 4242 ip daddr {balancer.fleet.ip_prefix}.0.0/16"
+    rules = [f"{match} ip protocol tcp reject with tcp reset"]
+    rules += [] if keeps_switch else [f"{match} drop"]
+    add_nft_rules("proxy", "type filter hook output priority 0", rules)
+    # Its watch ends with the next packet that it sends, which acknowledges a heartbeat.
+    time.sleep(2)
+
+
 def check_second_proxy_agrees(clients, expected):
     names = query_servers(clients, ("127.0.0.1", SECOND_PORT), timeout_s=10)
     check_promise(names == expected, f"the second proxy chose {names}, and the first {expected}")
@@ -264,13 +280,8 @@ def test_proxy_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeyp
     servers = start_servers()
     balancer = create_balancer(servers[:1])
     balancer.start_proxy()
-    # The group ID lets a filter rule select the second proxy.
-    os.setgid(4242)
-    balancer.start_proxy(port=SECOND_PORT)
-    os.setgid(0)
-    match = f"meta skgid 4242 ip daddr {balancer.fleet.ip_prefix}.0.0/16"
-    rules = [f"{match} ip protocol tcp reject with tcp reset", f"{match} drop"]
-    add_nft_rules("proxy", "type filter hook output priority 0", rules)
+    start_isolatable_proxy(balancer)
+    isolate_proxy(balancer, keeps_switch=False)
     balancer.change_server("add", servers[1])
     balancer.change_server("drain", servers[0])
     clients = create_clients(30)
@@ -278,3 +289,104 @@ def test_proxy_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeyp
 
     names = set(query_servers(clients, ("127.0.0.1", SECOND_PORT)))
     check_promise("A" not in names, "the second proxy followed the earlier pool")
+
+
+def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    options = ["--idle-timeout", 300, "--health-interval", 0.2]
+    balancer.start_proxy(*options)
+    balancer.start_proxy(*options, port=SECOND_PORT)
+    servers[1].stop()
+    # The first scans end.
+    time.sleep(5)
+    # A scan that only these pins cause would miss the next ones.
+    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
+    time.sleep(3)
+    clients = create_clients(60)
+    assert set(query_servers(clients)) == {"A"}
+    servers[1].start()
+    wait_until(lambda: "B" in query_servers(create_clients(8), ("127.0.0.1", SECOND_PORT)))
+
+    add_filter_rules("udp dport 7410 drop")
+    run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
+    check_second_proxy_agrees(clients, ["A"] * len(clients))
+
+
+def test_new_flows_bypass_again_after_a_server_has_recovered(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    balancer.start_proxy("--health-interval", 0.2)
+    servers[1].stop()
+    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
+    servers[1].start()
+
+    def serves_new_flows_in_silence():
+        clear_filter_rules()
+        time.sleep(3)
+        add_filter_rules("udp dport 7410 drop")
+        return None not in query_servers(create_clients(30))
+
+    check_promise(poll_until(serves_new_flows_in_silence, 60), "new flows kept waiting")
+
+
+def test_proxy_does_not_override_a_pin_to_a_server_that_it_has_not_heard_of():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy()
+    start_isolatable_proxy(balancer)
+    isolate_proxy(balancer, keeps_switch=True)
+    balancer.change_server("add", servers[1])
+    balancer.change_server("drain", servers[0])
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == {"B"})
+
+    names = set(query_servers(clients, ("127.0.0.1", SECOND_PORT)))
+    check_promise("A" not in names, "the second proxy guessed a server")
+    run_shell("nft delete table ip proxy")
+    wait_until(lambda: None not in query_servers(clients, ("127.0.0.1", SECOND_PORT)))
+    check_second_proxy_agrees(clients, ["B"] * len(clients))
+
+
+def test_proxy_does_not_guess_the_server_of_a_throttled_lookup():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy("--idle-timeout", 300)
+    groups = [create_clients(20) for _ in range(8)]
+    for clients in groups:
+        assert set(query_servers(clients, timeout_s=10)) == {"A"}
+    balancer.change_server("add", servers[1])
+    balancer.change_server("drain", servers[0])
+    # At this rate the second proxy cannot read the pins, nor look them all up within 100 ms.
+    balancer.fleet.connect_client().update_tenant("games", max_packets_per_s=200)
+    balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
+
+    clients = [client for group in groups for client in group]
+    names = set(query_servers(clients, ("127.0.0.1", SECOND_PORT), timeout_s=5))
+    check_promise(names - {None} == {"A"}, f"the pinned flows were answered by {names}")
+
+
+def test_second_proxy_does_not_bypass_by_a_pin_that_a_failure_has_replaced(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    options = ["--idle-timeout", 300, "--health-interval", 0.2]
+    balancer.start_proxy(*options)
+    balancer.start_proxy(*options, port=SECOND_PORT)
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == {"A"})
+    balancer.change_server("add", servers[1])
+    balancer.change_server("drain", servers[0])
+    # The scans find the pins to A.
+    time.sleep(5)
+    servers[0].stop()
+    # The new pins equal the hash.
+    wait_until(lambda: set(query_servers(clients, timeout_s=0.3)) == {"B"})
+    servers[0].start()
+    time.sleep(10)
+
+    add_filter_rules("udp dport 7410 drop")
+    run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
+    check_second_proxy_agrees(clients, ["B"] * len(clients))

@@ -31,7 +31,7 @@ TEST(PinHistoryTest, ScanAfterARemovalKeepsTheKnownPinsOfOtherBackends) {
       .spec = {.metadata = "pool1;1,1,1;"}, .state = AllocationState::kServing, .epoch = 77};
   history.ApplyRecord(info);
   for (const uint32_t backend : {0, 2}) {
-    RecordPin({Completion::HashAllocationId(info.id), info.epoch, HashKey(backend)}, backend);
+    RecordPin({/*allocation_hash=*/0, info.epoch, HashKey(backend)}, backend);
   }
   info.spec = {.metadata = "pool1;0,1,0;2", .metadata_version = 1};
   history.ApplyRecord(info);

@@ -14,7 +14,6 @@ using services::Backend;
 using services::LoadBalancer;
 
 constexpr size_t kMaxPeriodsPerIdleScan = 200;
-constexpr std::chrono::seconds kScanRequestInterval{5};
 
 uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
 
@@ -67,10 +66,10 @@ void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
   Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
-  if (const Lookup lookup = {client, Clock::now()};
+  if (Lookup lookup = {client, Clock::now()};
       !queued_payloads_.contains(client) && !SubmitLookup(client, lookup.start_time)) {
-    if (!NeedsSwitch(lookup)) return SendToServer(AddFlow(lookup), payload);
-    unfinished_lookups_.push_back(lookup);
+    if (!MustWait(lookup)) return SendToServer(AddFlow(lookup), payload);
+    unfinished_lookups_.push_back({client, lookup.start_time});
   }
   queued_payloads_[client].emplace_back(payload);
   queued_bytes_ += CountQueuedBytes(payload);
@@ -96,17 +95,14 @@ bool Proxy::SubmitLookup(const Path& client, TimePoint start_time) {
   return true;
 }
 
-bool Proxy::FinishLookup(const Lookup& lookup) {
-  ReadPool();
-  const bool is_unknown =
-      lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0;
-  if ((is_unknown || lookup.was_throttled) &&
+bool Proxy::FinishLookup(Lookup lookup) {
+  if (lookup.was_throttled &&
       Clock::now() + kPeriodicTaskInterval < lookup.start_time + kLookupTimeout) {
     return false;
   }
-  const bool needs_switch = !lookup.backend && NeedsSwitch(lookup);
-  if (needs_switch && Clock::now() < lookup.start_time + kUnknownPinTimeout) return false;
-  Flow* const flow = needs_switch ? nullptr : AddFlow(lookup);
+  const bool must_wait = MustWait(lookup);
+  if (must_wait && Clock::now() < lookup.start_time + kUnknownPinTimeout) return false;
+  Flow* const flow = must_wait ? nullptr : AddFlow(lookup);
   const auto payloads = queued_payloads_.extract(lookup.client);
   for (const std::string& payload : payloads.mapped()) {
     SendToServer(flow, payload);
@@ -115,17 +111,32 @@ bool Proxy::FinishLookup(const Lookup& lookup) {
   return true;
 }
 
-bool Proxy::NeedsSwitch(const Lookup& lookup) {
+bool Proxy::MustWait(Lookup& lookup) {
+  const Allocation& allocation = balancer_.GetAllocation();
+  ReadPool();
+  // The switch may have named a server that this proxy has yet to learn of.
+  if (lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0 &&
+      !allocation.ConfirmRecord(lookup.reply_time)) {
+    return true;
+  }
+  const bool is_confirmed = lookup.backend || allocation.ConfirmRecord(lookup.start_time);
+  ReadPool();
   const Flow* const flow = flows_.FindFlow(lookup.client);
-  return slots_ && (flow == nullptr || !usable_servers_.contains(flow->server.peer)) &&
-         !(balancer_.GetAllocation().ConfirmRecord(lookup.start_time) &&
-           balancer_.FindBypassBackend(GetFlowId(lookup.client)));
+  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) return false;
+  const uint64_t flow_id = GetFlowId(lookup.client);
+  if (!lookup.backend && is_confirmed) lookup.bypass_backend = balancer_.FindBypassBackend(flow_id);
+  const std::optional<uint32_t> backend = lookup.backend ? lookup.backend : lookup.bypass_backend;
+  if (!backend) return slots_.has_value();
+  const auto chosen = std::ranges::find(backends_, *backend, &Backend::index);
+  const bool is_in_pool = chosen != backends_.end();
+  if (!slots_ || (is_in_pool && usable_servers_.contains(chosen->address))) return false;
+  const bool follows_pool = !is_in_pool && services::GetHashedBackend(*slots_, flow_id) ==
+                                               services::GetHashedBackend(pool_slots_, flow_id);
+  return !follows_pool && !override_marker_.RequestOverride(Clock::now());
 }
 
 Flow* Proxy::AddFlow(const Lookup& lookup) {
-  ReadPool();
-  const std::optional<uint32_t> backend =
-      lookup.backend ? lookup.backend : balancer_.FindBypassBackend(GetFlowId(lookup.client));
+  const std::optional<uint32_t> backend = lookup.backend ? lookup.backend : lookup.bypass_backend;
   auto chosen = std::ranges::find(backends_, backend.value_or(kMaxEndpoints), &Backend::index);
   const bool is_usable = chosen != backends_.end() && usable_servers_.contains(chosen->address);
   Flow* flow = flows_.FindFlow(lookup.client);
@@ -192,7 +203,9 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   Flow* const flow = flows_.FindFlow(renewal.client);
   if (!completion.IsOk() || flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
   const auto server = usable_servers_.find(flow->server.peer);
-  if (std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch &&
+  const bool is_new = !completion.results.empty() &&
+                      completion.results.back() == static_cast<Word>(services::PinState::kNew);
+  if ((std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) &&
       server != usable_servers_.end()) {
     RecordNewPin(renewal.client, server->second.backend);
   }
@@ -201,18 +214,8 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
 
 void Proxy::RecordNewPin(const Path& client, uint32_t backend) {
   if (backend != services::GetHashedBackend(pool_slots_, GetFlowId(client))) {
-    *needs_scan_request_ = true;
+    override_marker_.RecordOverride(Clock::now());
   }
-}
-
-void Proxy::RequestPinScan(TimePoint now) {
-  next_scan_request_time_ = now + kScanRequestInterval;
-  const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
-  balancer_.GetAllocation().RequestUpdate(
-      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
-      [needs_request = needs_scan_request_](const absl::Status& status) {
-        if (!status.ok()) *needs_request = true;
-      });
 }
 
 void Proxy::SendToServer(Flow* flow, std::string_view payload) {
@@ -246,7 +249,11 @@ void Proxy::PollChannel() {
       lookup.backend = reply->backend;
       lookup.epoch = completion.epoch;
       lookup.was_pinned = reply->state == services::PinState::kPinned;
-      if (reply->state == services::PinState::kNew) RecordNewPin(lookup.client, reply->backend);
+      lookup.reply_time = Clock::now();
+      // For a flow that is not open, the switch's pool has chosen.
+      if (reply->state == services::PinState::kNew && flows_.FindFlow(lookup.client) != nullptr) {
+        RecordNewPin(lookup.client, reply->backend);
+      }
     }
     if (!FinishLookup(lookup)) unfinished_lookups_.push_back(lookup);
   }
@@ -297,7 +304,7 @@ void Proxy::RunPeriodicTasks() {
           fmt::format("server {} is {}", server.ToString(), health_.IsUp(server) ? "up" : "down"));
     }
   }
-  if (now >= next_scan_request_time_ && needs_scan_request_->exchange(false)) RequestPinScan(now);
+  override_marker_.Maintain(now);
   const uint64_t loss_count = drop_count_ + flows_.GetEvictionCount();
   if (now >= next_report_time_ && std::exchange(reported_loss_count_, loss_count) != loss_count) {
     next_report_time_ = now + kReportInterval;

@@ -6,12 +6,12 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
-#include <atomic>
 
 #include "capsule/services/load_balancer.h"
 #include "services/pool_assignment.h"
 #include "udp_proxy/flow_table.h"
 #include "udp_proxy/health_checker.h"
+#include "udp_proxy/override_marker.h"
 
 namespace capsule::udp_proxy {
 
@@ -41,9 +41,12 @@ class Proxy {
     TimePoint start_time;
     // From the switch's reply.
     std::optional<uint32_t> backend{};
+    TimePoint reply_time{};
     uint32_t epoch = 0;
     bool was_pinned = false;
     bool was_throttled = false;
+    // Without `backend`, the one that the switch would certainly choose.
+    std::optional<uint32_t> bypass_backend{};
   };
   struct Renewal {
     Path client;
@@ -62,13 +65,12 @@ class Proxy {
   void HandleClientDatagram(const Path& client, std::string_view payload);
   // Returns false when the switch cannot be asked.
   bool SubmitLookup(const Path& client, TimePoint start_time);
-  // Opens the flow and sends its queued datagrams. Returns false instead if the switch has chosen
-  // a backend that this proxy may be about to learn of, if a throttled lookup has time for a
-  // retry, or while the flow waits for a silent switch.
-  bool FinishLookup(const Lookup& lookup);
-  // Whether the client has no open flow with a usable server, and may have a pin that only the
-  // switch knows. Any flow may, until an allocator has confirmed the pool.
-  bool NeedsSwitch(const Lookup& lookup);
+  // Opens the flow and sends its queued datagrams, or drops them if it has waited too long. Returns
+  // false instead if a throttled lookup has time for a retry, or while the flow must wait.
+  bool FinishLookup(Lookup lookup);
+  // Whether AddFlow would have to guess the flow's pin, or override it without the knowledge of
+  // other proxies. Sets `lookup.bypass_backend`, for an AddFlow that follows at once.
+  bool MustWait(Lookup& lookup);
   // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.
@@ -86,10 +88,8 @@ class Proxy {
   void PollChannel();
   void ScheduleChannelPoll();
   void RunPeriodicTasks();
-  // Schedules a scan request unless the new pin of `client` to `backend` follows the pool.
+  // Tells the other proxies, unless the new pin of `client` to `backend` follows the pool.
   void RecordNewPin(const Path& client, uint32_t backend);
-  // Makes every process with this balancer read the pins again; see services/pin_history.h.
-  void RequestPinScan(TimePoint now);
   void ReadPool();
   void SelectUsableServers();
 
@@ -104,9 +104,7 @@ class Proxy {
   asio::steady_timer channel_timer_;
   asio::steady_timer periodic_timer_;
   TimePoint next_check_time_;
-  // Shared with the callback of a request, which runs on another thread.
-  std::shared_ptr<std::atomic<bool>> needs_scan_request_ = std::make_shared<std::atomic<bool>>();
-  TimePoint next_scan_request_time_;
+  OverrideMarker override_marker_{balancer_.GetAllocation()};
   TimePoint next_report_time_;
 
   // The pool at this revision of the allocation.

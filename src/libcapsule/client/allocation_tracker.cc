@@ -115,7 +115,7 @@ void AllocationTracker::Update(const AllocationInfo& info) {
     return;
   }
   if (info.revision < info_.revision) return;
-  if (const RecordObserver observer = record_observer) observer(info);
+  if (const RecordObserver observer = record_observer) observer(route_->GetHandleHash(), info);
   // During a move the record names the source, and a redirect may be ahead of it.
   const bool keeps_redirect =
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;

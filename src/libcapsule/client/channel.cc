@@ -172,8 +172,7 @@ Completion Channel::Impl::TakeCompletion(uint32_t slot_index, size_t position) {
 
 inline bool Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
   CapsuleSlot& slot = slots_[slot_index];
-  completion.allocation_hash =
-      Completion::HashAllocationId(slot.route->LoadCredentials().allocation_id);
+  completion.allocation_hash = slot.route->GetHandleHash();
   // Checked as late as possible: a loss may have been reported since the reply was received.
   if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) && !completion.bypassed)
       [[unlikely]] {

@@ -6,7 +6,7 @@
 namespace capsule::client {
 
 // Called before the handle shows `info`, with its lock held, so it must not call a handle.
-using RecordObserver = void (*)(const AllocationInfo& info);
+using RecordObserver = void (*)(uint32_t handle_hash, const AllocationInfo& info);
 
 // A process has one observer.
 void SetRecordObserver(RecordObserver observer);

@@ -310,9 +310,12 @@ absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client
       client.AccessMemory(allocation_.GetId(), {.epoch = epoch, .snapshot = true, .clear = true},
                           {.request_id = *request_id});
   const absl::Status& status = snapshot.status();
+  // These refuse only this copy, so the result of an earlier call can still be fetched.
+  const bool is_denied = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status) ||
+                         absl::IsFailedPrecondition(status);
   // For a repeat, kUnknown means that the result has been dropped.
-  if (absl::IsUnavailable(status) ||
-      (is_repeat ? absl::IsUnauthenticated(status) : absl::IsUnknown(status))) {
+  if (absl::IsUnavailable(status) || absl::IsCancelled(status) ||
+      (is_repeat ? is_denied : absl::IsUnknown(status))) {
     const std::scoped_lock lock(unanswered_resets_->mutex);
     unanswered_resets_->requests.emplace_back(epoch, *request_id);
   }

@@ -28,7 +28,7 @@ std::optional<RoutedPacket> ParseRouteWords(std::span<const Word> words, std::st
 }
 
 PinKey MakePinKey(const Allocation& allocation, uint64_t flow) {
-  return {Completion::HashAllocationId(allocation.GetId()), allocation.GetEpoch(), HashKey(flow)};
+  return {allocation.GetHandleHash(), allocation.GetEpoch(), HashKey(flow)};
 }
 
 }  // namespace
@@ -87,7 +87,7 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   const std::scoped_lock lock(state_->mutex);
   if (state_->revision != allocation_.GetRevision()) {
     const AllocationInfo info = allocation_.GetInfo();
-    PinTracker::ApplyRecord(info);
+    PinTracker::ApplyRecord(allocation_.GetHandleHash(), info);
     state_->revision = info.revision;
     state_->metadata_version = info.spec.metadata_version;
     state_->restoring_programs = {};
@@ -111,10 +111,10 @@ std::optional<uint32_t> LoadBalancer::FindBypassBackend(uint64_t flow) const {
 
 const Program& LoadBalancer::ChooseProgramAfterBypass(uint64_t flow) const {
   const std::chrono::milliseconds idle_timeout = state_->options.idle_timeout;
-  TimePoint bypass_time = state_->last_bypass_time;
+  TimePoint bypass_time = state_->pins.last_bypass_time();
   const auto bypass_age = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - bypass_time);
   if (bypass_age > idle_timeout) {
-    state_->last_bypass_time.compare_exchange_strong(bypass_time, TimePoint());
+    state_->pins.last_bypass_time().compare_exchange_strong(bypass_time, TimePoint());
     return *program_;
   }
   const PinKey key = MakePinKey(allocation_, flow);
@@ -138,8 +138,8 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
   request.arguments = std::span(words).first(1);
   const std::optional<uint32_t> backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow);
   if (!backend) [[likely]] {
-    return state_->last_bypass_time.load() == TimePoint() ? *program_
-                                                          : ChooseProgramAfterBypass(flow);
+    return state_->pins.last_bypass_time().load() == TimePoint() ? *program_
+                                                                 : ChooseProgramAfterBypass(flow);
   }
   if (allocation_.IsSwitchAvailable()) {
     // Another process may have restored the pool and pinned the flow, which only the switch knows.
@@ -151,7 +151,7 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
   // Read before the choice, so that a concurrent change cannot be taken for confirmed.
   request.bypass_revision = allocation_.GetRevision();
   const std::optional<uint32_t> certain_backend = FindBypassBackend(flow);
-  state_->last_bypass_time = Clock::now();
+  state_->pins.last_bypass_time() = Clock::now();
   words[kRouteBackend] =
       certain_backend ? *certain_backend : FindHashedBackend(flow).value_or(*backend);
   words[kRouteState] = static_cast<Word>(PinState::kUnpinned);

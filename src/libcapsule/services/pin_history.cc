@@ -18,6 +18,7 @@ void PinHistory::ApplyRecord(const AllocationInfo& info) {
 
 void PinHistory::ApplyLayout(const AllocationInfo& info) {
   revision_ = info.revision;
+  has_switch_ = info.state != AllocationState::kLost || info.switch_address.port != 0;
   const uint32_t earlier_version = std::exchange(layout_version_, info.version);
   const std::vector<TableSpec> earlier_tables = std::exchange(tables_, info.spec.tables);
   const bool has_all_rows = std::ranges::equal(earlier_tables, tables_, std::less_equal(),
@@ -38,30 +39,41 @@ void PinHistory::ApplyPool(const AllocationInfo& info) {
   if (std::pair(info.epoch, spec.metadata_version) <= std::pair(epoch_, metadata_version_)) return;
   const uint64_t next_version = epoch_ == 0 ? 0 : metadata_version_ + 1;
   metadata_version_ = spec.metadata_version;
-  allocation_hash_ = Completion::HashAllocationId(info.id);
+  std::string metadata = spec.metadata;
+  const bool had_override_mark =
+      std::exchange(has_override_mark_, metadata.ends_with(kOverrideMark));
+  if (has_override_mark_) metadata.pop_back();
   if (std::exchange(epoch_, info.epoch) != info.epoch) {
     removed_backends_.reset();
     ResetCandidates();
   }
   // A version that this process has not received may have added or removed any backend.
   if (spec.metadata_version > next_version) {
-    InvalidatePins(allocation_hash_);
-    scanned_pins_.clear();
-    candidates_.fill(BackendSet().set());
+    DiscardKnowledge();
     assumed_pool_version_ = pool_version_ = spec.metadata_version;
-  } else if (spec.metadata_version == next_version && slots_ && spec.metadata == metadata_ &&
+  } else if (had_override_mark || has_override_mark_) {
+    DiscardKnowledge();
+  } else if (spec.metadata_version == next_version && slots_ && metadata == metadata_ &&
              spec.endpoints == endpoints_) {
     needs_second_scan_ = std::exchange(needs_scan_, true);
   }
   const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
-  if (pool && std::exchange(metadata_, spec.metadata) != spec.metadata) {
+  if (pool && std::exchange(metadata_, metadata) != metadata) {
     slots_ = AssignPoolSlots(pool->weights);
     pool_version_ = spec.metadata_version;
   }
   AddCurrentPool();
-  // An epoch that has not had a switch has no pin.
-  if (info.state == AllocationState::kLost && info.switch_address.port == 0) ResetCandidates();
+  if (!has_switch_) ResetCandidates();
   RecordRemovals(spec, pool.value_or(Pool()));
+}
+
+void PinHistory::DiscardKnowledge() {
+  InvalidatePins(allocation_hash_);
+  scanned_pins_.clear();
+  candidates_.fill(BackendSet().set());
+  ++scan_number_;
+  // The second half is for a pin that is on its way to the switch.
+  earliest_scan_time_ = Clock::now() + 2 * kOverrideLeaseDuration;
 }
 
 void PinHistory::ResetCandidates() {
@@ -113,6 +125,7 @@ std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_
   BackendSet candidates = candidates_[flow_hash >> kPoolSlotShift];
   const auto scanned = scanned_pins_.find(flow_hash);
   if (scanned != scanned_pins_.end()) candidates.set(scanned->second.backend);
+  if (has_override_mark_ && has_switch_) candidates.set();
   candidates &= backends;
   candidates.set(hashed_backend);
 
@@ -124,7 +137,7 @@ std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_
       Clock::now() < scanned->second.earliest_expiry_time) {
     backend = scanned->second.backend;
   }
-  if (!backend || !backends[*backend] || may_be_shrinking_) {
+  if (!backend || !backends[*backend] || may_be_shrinking_ || has_override_mark_) {
     return candidates.count() == 1 ? std::optional(hashed_backend) : std::nullopt;
   }
   // The flow is not idle, although the switch does not see its packets.

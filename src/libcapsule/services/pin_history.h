@@ -1,7 +1,7 @@
 // What one process can prove about the pins in a load balancer's switch, for packets that bypass
 // it. A flow can be pinned to the backend that its pool slot had in any pool of the epoch. A scan
 // of the switch (see pin_scanner.h) replaces the earlier pools by the pins that they have left.
-// A proxy that pins a flow to another backend requests a scan, by an update that changes nothing.
+// While the pool has the override mark (see stored_pool.h), a flow can be pinned to any backend.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,10 +28,15 @@ using ScannedPins = absl::flat_hash_map<Word, ScannedPin>;
 // Not thread-safe.
 class PinHistory {
  public:
+  // `allocation_hash` is that of the known pins.
+  explicit PinHistory(uint32_t allocation_hash = 0) : allocation_hash_(allocation_hash) {}
+
   // Ignores a record that is older than an applied one.
   void ApplyRecord(const AllocationInfo& info);
   // Whether a pool slot may have pins to more than one backend, or a scan has been requested.
-  bool NeedsScan() const { return needs_scan_; }
+  bool NeedsScan() const { return needs_scan_ && !has_override_mark_; }
+  // Until then a proxy may still rely on an override mark that has been removed.
+  TimePoint earliest_scan_time() const { return earliest_scan_time_; }
   // `pins` are all that the switch had during scan_number(), after the update to pool_version() had
   // completed.
   void ApplyScan(const ScannedPins& pins);
@@ -56,12 +61,14 @@ class PinHistory {
   void ApplyPool(const AllocationInfo& info);
   // A shrink evicts pins, after which their flows can be pinned to other backends.
   void ApplyLayout(const AllocationInfo& info);
+  // Until the next scan, any flow may be pinned to any backend.
+  void DiscardKnowledge();
   // Leaves the backends of the current pool as the only candidates.
   void ResetCandidates();
   void AddCurrentPool();
   void RecordRemovals(const AllocationSpec& spec, const Pool& pool);
 
-  uint32_t allocation_hash_ = 0;
+  const uint32_t allocation_hash_;
   uint32_t epoch_ = 0;
   uint64_t metadata_version_ = 0;
   uint64_t pool_version_ = 0;
@@ -73,7 +80,12 @@ class PinHistory {
   std::vector<TableSpec> tables_;
   // No pin is known to be alive meanwhile.
   bool may_be_shrinking_ = false;
+  // An epoch that has not had a switch has no pin.
+  bool has_switch_ = false;
+  bool has_override_mark_ = false;
+  TimePoint earliest_scan_time_;
   std::vector<std::string> endpoints_;
+  // Without the override mark.
   std::string metadata_;
   // Of the current pool. Absent before the first pool.
   std::optional<PoolSlots> slots_;

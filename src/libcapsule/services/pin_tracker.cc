@@ -4,7 +4,6 @@
 
 #include <map>
 #include <mutex>
-#include <ranges>
 #include <thread>
 
 #include "base/fork.h"
@@ -17,17 +16,22 @@ namespace capsule::services {
 namespace {
 
 struct TrackedBalancer {
-  // Those of the trackers, oldest first.
+  explicit TrackedBalancer(uint32_t handle_hash) : history(handle_hash) {}
+
+  // Those of the trackers.
   std::vector<const Allocation*> handles;
   PinHistory history;
   // Only the scanning thread uses it, partly without the lock.
   std::shared_ptr<PinScanner> scanner;
+  std::shared_ptr<std::atomic<TimePoint>> last_bypass_time =
+      std::make_shared<std::atomic<TimePoint>>();
 };
 
 struct TrackerTable {
   // Taken after the lock of a handle, so its holder may call only lock-free methods of one.
   ForkSafeMutex mutex;
-  std::map<AllocationId, TrackedBalancer> balancers;
+  // By Allocation::GetHandleHash.
+  std::map<uint32_t, TrackedBalancer> balancers;
   // The process that has a scanning thread, or 0.
   pid_t scanning_process_id = 0;
 };
@@ -44,29 +48,20 @@ struct ScanStep {
   bool is_pool_version_assumed = false;
 };
 
-// A handle whose Client is closed can be left with an earlier epoch or switch.
-const Allocation& ChooseScanHandle(const TrackedBalancer& balancer) {
-  for (const Allocation* handle : std::views::reverse(balancer.handles)) {
-    if (!handle->IsInherited() && handle->IsSwitchAvailable() &&
-        handle->GetEpoch() == balancer.history.epoch()) {
-      return *handle;
-    }
-  }
-  return *balancer.handles.back();
-}
-
 // Returns nothing if no history needs a scan. The scanning thread must then end.
 std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
   const std::scoped_lock lock(table.mutex);
   std::optional<std::vector<ScanStep>> steps;
   for (auto& [id, balancer] : table.balancers) {
     const PinHistory& history = balancer.history;
-    const Allocation& allocation = ChooseScanHandle(balancer);
+    const Allocation& allocation = *balancer.handles.back();
     if (!history.NeedsScan() || allocation.IsInherited()) continue;
     if (!steps) steps.emplace();
     if (balancer.scanner == nullptr) balancer.scanner = std::make_shared<PinScanner>();
     balancer.scanner->SetTarget(history.epoch(), history.pool_version(), history.scan_number());
-    if (allocation.IsSwitchAvailable() && Clock::now() >= balancer.scanner->next_read_time()) {
+    if (allocation.IsSwitchAvailable() &&
+        Clock::now() >=
+            std::max(balancer.scanner->next_read_time(), history.earliest_scan_time())) {
       steps->push_back(
           {allocation, balancer.scanner, history.scan_number(), history.IsPoolVersionAssumed()});
     }
@@ -83,7 +78,7 @@ void RunStep(TrackerTable& table, const ScanStep& step, Channel& channel) {
   }
   if (!pins) return;
   const std::scoped_lock lock(table.mutex);
-  const auto entry = table.balancers.find(step.allocation.GetId());
+  const auto entry = table.balancers.find(step.allocation.GetHandleHash());
   if (entry == table.balancers.end() || entry->second.scanner != step.scanner) return;
   PinHistory& history = entry->second.history;
   if (history.scan_number() == step.scan_number) history.ApplyScan(*pins);
@@ -126,23 +121,26 @@ PinTracker::PinTracker(Allocation allocation) : allocation_(std::move(allocation
   TrackerTable& table = GetTrackerTable();
   {
     const std::scoped_lock lock(table.mutex);
-    table.balancers[allocation_.GetId()].handles.push_back(&allocation_);
+    const uint32_t handle_hash = allocation_.GetHandleHash();
+    TrackedBalancer& balancer = table.balancers.try_emplace(handle_hash, handle_hash).first->second;
+    balancer.handles.push_back(&allocation_);
+    last_bypass_time_ = balancer.last_bypass_time;
   }
-  ApplyRecord(allocation_.GetInfo());
+  ApplyRecord(allocation_.GetHandleHash(), allocation_.GetInfo());
 }
 
 PinTracker::~PinTracker() {
   TrackerTable& table = GetTrackerTable();
   const std::scoped_lock lock(table.mutex);
-  const auto entry = table.balancers.find(allocation_.GetId());
+  const auto entry = table.balancers.find(allocation_.GetHandleHash());
   std::erase(entry->second.handles, &allocation_);
   if (entry->second.handles.empty()) table.balancers.erase(entry);
 }
 
-void PinTracker::ApplyRecord(const AllocationInfo& info) {
+void PinTracker::ApplyRecord(uint32_t handle_hash, const AllocationInfo& info) {
   TrackerTable& table = GetTrackerTable();
   const std::scoped_lock lock(table.mutex);
-  const auto entry = table.balancers.find(info.id);
+  const auto entry = table.balancers.find(handle_hash);
   if (entry == table.balancers.end()) return;
   entry->second.history.ApplyRecord(info);
   if (entry->second.history.NeedsScan()) StartScanningThread(table);
@@ -155,7 +153,7 @@ std::optional<uint32_t> PinTracker::FindBackend(Word flow_hash, uint32_t hashed_
   const uint32_t min_live_epoch = adopted_epoch + (allocation_.IsLost() ? 1 : 0);
   TrackerTable& table = GetTrackerTable();
   const std::scoped_lock lock(table.mutex);
-  const PinHistory& history = table.balancers.at(allocation_.GetId()).history;
+  const PinHistory& history = table.balancers.at(allocation_.GetHandleHash()).history;
   // A switch has reported the loss of the pins before the allocator.
   if (history.epoch() < min_live_epoch) return hashed_backend;
   return history.FindBackend(flow_hash, hashed_backend, backends, idle_timeout);
@@ -164,7 +162,7 @@ std::optional<uint32_t> PinTracker::FindBackend(Word flow_hash, uint32_t hashed_
 bool PinTracker::MayHaveBeenRemoved(uint32_t backend) const {
   TrackerTable& table = GetTrackerTable();
   const std::scoped_lock lock(table.mutex);
-  return table.balancers.at(allocation_.GetId()).history.MayHaveBeenRemoved(backend);
+  return table.balancers.at(allocation_.GetHandleHash()).history.MayHaveBeenRemoved(backend);
 }
 
 }  // namespace capsule::services

@@ -59,9 +59,6 @@ struct LoadBalancer::PoolState {
   // In this epoch the switch needs no pool from this process.
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
-  // A bypassed packet does not renew its pin in the switch. TimePoint() once the idle timeout has
-  // passed.
-  std::atomic<TimePoint> last_bypass_time;
 
   // Guards the fields below.
   ForkSafeMutex mutex;

@@ -18,6 +18,12 @@ absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool);
 // Returns nothing unless `metadata` holds a valid pool.
 std::optional<Pool> ParseStoredPool(std::string_view metadata);
 
+// A proxy pins a flow to another backend than the pool selects only while the metadata ends with
+// this override mark. ParseStoredPool ignores it, also in version 0.2.0, and EncodePool drops it.
+inline constexpr char kOverrideMark = ',';
+// For this long after the start of a read that showed the mark, a proxy may rely on it.
+inline constexpr std::chrono::milliseconds kOverrideLeaseDuration{250};
+
 // Empty if the index `backend` is unused.
 inline std::string_view GetEndpoint(const AllocationSpec& spec, uint32_t backend) {
   return backend < spec.endpoints.size() ? spec.endpoints[backend] : std::string_view();
