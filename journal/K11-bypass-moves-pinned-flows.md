@@ -31,6 +31,9 @@ The bypass within 200 ms cannot hold there together with the pins. Take two runs
 is unchanged. In the other, the first backend is drained and another process pins the flow to the second. The sender sees the same in both, and
 each backend is wrong in one. So either the sender waits, or every pool change waits for all senders.
 
+At first a waiting packet carried the plain program. `capsule bench` then saw faults when a new epoch's switch came before the confirmation and had no pool yet.
+The packet now carries the program that falls back to its hash or restores its pin; `test_packet_that_waits_for_the_allocators_restores_its_pin` covers the latter.
+
 A lease of the pool was rejected, from reading: every pool change would wait for it, changes by 0.2.0 clients would not, and idle processes
 would have to renew it. The sender would still wait once its lease had ended.
 

@@ -349,3 +349,25 @@ def test_balancers_with_the_same_id_in_two_fleets_keep_their_own_pins(monkeypatc
     check_backends_until_bypassed(balancer, allocation, expected_backends)
     other_balancer.route_many(packets)
     check_backends_until_bypassed(balancer, allocation, expected_backends)
+
+
+def test_packet_that_waits_for_the_allocators_restores_its_pin(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(20_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    first_address, second_address, _ = backends.stdout.readline().split()
+    balancer = capsule.LoadBalancer(allocation, idle_timeout=6, timeout=60)
+    balancer.set_backend(first_address)
+    assert balancer.route(0).backend == 0
+    balancer.set_backend(second_address)
+    balancer.set_backend(first_address, 0)
+    assert balancer.route(0).backend == 0
+    silence_switch(allocation)
+    assert not poll_until(lambda: balancer.route(0).backend != 0, 7)
+
+    fleet.pause("a1", "a2", "a3")
+    call = run_in_background(balancer.route, 0)
+    time.sleep(0.3)
+    clear_filter_rules()
+    check_promise(call.result().backend == 0, "the flow moved")

@@ -141,13 +141,14 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
     return state_->pins.last_bypass_time().load() == TimePoint() ? *program_
                                                                  : ChooseProgramAfterBypass(flow);
   }
-  if (allocation_.IsSwitchAvailable()) {
-    // Another process may have restored the pool and pinned the flow, which only the switch knows.
+  const auto get_fallback_program = [&]() -> const Program& {
     const std::scoped_lock lock(state_->mutex);
     const Program*& program = state_->fallback_programs[*backend];
     if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
     return *program;
-  }
+  };
+  // Another process may have restored the pool and pinned the flow, which only the switch knows.
+  if (allocation_.IsSwitchAvailable()) return get_fallback_program();
   // Read before the choice, so that a concurrent change cannot be taken for confirmed.
   request.bypass_revision = allocation_.GetRevision();
   const std::optional<uint32_t> certain_backend = FindBypassBackend(flow);
@@ -158,7 +159,9 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
   request.bypass = certain_backend ? Bypass::kAlways : Bypass::kIfLost;
   request.bypass_endpoint_index = words[kRouteBackend];
   request.bypass_words = std::span(words).subspan(kRouteBackend);
-  return *program_;
+  // The switch may return before the bypass, without the pool or after the pin has expired.
+  const Program& program = ChooseProgramAfterBypass(flow);
+  return &program == program_ ? get_fallback_program() : program;
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
