@@ -14,8 +14,9 @@ most 1 is proof. Reads from an empty table wait for that too. A successor at the
 a NAT, changes no endpoint, so `Serve` raises the version twice itself unless its predecessor has handed over.
 
 At first `Serve` waited only 0.2 s for those updates. A successor that reached no allocator in its whole life left no record.
-Now `Serve` fails unless both are acknowledged within 5 s. A successor that has served is thus always on record. A handle without a
-`Client` cannot make them; as for all of its record, its caller is responsible.
+Now `Serve` fails unless both are acknowledged within 5 s. A successor that has served is thus always on record. A handle without an open
+`Client` cannot make them, so `Serve` refuses it unless it is the first origin or follows a handover. The allocators' own
+`FAILED_PRECONDITION`, from a cell that lacks switches, was mistaken for such a handle, and now fails `Serve` too.
 
 **Rejected.** Waiting only behind a NAT: two hosts can also share an address that moves between them.
 
@@ -23,7 +24,9 @@ Now `Serve` fails unless both are acknowledged within 5 s. A successor that has 
 `tests/faults/test_cache_origin.py` fails on f9d3b18. The reproduction script and its control exit with 0.
 `test_origin_that_was_replaced_at_the_same_address_does_not_resume` fails without the updates, and its case without allocators
 fails without the wait. `test_origin_resumes_after_its_own_late_takeover_record` relied on a `Serve` without allocators. It now
-requires the wait, and then the same resumption.
+requires the wait, and then the same resumption. `CacheTest.HandleWithoutAClientServesOnlyFirstOrAfterAHandover` and the test of a
+closed client in `tests/faults/test_cache_serve.py` cover the refusal.
 
 **Cost.** An origin that loses both its lease and its epoch while the metadata changes twice must call `Serve`
-again. After a killed origin or in a later epoch, `Serve` needs a quorum of the allocators.
+again. After a killed origin or in a later epoch, `Serve` needs a quorum of the allocators, and a handle from an open `Client`.
+So does a first `Serve` after two updates of the metadata, which [looks like one after a clear](B304-clear-hides-earlier-origin.md).

@@ -172,6 +172,7 @@ class MappingStore final : public services::CacheStore {
   absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                             std::chrono::milliseconds ttl) override {
     if (!has_set_with_ttl_) return CacheStore::WriteWithTtl(key, value, ttl);
+    if (!has_get_ttl_) return absl::UnimplementedError("a ttl needs a store that has get_ttl too");
     return CallMapping([&] {
       mapping_.attr("set_with_ttl")(py::bytes(key), py::bytes(value),
                                     std::chrono::duration<double>(ttl).count());

@@ -42,6 +42,25 @@ TEST_P(CacheTest, ReplacedOriginAbortsAWriteThatItHadReceived) {
   EXPECT_EQ(store_->GetVersion("k"), 0);
 }
 
+TEST_P(CacheTest, HandleWithoutAClientServesOnlyFirstOrAfterAHandover) {
+  const auto endpoint = Endpoint::Open(kAnyLoopbackPort).value();
+  const SimulatedSwitch simulated(Cache::MakeTables(1000, GetParam()).value(),
+                                  {endpoint->GetAddress()});
+  const Allocation handle(simulated.allocation().GetInfo());
+  const auto open_origin = [&](const Allocation& allocation) {
+    return CacheOrigin::Open(allocation, *store_, 0, {}, endpoint->GetAddress());
+  };
+  ASSERT_OK_AND_ASSIGN(const auto first_origin, open_origin(handle));
+  first_origin->Close(*channel_);
+  while (channel_->GetPendingCount() > 0) channel_->Poll(seconds(5));
+  ASSERT_OK(open_origin(handle));
+
+  const absl::Status status = open_origin(handle).status();
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+  EXPECT_THAT(GetMessage(status), testing::HasSubstr("without an open Client"));
+  EXPECT_OK(open_origin(simulated.allocation()));
+}
+
 TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
   switch_.LoseContents();
   switch_.allocation().AdoptEpoch(2);
@@ -72,6 +91,37 @@ TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
   simulated.AdvanceTime(seconds(1000) + std::chrono::microseconds(1));
   EXPECT_FALSE(Read("plain", value));
   ReadUntilHit("plain", value);
+}
+
+// Calls the default GetTtl for every key but `reported_key`.
+class PartialTtlStore : public MemoryStore {
+ public:
+  explicit PartialTtlStore(std::string reported_key) : reported_key_(std::move(reported_key)) {}
+
+  std::chrono::milliseconds GetTtl(std::string_view key) override {
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
+    return key == reported_key_ ? MemoryStore::GetTtl(key) : CacheStore::GetTtl(key);
+  }
+
+ private:
+  const std::string reported_key_;
+};
+
+TEST_P(CacheTest, WriteWithATtlFailsIfTheStoreDoesNotReportIt) {
+  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<PartialTtlStore>("")));
+  for (const std::string key : {"first", "second"}) {
+    EXPECT_THAT(GetMessage(cache_.Put(*channel_, key, "v", seconds(1000))),
+                testing::HasSubstr("overrides GetTtl"));
+  }
+  ReadUntilHit("second", std::nullopt);
+  for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("first", "v"));
+}
+
+TEST_P(CacheTest, StoreMayCallTheDefaultGetTtlForKeysThatDoNotExpire) {
+  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<PartialTtlStore>("k")));
+  ReadUntilHit("other", std::nullopt);
+  ASSERT_OK(cache_.Put(*channel_, "k", "v", seconds(1000)));
+  ReadUntilHit("k", "v");
 }
 
 TEST_P(CacheTest, ReadsButNoWritesSucceedWhileTheSwitchIsSilentOrLost) {

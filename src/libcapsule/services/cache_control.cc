@@ -51,32 +51,41 @@ bool IsInterfaceIp(uint32_t ip) {
   return is_found;
 }
 
+struct UpdateResult {
+  absl::Status status;
+  // The handle has no open Client. The allocators use the same code in a cell that lacks switches.
+  bool lacks_client = false;
+};
+
 // Raises metadata_version by 1, unless another update comes first. The update may still take effect
 // after `deadline`.
-absl::Status RaiseMetadataVersion(const Allocation& allocation, TimePoint deadline,
+UpdateResult RaiseMetadataVersion(const Allocation& allocation, TimePoint deadline,
                                   const std::shared_ptr<OwnVersions>& own_versions) {
   const AllocationSpec spec = allocation.GetInfo().spec;
-  const auto promise = std::make_shared<std::promise<absl::Status>>();
-  std::future<absl::Status> result = promise->get_future();
+  const auto promise = std::make_shared<std::promise<UpdateResult>>();
+  std::future<UpdateResult> result = promise->get_future();
   allocation.RequestUpdate(
       {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
-      [promise, own_versions, version = spec.metadata_version + 1](absl::Status status) {
+      [promise, own_versions, version = spec.metadata_version + 1,
+       caller_id = std::this_thread::get_id()](const absl::Status& status) {
         if (status.ok()) own_versions->AddVersion(version);
-        promise->set_value(std::move(status));
+        // An answer of the allocators arrives on the thread of the Client.
+        const bool is_local = std::this_thread::get_id() == caller_id;
+        promise->set_value({status, is_local && absl::IsFailedPrecondition(status)});
       });
   if (result.wait_until(deadline) == std::future_status::ready) return result.get();
-  return absl::UnavailableError("no allocator has answered");
+  return {absl::UnavailableError("no allocator has answered")};
 }
 
 // The switch's record of a takeover is lost with its epoch, and the endpoints need not have
 // changed. An origin without a lease does not resume after two updates; see TrackFirstEndpoint.
-absl::Status RecordTakeoverAtAllocator(const Allocation& allocation,
-                                       const std::shared_ptr<OwnVersions>& own_versions) {
+// Returns false if the handle has no Client.
+absl::StatusOr<bool> RecordTakeoverAtAllocator(const Allocation& allocation,
+                                               const std::shared_ptr<OwnVersions>& own_versions) {
   const TimePoint deadline = Clock::now() + kCacheControlTimeout;
   for (uint32_t update_count = 0; update_count < kTakeoverUpdateCount;) {
-    const absl::Status status = RaiseMetadataVersion(allocation, deadline, own_versions);
-    // The handle has no Client, so its caller maintains the record.
-    if (absl::IsFailedPrecondition(status)) break;
+    const auto [status, lacks_client] = RaiseMetadataVersion(allocation, deadline, own_versions);
+    if (lacks_client) return false;
     const bool can_retry = absl::IsAborted(status) || absl::IsUnavailable(status);
     if (status.ok()) {
       ++update_count;
@@ -89,7 +98,7 @@ absl::Status RecordTakeoverAtAllocator(const Allocation& allocation,
                        FormatAllocationId(allocation.GetId()), GetMessage(status));
     }
   }
-  return absl::OkStatus();
+  return true;
 }
 
 // The steps of TakeOverCache.
@@ -107,9 +116,11 @@ class TakeoverRun {
   absl::StatusOr<Takeover> Run() {
     CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
     const bool seems_new = predecessor == 0 && result_.epoch == 1;
+    bool is_recorded = false;
     if (seems_new) {
       // A clear empties the table too, so the first origin leaves a record for its successors.
-      CAPSULE_RETURN_IF_ERROR(RecordTakeoverAtAllocator(allocation_, result_.own_versions));
+      CAPSULE_ASSIGN_OR_RETURN(is_recorded,
+                               RecordTakeoverAtAllocator(allocation_, result_.own_versions));
       const uint64_t version = allocation_.GetInfo().spec.metadata_version;
       is_first_origin_ =
           result_.own_versions->CountForeignVersions(0, version) < kTakeoverUpdateCount;
@@ -117,8 +128,8 @@ class TakeoverRun {
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      if (!seems_new && (words_[kHolderIndex] & kReleasedBit) == 0) {
-        CAPSULE_RETURN_IF_ERROR(RecordTakeoverAtAllocator(allocation_, result_.own_versions));
+      if (!is_recorded && (words_[kHolderIndex] & kReleasedBit) == 0) {
+        CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
       }
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
@@ -140,6 +151,17 @@ class TakeoverRun {
   }
 
  private:
+  absl::Status RequireTakeoverRecord() const {
+    CAPSULE_ASSIGN_OR_RETURN(const bool is_recorded,
+                             RecordTakeoverAtAllocator(allocation_, result_.own_versions));
+    if (is_recorded) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "allocation {} may have an earlier origin that has not handed over, and a "
+                     "handle without an open Client cannot fence it at the allocators; serve a "
+                     "handle from Client::OpenAllocation",
+                     FormatAllocationId(allocation_.GetId()));
+  }
+
   // OK, after a delay, if the capsule of the failed `completion` is to be sent again.
   static absl::Status WaitForRetry(const Completion& completion, TimePoint deadline) {
     if (completion.outcome == Outcome::kFaulted || completion.outcome >= Outcome::kRejected ||

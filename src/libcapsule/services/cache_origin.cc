@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/status.h"
+#include "services/cache_expiry.h"
 #include "services/cache_operations.h"
 #include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
@@ -188,7 +189,7 @@ class alignas(64) CacheOrigin::Impl {
   // the store's item, however long the fill takes.
   Counter Fill(Channel& channel, const CacheKey& key, std::string_view key_text, Word lease,
                Word time_us, std::optional<std::string_view> value) {
-    const std::chrono::microseconds lifetime = std::clamp(store_.GetTtl(key_text), {}, max_age_);
+    const std::chrono::microseconds lifetime = std::clamp(expiry_.GetTtl(key_text), {}, max_age_);
     if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
     const Word deadline = ownership_.generation() + time_us + lifetime.count();
     const uint32_t placement =
@@ -337,7 +338,7 @@ class alignas(64) CacheOrigin::Impl {
     std::optional<std::string_view> value;
     if (write.has_value) value = write.value;
     write.status = value && write.ttl.count() > 0
-                       ? store_.WriteWithTtl(write.key_text, *value, write.ttl)
+                       ? expiry_.WriteWithTtl(write.key_text, *value, write.ttl)
                        : store_.Write(write.key_text, value);
     if (!write.status.ok()) return ownership_.RecordFailedWrite(write.key.hash);
     ++counters_.applied_writes;
@@ -395,6 +396,7 @@ class alignas(64) CacheOrigin::Impl {
   // Operations that wait for a slot or for the channel.
   std::deque<uint32_t> waiting_indexes_;
   ValueDigests value_digests_;
+  StoreExpiry expiry_{store_};
   bool is_store_fenced_ = false;
 };
 

@@ -1,12 +1,45 @@
-// CacheStore and MemoryStore.
+// CacheStore, MemoryStore and StoreExpiry.
 #include <typeinfo>
 
+#include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
+#include "services/cache_expiry.h"
 
 namespace capsule::services {
+namespace {
 
-std::chrono::milliseconds CacheStore::GetTtl(std::string_view /*key*/) { return kMaxCacheAge; }
+thread_local bool has_called_default_get_ttl = false;
+
+}  // namespace
+
+absl::Status StoreExpiry::WriteWithTtl(std::string_view key, std::string_view value,
+                                       std::chrono::milliseconds ttl) {
+  if (!uncacheable_key_) {
+    CAPSULE_RETURN_IF_ERROR(store_.WriteWithTtl(key, value, ttl));
+    if (!has_get_ttl_) CAPSULE_RETURN_IF_ERROR(ProbeGetTtl(key));
+    if (!uncacheable_key_) return absl::OkStatus();
+  }
+  return absl::UnimplementedError("a ttl needs a store that overrides GetTtl too");
+}
+
+absl::Status StoreExpiry::ProbeGetTtl(std::string_view key) {
+  CAPSULE_ASSIGN_OR_RETURN(std::optional<std::string_view> value, store_.Read(key));
+  if (!value) return absl::OkStatus();
+  has_called_default_get_ttl = false;
+  store_.GetTtl(key);
+  has_get_ttl_ = !has_called_default_get_ttl;
+  if (has_get_ttl_) return absl::OkStatus();
+  // The key may have expired between the two calls.
+  CAPSULE_ASSIGN_OR_RETURN(value, store_.Read(key));
+  if (value) uncacheable_key_ = key;
+  return absl::OkStatus();
+}
+
+std::chrono::milliseconds CacheStore::GetTtl(std::string_view /*key*/) {
+  has_called_default_get_ttl = true;
+  return kMaxCacheAge;
+}
 
 absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view /*value*/,
                                       std::chrono::milliseconds /*ttl*/) {
