@@ -129,9 +129,6 @@ inline constexpr std::chrono::milliseconds kSettingsReadInterval{500};
 // A replaced front end sends nothing new. So a connection that has been active for this long in
 // total belongs to another program, such as a monitor.
 inline constexpr std::chrono::minutes kMaxSuspectActiveTime{2};
-// Linux retransmits for up to 1,045 s at the default tcp_retries2, and a segment lives for 2
-// minutes.
-inline constexpr std::chrono::minutes kMaxLateWriteDelay{20};
 
 // ---- Item cache ----
 

@@ -29,6 +29,15 @@ void Coherence::ScheduleFlush(TimePoint now, TimePoint start, TimePoint end) {
   flush_end_ = std::max(end, flush_end_.load());
 }
 
+// A fill that a cancelled flush should have limited has a generation that is discarded first.
+void Coherence::ReplaceFlush(TimePoint start, TimePoint end) {
+  const std::scoped_lock lock(mutex_);
+  BeginFlush();
+  flush_start_ = start;
+  flush_end_ = end;
+  EndFlush();
+}
+
 std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
   const uint32_t generation = GetGeneration(key_hash);
   if (stripes_[key_hash % kStripeCount].write_count != 0 || flush_count_ != 0 ||

@@ -32,6 +32,9 @@ class Coherence {
 
   // The origin may drop every item between `start` and `end`. This limits later fills only.
   void ScheduleFlush(TimePoint now, TimePoint start, TimePoint end);
+  // The same for a flush that has cancelled every earlier one. Also discards the cache, whose items
+  // have deadlines from before this flush was known.
+  void ReplaceFlush(TimePoint start, TimePoint end);
   // An item whose origin read started after `read_time` must not be served from the result on.
   TimePoint GetDeadline(TimePoint read_time) const {
     return read_time < flush_end_.load() ? flush_start_.load() : TimePoint::max();
@@ -69,7 +72,7 @@ class Coherence {
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> flush_count_ = 0;
   std::atomic<TimePoint> suspension_deadline_;
-  // Serializes ScheduleFlush. The interval covers every scheduled flush that has not ended.
+  // Serializes changes of the interval, which covers every estimate of the pending flush.
   std::mutex mutex_;
   std::atomic<TimePoint> flush_start_;
   std::atomic<TimePoint> flush_end_;

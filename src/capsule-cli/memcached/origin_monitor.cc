@@ -78,14 +78,14 @@ absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
       addresses.push_back(fmt::format("{:?}", address));
     } else {
       suspects_[address] = {.state = connection.state,
-                            .write_deadline = earlier_suspects[address].write_deadline};
+                            .may_hold_write = earlier_suspects[address].may_hold_write};
     }
   }
-  SetWriteDeadlines(connections);
+  FindPossibleWriters(connections);
   return addresses;
 }
 
-void OriginMonitor::SetWriteDeadlines(const Connections& connections) {
+void OriginMonitor::FindPossibleWriters(const Connections& connections) {
   absl::erase_if(own_mark_addresses_,
                  [&](const std::string& address) { return !connections.contains(address); });
   for (const auto& [mark_address, mark] : connections) {
@@ -93,11 +93,8 @@ void OriginMonitor::SetWriteDeadlines(const Connections& connections) {
       continue;
     }
     const std::string host_prefix = mark_address.substr(0, mark_address.rfind(':') + 1);
-    const TimePoint deadline = check_time_ + kMaxLateWriteDelay - mark.idle_time;
     for (auto& [address, suspect] : suspects_) {
-      if (address.starts_with(host_prefix) && address != mark_address) {
-        suspect.write_deadline = std::max(suspect.write_deadline, deadline);
-      }
+      suspect.may_hold_write |= address.starts_with(host_prefix) && address != mark_address;
     }
   }
 }
@@ -145,9 +142,7 @@ absl::Status OriginMonitor::CheckSuspects() {
     const auto listed = connections.find(address);
     // A connection may have executed its last commands just before it ended.
     const bool has_ended = listed == connections.end() || own_addresses_.contains(address);
-    if (!has_ended && now < suspect.write_deadline) {
-      coherence_.SuspendFills(now + kLockLeaseDuration);
-    }
+    if (!has_ended && suspect.may_hold_write) coherence_.SuspendFills(now + kLockLeaseDuration);
     // The end of a data block changes the state, but not the idle time.
     if (!has_ended && std::exchange(suspect.state, listed->second.state) == listed->second.state &&
         listed->second.idle_time > interval + kOriginClockError) {
@@ -174,10 +169,14 @@ absl::Status OriginMonitor::ReadSettings() {
   const int64_t flush_time_s = ParseStat(settings["oldest"]);
   const std::chrono::seconds delay(flush_time_s - ParseStat(stats["uptime"]) - kUptimeOffsetS);
   if (delay.count() <= 0) return absl::OkStatus();
-  coherence_.ScheduleFlush(now, check_time_ + delay - kOriginClockError,
-                           now + delay + kSuspensionMargin);
-  // Cached items have deadlines from before this flush was known.
-  if (std::exchange(flush_time_s_, flush_time_s) != flush_time_s) coherence_.SuspendFills(now);
+  const TimePoint start = check_time_ + delay - kOriginClockError;
+  const TimePoint end = now + delay + kSuspensionMargin;
+  // memcached keeps only the time of the latest flush_all.
+  if (std::exchange(flush_time_s_, flush_time_s) == flush_time_s) {
+    coherence_.ScheduleFlush(now, start, end);
+  } else {
+    coherence_.ReplaceFlush(start, end);
+  }
   return absl::OkStatus();
 }
 

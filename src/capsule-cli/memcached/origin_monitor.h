@@ -70,12 +70,13 @@ class OriginMonitor {
     // As of the last check.
     std::string state;
     Duration active_time{};
-    // Until then it may deliver a write of a front end that did not release the lock.
-    TimePoint write_deadline{};
+    // It may deliver a write of a front end that did not release the lock. No time bounds that,
+    // because the process or its host may be paused.
+    bool may_hold_write = false;
   };
 
-  // Sets the write_deadline of each suspect from a host that has left an expired mark.
-  void SetWriteDeadlines(const Connections& connections);
+  // Sets may_hold_write for each suspect from a host that has left an expired mark.
+  void FindPossibleWriters(const Connections& connections);
 
   // Each of these receives the replies to requests that have been sent.
   absl::StatusOr<Stats> ReadStats();
