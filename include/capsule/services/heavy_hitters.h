@@ -45,8 +45,8 @@ class HeavyHitterReport {
   static absl::StatusOr<HeavyHitterReport> FromSnapshot(MemorySnapshot snapshot);
 
   // At most `limit` keys, highest estimate first. Of the keys that share a row of the top-key
-  // table, only the two whose Add returned the highest estimates are listed, or one if there is
-  // no table "runner_up".
+  // table, or shared one since the last reset, only the two whose Add returned the highest
+  // estimates are certain to be listed, or one if there is no table "runner_up".
   std::vector<HeavyHitter> GetTopKeys(size_t limit) const;
   // A key with a higher count is in GetTopKeys(SIZE_MAX), unless a shrink has evicted it.
   uint64_t GetOmittedCountBound() const;
