@@ -14,5 +14,5 @@ Found by the independent reader who listed the promises. The four that say "the 
 | What tenants can do during a halt | The store's page now says what the control API's does |
 | Monitoring on loopback needs no password | The summary was corrected. A password there would break every scraper that follows the released manual |
 | One sender's datagrams can run in either order | The summary was corrected. The network can reorder them too, so no sender could rely on the order of arrival |
-| Flows keep their backend, and the cache serves no expired value, with exceptions | Fixed with K10 and K11, except for K11's known issue |
+| Flows keep their backend, and the cache serves no expired value, with exceptions | Fixed with K10 and K11 |
 | Results are kept for 12 s, but only up to 32 MiB | About 6,500 of one tenant's longest results displaced another's, whose repeat then got `UNKNOWN`. Refusing changes at the limit would let that tenant stop the others. The leader now copies a recent result to the newest page before the limit drops it, if its caller holds at most an equal share of 16 MiB. A caller beyond that can still lose its own, as the expected failure `KnownIssueTest.ATenantsOwnResultsDisplaceNoRecentOne` shows. `ChangeTest.AnotherTenantsResultsDisplaceNoRecentOne` fails without the fix |

@@ -332,19 +332,22 @@ def test_new_flows_bypass_again_after_a_server_has_recovered(monkeypatch):
     check_promise(poll_until(serves_new_flows_in_silence, 60), "new flows kept waiting")
 
 
-def test_proxy_does_not_override_a_pin_to_a_server_that_it_has_not_heard_of():
+@pytest.mark.parametrize("reuses_index", [False, True])
+def test_proxy_does_not_override_a_pin_to_a_server_that_it_has_not_heard_of(reuses_index):
     servers = start_servers()
-    balancer = create_balancer(servers[:1])
+    balancer = create_balancer([servers[0], servers[2]] if reuses_index else servers[:1])
     balancer.start_proxy()
     start_isolatable_proxy(balancer)
     isolate_proxy(balancer, keeps_switch=True)
+    if reuses_index:
+        balancer.change_server("remove", servers[2])
     balancer.change_server("add", servers[1])
     balancer.change_server("drain", servers[0])
     clients = create_clients(30)
     wait_until(lambda: set(query_servers(clients)) == {"B"})
 
     names = set(query_servers(clients, ("127.0.0.1", SECOND_PORT)))
-    check_promise("A" not in names, "the second proxy guessed a server")
+    check_promise(names <= {"B", None}, f"the second proxy chose {names}")
     run_shell("nft delete table ip proxy")
     wait_until(lambda: None not in query_servers(clients, ("127.0.0.1", SECOND_PORT)))
     check_second_proxy_agrees(clients, ["B"] * len(clients))

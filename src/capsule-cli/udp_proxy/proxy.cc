@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
+#include "services/load_balancer_layout.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"
 
@@ -114,8 +115,10 @@ bool Proxy::FinishLookup(Lookup lookup) {
 bool Proxy::MustWait(Lookup& lookup) {
   const Allocation& allocation = balancer_.GetAllocation();
   ReadPool();
-  // The switch may have named a server that this proxy has yet to learn of.
-  if (lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0 &&
+  // The switch may have named a server that this proxy has yet to learn of, even by a known index.
+  if (lookup.backend &&
+      (lookup.pool_word >= services::GetPoolGeneration(metadata_version_ + 1) ||
+       std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0) &&
       !allocation.ConfirmRecord(lookup.reply_time)) {
     return true;
   }
@@ -250,6 +253,9 @@ void Proxy::PollChannel() {
       lookup.epoch = completion.epoch;
       lookup.was_pinned = reply->state == services::PinState::kPinned;
       lookup.reply_time = Clock::now();
+      if (completion.results.size() == services::kLookupResultCount) {
+        lookup.pool_word = completion.results.back();
+      }
       // For a flow that is not open, the switch's pool has chosen.
       if (reply->state == services::PinState::kNew && flows_.FindFlow(lookup.client) != nullptr) {
         RecordNewPin(lookup.client, reply->backend);
@@ -322,9 +328,10 @@ void Proxy::RunPeriodicTasks() {
 void Proxy::ReadPool() {
   const uint64_t revision = balancer_.GetAllocation().GetRevision();
   if (std::exchange(revision_, revision) == revision) return;
+  const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
+  metadata_version_ = spec.metadata_version;
   std::vector<Backend> backends = balancer_.ListBackends();
-  if (const auto pool =
-          services::ParseStoredPool(balancer_.GetAllocation().GetInfo().spec.metadata)) {
+  if (const auto pool = services::ParseStoredPool(spec.metadata)) {
     pool_slots_ = services::AssignPoolSlots(pool->weights);
   }
   // A datagram to the proxy's own address would loop.

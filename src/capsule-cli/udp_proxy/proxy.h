@@ -42,6 +42,7 @@ class Proxy {
     // From the switch's reply.
     std::optional<uint32_t> backend{};
     TimePoint reply_time{};
+    Word pool_word = 0;
     uint32_t epoch = 0;
     bool was_pinned = false;
     bool was_throttled = false;
@@ -109,6 +110,7 @@ class Proxy {
 
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
+  uint64_t metadata_version_ = 0;
   std::vector<services::Backend> backends_;
   // As in the switch, regardless of health.
   services::PoolSlots pool_slots_{};

@@ -193,16 +193,18 @@ bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) c
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completion) {
+  const std::span<const Word> words =
+      completion.outcome == Outcome::kReplied && completion.results.size() == kLookupResultCount
+          ? completion.results.first(kRouteWordCount)
+          : completion.results;
   if (completion.outcome == Outcome::kFaulted ||
-      (completion.results.size() == kRouteWordCount &&
-       completion.results[kRouteBackend] == UINT64_MAX)) {
+      (words.size() == kRouteWordCount && words[kRouteBackend] == UINT64_MAX)) {
     return absl::FailedPreconditionError(
         "the switch has no pool, or the flow's backend is not an endpoint; call SetPool, with each "
         "unused index in removed_backends");
   }
   if (!completion.IsOk()) return ToStatus(completion);
-  const std::optional<RoutedPacket> packet =
-      ParseRouteWords(completion.results, completion.payload);
+  const std::optional<RoutedPacket> packet = ParseRouteWords(words, completion.payload);
   if (!packet) return absl::InternalError("the reply is not from LoadBalancer::Reply");
   if (completion.outcome == Outcome::kEndpointReplied && !completion.bypassed) {
     RecordPin({completion.allocation_hash, completion.epoch, completion.results[kRouteFlowHash]},

@@ -140,9 +140,12 @@ const Program& GetRestoringProgram(std::chrono::microseconds idle_timeout, uint3
 }
 
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout) {
-  return GetRouteProgram({.lifetime_us = std::to_string(idle_timeout.count()),
-                          .results = "flow_copy, backend, state",
-                          .prologue = "mov flow_copy, flow"});
+  return GetRouteProgram(
+      {.lifetime_us = std::to_string(idle_timeout.count()),
+       .results = "flow_copy, backend, state, pool_word",
+       .prologue = "mov flow_copy, flow",
+       .choose =
+           fmt::format("read pool_word, pool[slot]\nand choice, pool_word, {}", kPoolBackendMask)});
 }
 
 const Program& GetPinProgram() {

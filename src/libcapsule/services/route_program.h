@@ -17,11 +17,13 @@ inline constexpr int kSecondHashShift = 22;
 const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
                                  std::optional<uint32_t> fallback_backend = std::nullopt);
 // Replies with the words that a backend would return.
+// The last result is the flow's word of the pool, which has the pool's generation.
+inline constexpr size_t kLookupResultCount = 4;
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
 // Replaces the flow's backend. The further arguments are the new backend and the pin's lifetime in
 // microseconds.
 const Program& GetPinProgram();
-// Has the arguments of GetPinProgram and the reply of GetLookupProgram. Keeps an existing pin.
+// Has the arguments of GetPinProgram, and replies as a backend would. Keeps an existing pin.
 const Program& GetPinIfAbsentProgram();
 
 // GetForwardProgram, but a flow without a pin gets `backend`. That does not apply if the switch has
