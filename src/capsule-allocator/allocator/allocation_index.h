@@ -36,7 +36,8 @@ class AllocationIndex {
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
-    // These three are for a tenant only.
+    // These four are for a tenant only. Imports and the targets of growths are not billed.
+    uint64_t billed_word_count = 0;
     uint64_t spec_byte_count = 0;
     uint64_t requested_word_count = 0;
     uint64_t max_export_sequence = 0;

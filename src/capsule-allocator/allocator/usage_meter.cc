@@ -156,7 +156,7 @@ void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
   const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
   totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
   totals.accrual_time = context_.now;
-  const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).word_count;
+  const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
   if (std::exchange(totals.word_count, word_count) == word_count) return;
   proto::UsagePage page;
   proto::TenantUsage& usage = *page.add_entries()->mutable_usage();
