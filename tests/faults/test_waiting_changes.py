@@ -35,7 +35,6 @@ def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_is_listed():
     check_promise(result.ok, f"the list got {result}")
 
 
-@known_bug("B284")
 def test_failed_move_between_cells_bills_the_allocation_once():
     fleet = start_fleet(6, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme"))
