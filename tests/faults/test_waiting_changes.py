@@ -2,11 +2,10 @@
 
 import time
 
-from harness import check_promise, known_bug, poll_until, start_fleet
+from harness import check_promise, known_bug, make_request_id, poll_until, start_fleet, wait_until
 from harness.control_api import make_spec
 
 
-@known_bug("B281")
 def test_queued_create_ends_at_its_timeout_in_a_cell_without_a_quorum():
     fleet = start_fleet(3)
     api = fleet.connect_api()
@@ -18,6 +17,31 @@ def test_queued_create_ends_at_its_timeout_in_a_cell_without_a_quorum():
     create = api.start_call("CreateAllocation", spec=make_spec(40000, 20), queue_timeout_ms=1000)
 
     check_promise(poll_until(create.is_done, 3), "the create outlasted queue_timeout_ms by 2 s")
+    assert create.wait_for_result().code == "RESOURCE_EXHAUSTED"
+
+
+def test_growth_that_times_out_in_a_cell_without_a_quorum_does_not_run_later():
+    fleet = start_fleet(3)
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=0).id
+    fleet.partition(["s2", "s3"])
+    time.sleep(4)
+    growth = {
+        "request_id": make_request_id(),
+        "allocation_id": allocation_id,
+        "row_counts": [256],
+        "queue_timeout_ms": 1000,
+    }
+
+    start_time = time.monotonic()
+    result = api.try_call("ResizeAllocation", timeout_s=3, **growth)
+
+    check_promise(result.code == "RESOURCE_EXHAUSTED", f"the growth got {result}")
+    assert time.monotonic() - start_time >= 0.99
+    fleet.heal_partitions()
+    wait_until(lambda: api.try_call("CreateAllocation", spec=make_spec()).ok)
+    assert api.try_call("ResizeAllocation", **growth) == result
+    assert api.get_allocation(allocation_id).spec.tables[0].row_count == 128
 
 
 @known_bug("B283", is_deterministic=False)

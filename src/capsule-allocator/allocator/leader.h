@@ -69,9 +69,9 @@ class Leader {
   void StartChange(RequestIdentity identity, proto::CellRequest request);
   // The cell is active, but could not acknowledge a change.
   bool LacksQuorum() const { return IsActive() && !barrier_.CanReachQuorum(); }
-  // An error if `request` must not begin for that reason. UNAVAILABLE while the loss may be brief.
-  absl::Status CheckQuorum(const RequestIdentity& identity,
-                           const proto::CellRequest& request) const;
+  // An error if `request` must not begin for that reason. UNAVAILABLE while the loss may be brief,
+  // or until the request's queue timeout, which this starts.
+  absl::Status CheckQuorum(const RequestIdentity& identity, const proto::CellRequest& request);
   absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell(const proto::CellRequest& request);
 

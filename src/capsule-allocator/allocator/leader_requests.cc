@@ -1,4 +1,5 @@
 // The part of Leader that answers requests or passes them on.
+#include <algorithm>
 #include <utility>
 
 #include "allocator/leader.h"
@@ -149,7 +150,7 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
   }
 }
 
-absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request& request) const {
+absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request& request) {
   if (!LacksQuorum() || IsForcedRemoval(request)) return absl::OkStatus();
   if (IsRemoval(request)) {
     // VoterSet::Retire holds back the removal of a voter.
@@ -161,15 +162,20 @@ absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request&
     if (!record.ok() || !IsOwned(**record) || !(*record)->has_primary()) return absl::OkStatus();
   }
   const Duration duration = barrier_.GetQuorumLossDuration();
+  const Duration refusal_delay = request.has_create() ? kCreateRefusalDelay : kChangeRefusalDelay;
+  const Duration queue_timeout = GetQueueTimeout(request);
   absl::StatusCode code = absl::StatusCode::kUnavailable;
-  if (!request.has_fallback() &&
-      (request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0)) {
-    // The replica repeats it for as long as the caller wants to wait.
-    return {code, barrier_.DescribeQuorumLoss()};
-  }
-  if (request.has_create() && (request.has_fallback() || duration >= kCreateRefusalDelay)) {
+  if (!request.has_fallback() && queue_timeout > Duration::zero()) {
+    // The replica repeats it until then. It waits at least as long as one without a queue timeout.
+    requests_.StoreQueueDeadline(identity,
+                                 context_.now + std::max(queue_timeout, refusal_delay - duration));
+    if (requests_.FindQueueDeadline(identity.key) <= context_.now) {
+      return MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
+                       barrier_.DescribeQuorumLoss());
+    }
+  } else if (request.has_create() && (request.has_fallback() || duration >= refusal_delay)) {
     code = absl::StatusCode::kResourceExhausted;
-  } else if (duration >= kChangeRefusalDelay && !IsRemoval(request)) {
+  } else if (duration >= refusal_delay && !IsRemoval(request)) {
     code = absl::StatusCode::kFailedPrecondition;
   }
   return {code, barrier_.DescribeQuorumLoss()};

@@ -8,14 +8,11 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
-namespace {
 
 Duration GetQueueTimeout(const proto::CellRequest& request) {
   return std::chrono::milliseconds(request.has_create() ? request.create().queue_timeout_ms()
                                                         : request.resize().queue_timeout_ms());
 }
-
-}  // namespace
 
 Scheduler::Scheduler(Context& context, Ledger& ledger, CellState& state, RequestLog& requests)
     : context_(context),

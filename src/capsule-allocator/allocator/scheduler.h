@@ -17,6 +17,9 @@
 
 namespace capsule::allocator {
 
+// Zero unless `request` is a create or resize with `queue_timeout_ms`.
+Duration GetQueueTimeout(const proto::CellRequest& request);
+
 class Scheduler {
  public:
   Scheduler(Context& context, Ledger& ledger, CellState& state, RequestLog& requests);
