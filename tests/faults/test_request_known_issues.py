@@ -5,7 +5,6 @@ import re
 from harness import (
     check_promise,
     known_bug,
-    make_request_id,
     make_spec,
     poll_until,
     start_fleet,
@@ -45,31 +44,6 @@ def test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once(
 
     result = create.wait_for_result()
     check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
-    assert result.ok
-
-
-@known_bug("B221")
-def test_queued_growth_follows_an_allocation_that_moves_between_a_failover_and_the_retry():
-    fleet = start_fleet(2, cell_count=2)
-    leader, other_leader = fleet.wait_for_distinct_leaders()
-    api = fleet.connect_api(other_leader)
-    fillers = [api.create_allocation(40_000, 20, rack=rack) for rack in range(2)]
-    fields = {"allocation_id": api.create_allocation(128, 20).id}
-    api.call("MoveAllocation", switch_id=1, **fields)
-    growth = {"request_id": make_request_id(), "row_counts": [40_000], "queue_timeout_ms": 60_000}
-    call = fleet.connect_api(leader).start_call("ResizeAllocation", **growth, **fields)
-    wait_until(lambda: api.count_queued_requests() == 1)
-    # Only 256 results move with an allocation.
-    for _ in range(300):
-        api.call("UpdateAllocation", metadata=b"pool", **fields)
-
-    fleet.kill(leader)
-    assert call.wait_for_result().code == "UNAVAILABLE"
-    wait_until(lambda: api.try_call("MoveAllocation", switch_id=2, **fields).ok)
-    api.call("DeleteAllocation", allocation_id=fillers[1].id)
-
-    result = api.try_call("ResizeAllocation", **growth, **fields)
-    check_promise(result.code != "UNKNOWN", f"the growth has never run, but got {result}")
     assert result.ok
 
 

@@ -165,3 +165,27 @@ def test_queued_growth_follows_an_allocation_with_many_later_results():
     move_after_updates(1)
     assert tenant.try_call("ResizeAllocation", **growth, **fields).code in ("OK", "UNKNOWN")
     assert tenant.get_allocation(fields["allocation_id"]).spec.tables[0].row_count == 128
+
+
+def test_queued_growth_follows_an_allocation_that_moves_between_a_failover_and_the_retry():
+    fleet = start_fleet(2, cell_count=2)
+    leader, other_leader = fleet.wait_for_distinct_leaders()
+    api = fleet.connect_api(other_leader)
+    fillers = [api.create_allocation(40_000, 20, rack=rack) for rack in range(2)]
+    fields = {"allocation_id": api.create_allocation(128, 20).id}
+    api.call("MoveAllocation", switch_id=1, **fields)
+    growth = {"request_id": make_request_id(), "row_counts": [40_000], "queue_timeout_ms": 60_000}
+    call = fleet.connect_api(leader).start_call("ResizeAllocation", **growth, **fields)
+    wait_until(lambda: api.count_queued_requests() == 1)
+    # Only 256 results move with an allocation.
+    for _ in range(300):
+        api.call("UpdateAllocation", metadata=b"pool", **fields)
+
+    fleet.kill(leader)
+    assert call.wait_for_result().code == "UNAVAILABLE"
+    wait_until(lambda: api.try_call("MoveAllocation", switch_id=2, **fields).ok)
+    api.call("DeleteAllocation", allocation_id=fillers[1].id)
+
+    result = api.try_call("ResizeAllocation", **growth, **fields)
+    check_promise(result.code != "UNKNOWN", f"the growth has never run, but got {result}")
+    assert result.ok

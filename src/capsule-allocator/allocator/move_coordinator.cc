@@ -259,13 +259,14 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
   RevokePrimary(record, false);
   record.set_version(record.move().version());
   if (record.move().has_peer_cell()) {
+    const Record owned = record;
     record.set_ownership(Record::OWNERSHIP_EXPORTED);
     record.set_forwarding_cell(record.move().peer_cell());
     record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
     *record.mutable_spec()->mutable_tables() = record.move().tables();
-    state_.StoreAllocation(record);
+    state_.StoreAllocation(std::move(record));
     // After the record: without that, a later leader could still run those requests.
-    return requests_.StorePendingRequests(record);
+    return requests_.StorePendingRequests(owned);
   }
   *record.mutable_primary() = record.move().destination();
   *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();

@@ -18,7 +18,11 @@ namespace {
 // to its own, so the requests that it concerns are refused from then on.
 std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitted/", id); }
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
-std::string MakeQueueDeadlineKey(const std::string& key) { return absl::StrCat("queued/", key); }
+
+constexpr std::string_view kQueuedPrefix = "queued/";
+std::string MakeQueueDeadlineKey(const std::string& key) {
+  return std::string(kQueuedPrefix) + key;
+}
 
 constexpr std::string_view kPendingPrefix = "pending/";
 std::string MakePendingKey(const std::string& key) { return std::string(kPendingPrefix) + key; }
@@ -115,9 +119,7 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   const auto running = in_progress_.find(identity.key);
   if (!result && running == in_progress_.end()) {
     const bool is_decided_here = !IsInAnotherCell(record);
-    if (is_decided_here && MayHaveDroppedResult(identity, record) &&
-        (record == nullptr ||
-         !results_.Find(MakeImportedKey(*record, MakePendingKey(identity.key))))) {
+    if (is_decided_here && MayHaveRun(identity, record)) {
       ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
       return false;
     }
@@ -137,6 +139,12 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
     AddCopy(running->second, handle, identity.timeout_ms);
   }
   return false;
+}
+
+bool RequestLog::MayHaveRun(const RequestIdentity& identity, const Record* record) const {
+  return MayHaveDroppedResult(identity, record) &&
+         (record == nullptr ||
+          !results_.Find(MakeImportedKey(*record, MakePendingKey(identity.key))));
 }
 
 void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms) {
@@ -219,6 +227,16 @@ void RequestLog::StorePendingRequests(const Record& record) {
   for (const auto& [key, request] : in_progress_) {
     if (request.identity.allocation_id == record.id() && key != record.operation().request_key()) {
       times_ms[key] = request.identity.time_ms;
+    }
+  }
+  // An earlier leader has queued these, and no copy has arrived since.
+  for (const proto::RequestResult& entry : results_.ListEntries(record.id(), kQueuedPrefix)) {
+    const RequestIdentity identity{.key = entry.request_key().substr(kQueuedPrefix.size()),
+                                   .allocation_id = record.id(),
+                                   .time_ms = entry.request_time_ms()};
+    if (!in_progress_.contains(identity.key) && !results_.Find(identity.key) &&
+        !MayHaveRun(identity, &record)) {
+      times_ms[identity.key] = identity.time_ms;
     }
   }
   size_t index = 0;

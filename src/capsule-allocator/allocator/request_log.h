@@ -97,7 +97,8 @@ class RequestLog {
   void ImportResults(const proto::CellMessage& message);
   // The requests that wait in the source cell when it commits the move have not run, however old
   // they are. They leave at once, so it stores their keys for every copy of the commit message.
-  // Call the other two after the two above. `record` is as each cell stores it.
+  // The first takes `record` as it was before the commit. Call the other two after the two above,
+  // with `record` as each cell stores it.
   void StorePendingRequests(const proto::AllocationRecord& record);
   void ExportPendingRequests(const proto::AllocationRecord& record,
                              proto::CellMessage& message) const;
@@ -144,6 +145,8 @@ class RequestLog {
     bool is_incomplete = false;
   };
 
+  // For a request that has no result and is not in progress. `record` is as for Begin.
+  bool MayHaveRun(const RequestIdentity& identity, const proto::AllocationRecord* record) const;
   void AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms);
   // A request for the allocation with an earlier time may have a result that this cell lacks.
   int64_t GetMinCompleteTimeMs(AllocationId id, const proto::AllocationRecord* record) const;

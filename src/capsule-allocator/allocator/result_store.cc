@@ -98,8 +98,7 @@ std::optional<proto::RequestResult> ResultStore::Find(std::string_view key) cons
 
 void ResultStore::ExportResults(AllocationId id, size_t max_count,
                                 proto::CellMessage& message) const {
-  const auto newest = newest_entry_numbers_.find(id);
-  uint64_t number = newest == newest_entry_numbers_.end() ? 0 : newest->second;
+  uint64_t number = GetNewestEntryNumber(id);
   auto& results = *message.mutable_results();
   while (number >= first_entry_number_ && std::cmp_less(results.size(), max_count)) {
     const Entry& entry = entries_[number - first_entry_number_];
@@ -114,6 +113,22 @@ void ResultStore::ExportResults(AllocationId id, size_t max_count,
     number = entry.previous_number;
   }
   message.set_results_complete_since_unix_ms(max_omitted_time_ms + 1);
+}
+
+std::vector<proto::RequestResult> ResultStore::ListEntries(AllocationId id,
+                                                           std::string_view key_prefix) const {
+  std::vector<proto::RequestResult> results;
+  for (uint64_t number = GetNewestEntryNumber(id); number >= first_entry_number_;) {
+    const Entry& entry = entries_[number - first_entry_number_];
+    if (entry.key.starts_with(key_prefix)) results.push_back(ParseResult(entry));
+    number = entry.previous_number;
+  }
+  return results;
+}
+
+uint64_t ResultStore::GetNewestEntryNumber(AllocationId id) const {
+  const auto newest = newest_entry_numbers_.find(id);
+  return newest == newest_entry_numbers_.end() ? 0 : newest->second;
 }
 
 int64_t ResultStore::GetMaxDroppedTimeMs() const {

@@ -36,6 +36,8 @@ class ResultStore {
   // Sets `results` and `results_complete_since_unix_ms`: the newest `max_count` results of requests
   // that named the allocation, oldest first.
   void ExportResults(AllocationId id, size_t max_count, proto::CellMessage& message) const;
+  // The entries that name the allocation and whose keys start with `key_prefix`, newest first.
+  std::vector<proto::RequestResult> ListEntries(AllocationId id, std::string_view key_prefix) const;
 
   // The highest request time of any result that has been dropped.
   int64_t GetMaxDroppedTimeMs() const;
@@ -64,6 +66,8 @@ class ResultStore {
   };
 
   static proto::RequestResult ParseResult(const Entry& entry);
+  // 0 if the allocation has no entry.
+  uint64_t GetNewestEntryNumber(AllocationId id) const;
   void StartPage();
   void IndexPage(const proto::ResultPage& page);
   // `result` is in the newest page.
