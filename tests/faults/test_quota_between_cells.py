@@ -1,6 +1,16 @@
 """No move, growth, drain or queued request takes a tenant beyond its quota."""
 
-from harness import SWITCH_WORDS, check_promise, make_spec, poll_until, start_fleet, wait_until
+import time
+
+from harness import (
+    SWITCH_WORDS,
+    add_filter_rules,
+    check_promise,
+    make_spec,
+    poll_until,
+    start_fleet,
+    wait_until,
+)
 
 
 def start_two_cells(*tenant_options):
@@ -89,3 +99,51 @@ def test_queued_create_keeps_its_position_during_a_new_count():
     wait_until(lambda: any(call.is_done() for call in calls))
     check_promise(not calls[1].is_done(), "the later create got the memory")
     assert calls[0].wait_for_result().ok
+
+
+def test_quota_counts_an_allocation_that_moves_between_the_answers_of_two_cells():
+    fleet = start_fleet(3, cell_count=3)
+    home_leader, source_leader, destination_leader = fleet.wait_for_distinct_leaders()
+    tenant = fleet.connect_api(home_leader, profile=fleet.create_tenant("acme"))
+    operator = fleet.connect_api(destination_leader)
+    allocation_id = tenant.create_allocation(51200, 10, racks={"allowed_racks": [1, 2]}).id
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
+    tenant.create_allocation()
+    # The destination cell answers the count at once, and the source cell only after the move.
+    addresses = f"{{{fleet.get_ip(home_leader)},{fleet.get_ip(source_leader)}}}"
+    add_filter_rules(f"ip saddr {addresses} ip daddr {addresses} tcp dport 7401 drop")
+    create = tenant.start_call("CreateAllocation", spec=make_spec(51200, 10))
+    time.sleep(0.3)
+
+    operator.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 2})
+    wait_until(lambda: operator.get_allocation(allocation_id).switch_id == 3)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.code == "RESOURCE_EXHAUSTED", f"a create beyond the quota got {result}")
+
+
+def test_create_waits_for_the_quota_that_a_mixed_resize_holds_while_it_moves():
+    fleet = start_fleet(3)
+    tenant = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", "750000"))
+    tables = [{"row_count": row_count, "array_count": 10} for row_count in (30_000, 2000)]
+    allocation = tenant.call("CreateAllocation", spec={"tables": tables}).allocation
+    fleet.connect_api().create_allocation(950_000, rack=allocation.rack)
+    # Only the transfer is blocked. It gives the new switch 700,000 words, before the shrink.
+    source_ip = fleet.get_ip(f"s{allocation.switch_id}")
+    switch_ips = ",".join(map(fleet.get_ip, fleet.switches))
+    add_filter_rules(f"ip saddr {source_ip} ip daddr {{{switch_ips}}} ip protocol tcp drop")
+    resize = tenant.start_call(
+        "ResizeAllocation", allocation_id=allocation.id, row_counts=[2000, 40_000]
+    )
+    wait_until(lambda: tenant.get_state(allocation.id) == "MOVING")
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec(16_000, 20))
+    excessive_create = tenant.try_call("CreateAllocation", spec=make_spec(17_000, 20))
+    is_answered = poll_until(create.is_done, 0.5)
+    fleet.heal_partitions()
+
+    check_promise(not is_answered, f"a create during the move got {create.wait_for_result().code}")
+    assert excessive_create.code == "RESOURCE_EXHAUSTED"
+    assert resize.wait_for_result().ok
+    assert create.wait_for_result().ok

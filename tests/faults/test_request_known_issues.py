@@ -1,11 +1,8 @@
 """Expected failures for the README's known issues of quotas, queued requests and placement."""
 
-import re
-
 from harness import (
     check_promise,
     known_bug,
-    make_spec,
     poll_until,
     start_fleet,
     wait_until,
@@ -19,32 +16,6 @@ def connect_tenant_and_operator(fleet):
 
 def set_quota(operator, quota_words):
     operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
-
-
-@known_bug("B217")
-def test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once():
-    fleet = start_fleet(3, cell_count=3)
-    tenant, operator = connect_tenant_and_operator(fleet)
-    # Their padding exceeds the 65,536 words that a quota ignores in each cell.
-    for rack in [1, 2] * 30:
-        tenant.create_allocation(1, 20, rack=rack)
-    allocation_id = tenant.create_allocation(51201, 10, racks={"allowed_racks": [1, 2]}).id
-    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
-    set_quota(operator, 1)
-    refusal = tenant.try_call("CreateAllocation", spec=make_spec(128))
-    set_quota(operator, int(re.search(r"uses (\d+)", refusal.message)[1]) + 128)
-    tenant.call("DeleteAllocation", allocation_id=tenant.create_allocation(128).id)
-    fleet.partition(["s2"], ["s3"])
-    operator.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 2})
-    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 3)
-
-    create = tenant.start_call("CreateAllocation", spec=make_spec(128))
-    poll_until(create.is_done, 3)
-    fleet.heal_partitions()
-
-    result = create.wait_for_result()
-    check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
-    assert result.ok
 
 
 @known_bug("B237")

@@ -1,5 +1,6 @@
 """Moves and drains change no result, deadline or expiry of the allocations that they concern."""
 
+import re
 import threading
 import time
 
@@ -83,6 +84,34 @@ def test_quota_counts_an_allocation_between_two_other_cells_once():
     result = create.wait_for_result()
     check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
     assert result.ok
+
+
+def test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once():
+    fleet = start_fleet(3, cell_count=3)
+    tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
+    # Their padding exceeds the 65,536 words that a quota ignores in each cell.
+    for rack in [1, 2] * 30:
+        tenant.create_allocation(1, 20, rack=rack)
+    allocation_id = tenant.create_allocation(51201, 10, racks={"allowed_racks": [1, 2]}).id
+    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1})
+    refusal = tenant.try_call("CreateAllocation", spec=make_spec(128))
+    quota_words = int(re.search(r"uses (\d+)", refusal.message)[1]) + 128
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
+    tenant.call("DeleteAllocation", allocation_id=tenant.create_allocation(128).id)
+    fleet.partition(["s2"], ["s3"])
+    operator.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 2})
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 3)
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec(128))
+    excessive_create = tenant.start_call("CreateAllocation", spec=make_spec(129))
+    poll_until(create.is_done, 3)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
+    assert result.ok
+    assert excessive_create.wait_for_result().code == "RESOURCE_EXHAUSTED"
 
 
 def check_refused_growth_does_not_move(row_count):

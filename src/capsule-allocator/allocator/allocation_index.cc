@@ -37,11 +37,14 @@ bool HaveSameTenantAndSwitches(const Record& left, const Record& right) {
 
 }  // namespace
 
-uint64_t AllocationIndex::Usage::CountQuotaWords(const Tables& removed, const Tables& added) const {
-  const uint64_t granted_word_count =
-      word_count + CountGrantedWords(added) - CountGrantedWords(removed);
-  return std::max(requested_word_count + CountWords(added) - CountWords(removed),
+uint64_t CombineWordCounts(uint64_t requested_word_count, uint64_t granted_word_count) {
+  return std::max(requested_word_count,
                   granted_word_count - std::min(granted_word_count, kQuotaPaddingWords));
+}
+
+uint64_t AllocationIndex::Usage::CountQuotaWords(const Tables& removed, const Tables& added) const {
+  return CombineWordCounts(requested_word_count + CountWords(added) - CountWords(removed),
+                           word_count + CountGrantedWords(added) - CountGrantedWords(removed));
 }
 
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,

@@ -23,6 +23,9 @@ using AllocationIdSet = absl::btree_set<AllocationId>;
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
                                       size_t max_count);
 
+// What counts toward a quota, of a tenant that has these words in one cell.
+uint64_t CombineWordCounts(uint64_t requested_word_count, uint64_t granted_word_count);
+
 class AllocationIndex {
  public:
   struct Usage {

@@ -44,6 +44,24 @@ proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record*
   return history;
 }
 
+// Sets `moving_word_counts` and `tenant_export_sequence`. `usage` is that of a tenant.
+void DescribeCellChanges(const AllocationIndex& index, const AllocationIndex::Usage& usage,
+                         proto::CellResponse& response) {
+  response.set_tenant_export_sequence(usage.max_export_sequence);
+  uint64_t requested_word_count = usage.requested_word_count;
+  uint64_t granted_word_count = usage.word_count;
+  for (const AllocationId id : index.moving_ids()) {
+    const RecordPointer record = index.Find(id);
+    if (!usage.ids.contains(id) || !record->move().has_peer_cell()) continue;
+    // Its padding counts only as far as that of the tenant's other allocations lets it.
+    const uint64_t previous_count = CombineWordCounts(requested_word_count, granted_word_count);
+    requested_word_count -= CountChargedWords(*record, CountWords);
+    granted_word_count -= CountChargedWords(*record, CountGrantedWords);
+    (*response.mutable_moving_word_counts())[id] =
+        previous_count - CombineWordCounts(requested_word_count, granted_word_count);
+  }
+}
+
 }  // namespace
 
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
@@ -145,12 +163,7 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   response.set_sequence(sequence);
   response.set_last_allocation_id(state.GetLastAllocationId());
   response.set_tenant_words(usage.CountQuotaWords());
-  for (const AllocationId id : index.moving_ids()) {
-    const RecordPointer record = index.Find(id);
-    if (request.has_home_cell() && usage.ids.contains(id) && record->move().has_peer_cell()) {
-      (*response.mutable_moving_word_counts())[id] = CountChargedWords(*record, CountWords);
-    }
-  }
+  if (request.has_home_cell()) DescribeCellChanges(index, usage, response);
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;
   size_t byte_count = 0;

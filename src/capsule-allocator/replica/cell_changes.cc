@@ -2,17 +2,39 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "allocator/context.h"
 #include "requests/request_id.h"
 
 namespace capsule::replica {
+namespace {
+
+// Of two answers of one cell: no move of the tenant between cells has begun or ended between them.
+bool HaveSameMoves(const proto::CellResponse& first, const proto::CellResponse& second) {
+  const auto is_in_second = [&second](const auto& entry) {
+    return second.moving_word_counts().contains(entry.first);
+  };
+  return first.tenant_export_sequence() == second.tenant_export_sequence() &&
+         first.moving_word_counts_size() == second.moving_word_counts_size() &&
+         std::ranges::all_of(first.moving_word_counts(), is_in_second);
+}
+
+}  // namespace
 
 ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
                                                    TimePoint deadline) {
   // An empty page still has the count.
   change.mutable_list()->set_after_id(UINT64_MAX);
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
-                              co_await router.CollectFromEveryCell(change, deadline));
+  // The cells do not answer at one instant, so an allocation that moves meanwhile can be in no
+  // count or in two. Answers that show no move at all need no second round.
+  std::vector<proto::CellResponse> responses(router.cell_count());
+  for (bool is_stable = false; !is_stable;) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto later_responses,
+                                co_await router.CollectFromEveryCell(change, deadline));
+    is_stable = std::ranges::equal(responses, later_responses, HaveSameMoves);
+    responses = std::move(later_responses);
+  }
   std::vector<uint64_t> word_counts(responses.size());
   absl::flat_hash_map<AllocationId, uint64_t> counted_words;
   for (size_t distance = 1; distance <= responses.size(); ++distance) {
