@@ -9,13 +9,17 @@ A switch accepts placements for 375 ms after its crash, and is never declared do
 
 ## Fix
 
-While most switches are silent, the leader refuses its unanswered creates on them that another cell can take. The
-metadata update stays open: it waits like any change of a busy allocation, and letting it overtake was not tried.
+While most switches are silent, the leader refuses its unanswered creates on them that another cell can take.
+
+The update cannot succeed, because [no change is acknowledged without the switches](B257-create-without-quorum.md). It hung because it
+had arrived before the silence was noticed. After 2 s without a quorum, the leader now refuses the changes that wait behind another, as it
+refuses new ones.
 
 ## Test
 
-`AdmissionTest.ACreateInACellThatHasJustFailedGoesOnToTheNext` failed before the fix. The tester's script still fails
-for the update, as does the expected failure in `tests/faults/test_changes_without_switches.py`.
+`AdmissionTest.ACreateInACellThatHasJustFailedGoesOnToTheNext` failed before the fix. So did
+`test_metadata_update_does_not_wait_for_a_resize_in_a_silent_cell` in `tests/faults/test_changes_without_switches.py`, which
+expects that refusal. As an expected failure it asked for a success, which the quorum rules out.
 
 ## Cost
 

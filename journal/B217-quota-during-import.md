@@ -12,7 +12,8 @@ The home cell cannot tell whether the other cells' count includes an import. If 
 front end repeats the request. The end of the import causes a new count.
 
 For a move between two other cells, each cell names the allocations in its count that are changing cells, and the front end
-counts each once. Its block padding can still count twice, as can a move that starts between the answers of the two cells.
+counts each once. Its part includes the block padding that counts because of it; the requested words alone left that in both cells.
+A move that starts between the answers of the two cells causes [another count](B290-move-between-two-counts.md).
 
 ## Test
 
@@ -20,8 +21,7 @@ counts each once. Its block padding can still count twice, as can a move that st
 `tests/faults/test_requests_during_moves.py` fails without the fix, as does
 `test_quota_counts_an_allocation_between_two_other_cells_once`.
 
-The padding has the expected failure `test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once`
-in `tests/faults/test_request_known_issues.py`.
+`test_quota_counts_the_padding_of_an_allocation_between_two_other_cells_once` fails without the padding.
 
 ## Cost
 

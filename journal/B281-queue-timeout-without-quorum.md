@@ -7,7 +7,10 @@
 **Cause,** by reading. The fix of B277: `Leader::CheckQuorum` returns `UNAVAILABLE` without storing a deadline, and the
 replica repeats the request.
 
-**Open.** No fix has been tried.
+**Fix.** `CheckQuorum` stores the queue deadline, and refuses with `RESOURCE_EXHAUSTED` after it. The deadline is no earlier than
+the refusal of the same request without a queue timeout. Otherwise a short timeout would turn a brief pause into a refusal.
 
-**Test.** `test_queued_create_ends_at_its_timeout_in_a_cell_without_a_quorum` in `tests/faults/test_waiting_changes.py` is
-the expected failure.
+**Test.** `test_queued_create_ends_at_its_timeout_in_a_cell_without_a_quorum` and the next test in
+`tests/faults/test_waiting_changes.py` fail without the fix.
+
+**Cost.** One stored entry for each such request.

@@ -1,4 +1,6 @@
 // An allocation expires only on current evidence that it could have been used and was not.
+#include <gtest/gtest-spi.h>
+
 #include "allocator/fleet_fixture.h"
 
 namespace capsule::allocator {
@@ -13,6 +15,13 @@ proto::Allocation CreateWithTtl(RunningFleet& fleet, uint32_t ttl_s) {
 void SetReplicasPaused(RunningFleet& fleet, bool is_paused) {
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
     fleet.GetReplica(id).is_paused = is_paused;
+  }
+}
+
+void RepeatForSevenSeconds(RunningFleet& fleet, const proto::CellRequest& request) {
+  for (int round = 0; round < 7; ++round) {
+    fleet.Run(request);
+    fleet.RunFor(seconds(1));
   }
 }
 
@@ -97,6 +106,28 @@ TEST_P(ExpiryTest, MemoryCommandsAreActivity) {
     node.Deliver(control::kAllocatorAddress, message);
     fleet.RunFor(milliseconds(1500));
   }
+  ExpectExpiryOnlyAfterIdling(fleet, 2);
+}
+
+TEST_P(ExpiryTest, GetsOfAnUpgradedReplicaAreNoActivityBesideAnOldReplica) {
+  RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
+  fleet.node_message_filter = FilterMessage;
+  proto::CellRequest get = MakeGet(CreateWithTtl(fleet, 2));
+  get.set_timeout_ms(1000);
+  RepeatForSevenSeconds(fleet, get);
+  EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
+}
+
+// Such a get may precede a memory command. That a plain one counts too is the known issue B227.
+TEST_P(ExpiryTest, GetsOfAnOldReplicaAreActivityOnAnOldSwitch) {
+  RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
+  fleet.node_message_filter = FilterMessage;
+  RepeatForSevenSeconds(fleet, MakeGet(CreateWithTtl(fleet, 2)));
+  if (!GetParam()) {
+    EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
+    return;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.event_counts["allocation_expired"], 1), "Which is: 0");
   ExpectExpiryOnlyAfterIdling(fleet, 2);
 }
 

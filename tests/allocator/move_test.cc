@@ -230,6 +230,32 @@ TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
   fleet.ExpectConsistent();
 }
 
+TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
+  RunningFleet fleet(kTwoCells);
+  const auto create = [&fleet] {
+    proto::CellRequest request = MakeCreate(400'000);
+    request.mutable_tenant()->set_quota_words(1'000'000);
+    request.mutable_tenant()->set_is_quota_per_cell(true);
+    return fleet.RunChange(request).allocation();
+  };
+  const proto::Allocation allocation = create();
+  create();
+  // The destination switch has confirmed its blocks, and reports nothing more.
+  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+  proto::CellRequest growth = MakeResize(allocation, {700'000});
+  growth.set_destination_cell(1);
+  const auto call = fleet.Submit(growth);
+  fleet.RunFor(milliseconds(100));
+  fleet.cell_message_filter = [](const auto&) { return false; };
+  fleet.KillSupervisedSwitch(allocation.switch_id());
+
+  ASSERT_OK(GetStatus(fleet.Wait(call)));
+  fleet.cell_message_filter = nullptr;
+  const proto::Allocation placed = fleet.WaitUntilServing(allocation, 2);
+  EXPECT_EQ(placed.spec().tables(0).row_count(), 700'000);
+  EXPECT_GT(placed.switch_id(), kSwitchesPerCell);
+}
+
 TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
   RunningFleet fleet(kTwoCells);
   const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);

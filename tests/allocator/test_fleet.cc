@@ -143,6 +143,7 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
     options.generate_random = [this] { return random_(); };
     options.get_unix_time_ms = [this] { return GetUnixTimeMs(); };
     options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
+    options.allows_two_step_resize = [this] { return !shape_.has_old_replica; };
     Replica& replica = GetReplica(replica_id);
     replica.cells.push_back(std::make_unique<Cell>(std::move(options), replica.now));
   }

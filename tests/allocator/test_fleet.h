@@ -28,6 +28,8 @@ struct FleetShape {
   double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
   // Leaders tell the other replicas which cells they lead, which postpones elections.
   bool has_replica_heartbeats = false;
+  // Leaders believe that another replica runs release 0.2.0.
+  bool has_old_replica = false;
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.

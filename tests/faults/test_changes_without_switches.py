@@ -2,7 +2,7 @@
 
 import time
 
-from harness import check_promise, known_bug, start_fleet, wait_until
+from harness import add_filter_rules, check_promise, known_bug, start_fleet, wait_until
 
 
 @known_bug("B135")
@@ -23,15 +23,25 @@ def test_deletion_is_answered_while_its_switch_cannot_be_fenced():
     check_promise(codes == {"OK"}, f"the deletions got {codes}")
 
 
-@known_bug("B158")
 def test_metadata_update_does_not_wait_for_a_resize_in_a_silent_cell():
     fleet = start_fleet(3)
     api = fleet.connect_api()
-    allocation = api.create_allocation()
-    fleet.pause(*fleet.switches)
-    shrink = api.start_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[64])
-    wait_until(lambda: shrink.is_done() or api.get_state(allocation.id) == "RESIZING")
-    update = api.try_call(
-        "UpdateAllocation", timeout_s=5, allocation_id=allocation.id, metadata=b"pool"
-    )
-    check_promise(update.ok, f"the update got {update}")
+    fields = {"allocation_id": api.create_allocation().id}
+    # Only the first outage ends in a failover, which also ends the wait.
+    for row_count in (64, 32):
+        # The switches answer probes until the shrink has begun, but get no commands.
+        add_filter_rules(
+            *(f"ip daddr {fleet.get_ip(name)} ip protocol tcp drop" for name in fleet.switches)
+        )
+        shrink = api.start_call("ResizeAllocation", row_counts=[row_count], **fields)
+        wait_until(lambda: api.get_state(fields["allocation_id"]) == "RESIZING")
+        fleet.pause(*fleet.switches)
+        fleet.heal_partitions()
+        update = api.try_call("UpdateAllocation", timeout_s=8, metadata=b"pool", **fields)
+        fleet.resume(*fleet.switches)
+
+        # No change can be acknowledged without the switches.
+        check_promise(update.code == "FAILED_PRECONDITION", f"the update got {update}")
+        assert shrink.wait_for_result().ok
+        wait_until(lambda: api.try_call("MoveAllocation", **fields).ok)
+        assert api.call("GetAllocation", **fields).spec.metadata == b""

@@ -1,35 +1,22 @@
-"""Expected failures for the README's known issues of quotas, queued requests and placement."""
+"""Expected failures for the README's known issues of quotas and placement."""
 
-from harness import (
-    check_promise,
-    known_bug,
-    poll_until,
-    start_fleet,
-    wait_until,
-)
-
-
-def connect_tenant_and_operator(fleet):
-    """The tenant's home is cell 0."""
-    return fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
-
-
-def set_quota(operator, quota_words):
-    operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
+from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 
 
 @known_bug("B237")
-def test_growth_without_memory_in_the_home_cell_does_not_move_its_allocation():
-    tenant, operator = connect_tenant_and_operator(start_fleet(2, cell_count=2))
-    for rack in range(2):
-        operator.create_allocation(60_000, 20, rack=rack)
-    fields = {"allocation_id": tenant.create_allocation(128, 20).id}
+def test_growth_that_loses_its_quota_on_the_way_home_does_not_move_its_allocation():
+    fleet = start_fleet(2, cell_count=2)
+    tenant = fleet.connect_api(profile=fleet.create_tenant("acme"))
+    fields = {"allocation_id": tenant.create_allocation(1000).id}
     tenant.call("MoveAllocation", switch_id=2, **fields)
-    set_quota(operator, 1_000_000)
+    fleet.connect_api().call("UpdateTenant", name="acme", limits={"quota_words": 10_000})
+    fleet.partition(["s1"], ["s2"])
+    growth = tenant.start_call("ResizeAllocation", row_counts=[6000], **fields)
+    wait_until(lambda: tenant.call("GetAllocation", **fields).move_destination_switch_id == 1)
+    tenant.create_allocation(6000)
+    fleet.heal_partitions()
 
-    result = tenant.try_call("ResizeAllocation", row_counts=[10_000], **fields)
-
-    assert result.code == "RESOURCE_EXHAUSTED"
+    assert growth.wait_for_result().code == "RESOURCE_EXHAUSTED"
     check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
 
 

@@ -1,8 +1,8 @@
 capsule_add_library(capsule_allocator
   SOURCES administration.cc admission_queue.cc allocation_index.cc attempt_sequence.cc
-          cell.cc cell_state.cc change_handler.cc context.cc election.cc encoded_layout.cc
-          eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc ledger_format.cc
-          failure_detection.cc leader_requests.cc lifecycle.cc
+          cell.cc cell_state.cc change_handler.cc change_handler_quota.cc context.cc election.cc
+          encoded_layout.cc eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc
+          ledger_format.cc failure_detection.cc leader_requests.cc lifecycle.cc
           maintenance.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
           publisher.cc request_identity.cc
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc

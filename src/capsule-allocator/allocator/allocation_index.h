@@ -39,10 +39,12 @@ class AllocationIndex {
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
-    // These four are for a tenant only. Imports and the targets of growths are not billed.
+    // These five are for a tenant only. Imports and the targets of growths are not billed.
     uint64_t billed_word_count = 0;
     uint64_t spec_byte_count = 0;
     uint64_t requested_word_count = 0;
+    // The sum of CountWordsBeyondTarget.
+    uint64_t transient_word_count = 0;
     uint64_t max_export_sequence = 0;
 
     // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.

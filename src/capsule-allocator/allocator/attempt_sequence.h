@@ -31,6 +31,11 @@ class AttemptSequence {
     *request_.mutable_word_count_position() = position;
   }
 
+  // For an answer with `needs_cell_word_counts`, likewise.
+  void SetCellWordCounts(std::span<const uint64_t> word_counts) {
+    request_.mutable_cell_word_counts()->Assign(word_counts.begin(), word_counts.end());
+  }
+
   // Takes the answer to request(). Returns the result of the change, unless an attempt follows.
   std::optional<proto::CellResponse> HandleResponse(proto::CellResponse response);
 

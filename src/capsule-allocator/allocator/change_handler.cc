@@ -1,7 +1,6 @@
 #include "allocator/change_handler.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "allocator/lifecycle.h"
 #include "allocator/queries.h"
@@ -20,15 +19,20 @@ constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
 // The wait for a move ends within this time once the switch that it vacates is silent.
 constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
 
-// Such a request waits in the admission queue, for its own timeout.
-bool MayQueue(const Request& request) {
-  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0 ||
-         request.route().has_queue_attempt();
-}
-
 // A move within the cell holds more memory than the allocation does before or after it.
 bool HoldsTwoCopies(const Record& record) {
   return record.has_primary() && ListResidencies(record).size() > 1;
+}
+
+bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
+  return plan.ok() && !plan->neighbor_move;
+}
+
+}  // namespace
+
+bool MayQueue(const Request& request) {
+  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0 ||
+         request.route().has_queue_attempt();
 }
 
 AttemptResult WaitFor(AllocationId blocker_id) {
@@ -36,20 +40,6 @@ AttemptResult WaitFor(AllocationId blocker_id) {
   result.blocker_id = blocker_id;
   return result;
 }
-
-bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
-  return plan.ok() && !plan->neighbor_move;
-}
-
-// `cell` has `own_word_count` now. What it has gained since the count came from the other cells.
-uint64_t CountWordsOutsideCell(const Request& request, uint32_t cell, uint64_t own_word_count) {
-  const auto& word_counts = request.cell_word_counts();
-  if (std::cmp_greater_equal(cell, word_counts.size())) return 0;
-  const uint64_t total = std::reduce(word_counts.begin(), word_counts.end());
-  return total - std::clamp(own_word_count, word_counts[static_cast<int>(cell)], total);
-}
-
-}  // namespace
 
 AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   const Request& request = change.request;
@@ -110,6 +100,9 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
+  // The destination cell checks its own quota.
+  if (record.has_primary() && LeavesCell(request) && record.tenant().is_quota_per_cell())
+    return tables;
   CAPSULE_RETURN_IF_ERROR(
       CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record), current, tables));
   return tables;
@@ -278,9 +271,8 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
 }
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
-  if (state_.cell().recovering()) {
-    return absl::UnavailableError("the cell is recovering and waits for its switches; retry");
-  }
+  CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
+  CAPSULE_RETURN_IF_ERROR(CheckQuotaOfNewEpoch(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
                            MakeDemand(state_, record, record.spec().tables()));
   demand.may_move_neighbor = change.moved_neighbor_count == 0;
@@ -372,59 +364,9 @@ AttemptResult ChangeHandler::FinishInLedger(Record record) {
   return {};
 }
 
-std::optional<AttemptResult> ChangeHandler::RequestWordCount(const Request& request,
-                                                             const Record& record) const {
-  const bool is_shrink = request.has_resize() &&
-                         std::ranges::equal(request.resize().row_counts(), record.spec().tables(),
-                                            std::less_equal<>(), {}, &proto::Table::row_count);
-  if (is_shrink || !request.has_home_cell() || !HasFleetWideQuota(record.tenant()) ||
-      IsOutsideHomeCell(request, record))
-    return std::nullopt;
-  const proto::WordCountPosition& position = request.word_count_position();
-  const uint64_t export_sequence =
-      state_.allocations().GetTenantUsage(record.tenant().id()).max_export_sequence;
-  if (std::max(request.tenant_revision(), position.tenant_revision()) >= record.tenant_revision() &&
-      position.sequence() >= export_sequence) {
-    return std::nullopt;
-  }
-  AttemptResult result;
-  proto::CellResponse& response = result.word_count_request.emplace(
-      MakeResponse(absl::AbortedError("the quota must be checked again")));
-  response.mutable_word_count_position()->set_tenant_revision(record.tenant_revision());
-  response.mutable_word_count_position()->set_sequence(export_sequence);
-  return result;
-}
-
-bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& record) const {
-  return HasFleetWideQuota(record.tenant()) && request.has_home_cell() &&
-         request.home_cell() != context_.options.cell;
-}
-
-AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
-  Record record = *state_.allocations().Find(change.identity.allocation_id);
-  state_.ApplyNewestPolicy(record);
-  const Tables& tables = record.spec().tables();
-  const uint64_t other_word_count = CountWordsOutsideCell(
-      change.request, context_.options.cell,
-      state_.allocations().GetTenantUsage(record.tenant().id()).CountQuotaWords());
-  CAPSULE_RETURN_IF_ERROR(
-      CheckQuota(state_, record.tenant(), other_word_count, tables,
-                 ReplaceRowCounts(tables, change.request.resize().row_counts())));
-  if (!record.has_primary() || std::exchange(change.has_moved_first, true)) {
-    return MakeError(absl::StatusCode::kResourceExhausted,
-                     "a tenant with a quota grows only in its home cell {}, to which allocation "
-                     "{:016x} cannot move now",
-                     change.request.home_cell(), record.id());
-  }
-  BeginExport(record, change.request.home_cell(), record.spec().tables());
-  state_.StoreAllocation(std::move(record));
-  return WaitFor(change.identity.allocation_id);
-}
-
-uint64_t ChangeHandler::GetWordsInOtherCells(const Request& request, const Record& record) const {
-  // Outside the home cell the whole quota counts as used, so the tenant can only shrink.
-  if (IsOutsideHomeCell(request, record)) return record.tenant().quota_words();
-  return HasFleetWideQuota(record.tenant()) ? request.words_in_other_cells() : 0;
+absl::Status ChangeHandler::CheckNotRecovering() const {
+  if (!state_.cell().recovering()) return absl::OkStatus();
+  return absl::UnavailableError("the cell is recovering and waits for its switches; retry");
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

@@ -21,6 +21,8 @@ struct PendingChange {
   std::optional<TimePoint> release_deadline = std::nullopt;
   // `release_deadline` has been extended for a move, which happens once.
   bool has_waited_for_move = false;
+  // The home cell has not taken the allocation of a growth. If that is queued, it tries again then.
+  std::optional<TimePoint> next_offer_time = std::nullopt;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
   // A resize has already tried a move at the current size, to a switch or cell where it can run.
@@ -45,9 +47,13 @@ struct AttemptResult {
   std::optional<AllocationId> blocker_id;
   // Or at this time, if that is earlier.
   std::optional<TimePoint> retry_time;
-  // Attempt again with the count that this response asks the front end for.
+  // Attempt again with the counts that this response asks the front end for.
   std::optional<proto::CellResponse> word_count_request;
 };
+
+// Such a request waits in the admission queue, for its own timeout.
+bool MayQueue(const proto::CellRequest& request);
+AttemptResult WaitFor(AllocationId blocker_id);
 
 class ChangeHandler {
  public:
@@ -91,6 +97,7 @@ class ChangeHandler {
   bool IsOutsideHomeCell(const proto::CellRequest& request, const Record& record) const;
   AttemptResult MoveHome(PendingChange& change);
   uint64_t GetWordsInOtherCells(const proto::CellRequest& request, const Record& record) const;
+  absl::Status CheckNotRecovering() const;
   absl::Status CheckEndpoints(const Record& record) const;
   bool LeavesCell(const proto::CellRequest& request) const;
 

@@ -101,13 +101,28 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
   if (offered.has_operation()) CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, offered));
   const proto::MoveRecord& move = offered.move();
   if (!HasFleetWideQuota(offered.tenant())) {
-    CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, offered.tenant(), 0, {}, move.tables()));
+    const absl::Status status = CheckQuota(state_, offered.tenant(), 0, {}, move.tables());
+    if (absl::IsUnavailable(status)) return std::nullopt;
+    CAPSULE_RETURN_IF_ERROR(status);
   } else if (HasMoreRows(move.tables(), offered.spec().tables())) {
     return absl::ResourceExhaustedError("a tenant with a quota grows only within its home cell");
   }
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
   demand.may_move_neighbor = false;
   if (move.has_requested_switch_id()) demand.switch_id = move.requested_switch_id();
+  if (!move.growth_tables().empty()) {
+    placement::Demand growth = demand;
+    growth.block_counts = CountArrayBlocks(move.growth_tables());
+    growth.may_move_neighbor = true;
+    const auto growth_plan = placement::PlanCreate(state_.memory(), growth);
+    if (!growth_plan.ok()) {
+      // The source cell repeats its offer while the changes in progress free the memory.
+      if (placement::PlanCreate(state_.memory().CopySettled(), growth).ok()) return std::nullopt;
+      return growth_plan.status();
+    }
+    if (!growth_plan->neighbor_move) demand.switch_id = growth_plan->switch_id;
+    if (!placement::PlanCreate(state_.memory(), demand).ok()) demand.switch_id.reset();
+  }
   const auto plan = placement::PlanCreate(state_.memory(), demand);
   if (plan.ok()) {
     return state_.MakeResidency(plan->switch_id, move.version(),

@@ -35,7 +35,8 @@ class Importer {
   };
 
   void HandleOffer(const proto::CellMessage& offer);
-  // Absent while other allocations move to make room.
+  // Absent while other allocations move to make room, or the answer depends on a change in
+  // progress.
   absl::StatusOr<std::optional<proto::Residency>> PlanDestination(const proto::CellMessage& offer);
   // Ends an import, with a commit or an abort.
   void EndImport(Record record, const proto::CellMessage& message);

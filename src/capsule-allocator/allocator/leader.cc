@@ -53,6 +53,7 @@ void Leader::Tick() {
   RunWorkList();
   scheduler_.Tick();
   if (!IsActive()) return;
+  RefuseWaitingChanges();
   administration_.Tick();
   relocator_.Tick();
   maintenance_.Tick();

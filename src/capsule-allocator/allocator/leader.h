@@ -72,6 +72,8 @@ class Leader {
   // An error if `request` must not begin for that reason. UNAVAILABLE while the loss may be brief,
   // or until the request's queue timeout, which this starts.
   absl::Status CheckQuorum(const RequestIdentity& identity, const proto::CellRequest& request);
+  // Applies CheckQuorum to the changes that arrived before the loss, and wait for another change.
+  void RefuseWaitingChanges();
   absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell(const proto::CellRequest& request);
 
@@ -99,6 +101,7 @@ class Leader {
   uint64_t load_call_id_ = 0;
   bool is_ready_ = false;
   uint64_t seen_release_count_ = 0;
+  TimePoint next_refusal_time_;
   std::optional<Resignation> resignation_;
 };
 

@@ -64,6 +64,9 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.authorizes_memory_command() || request.get().renews_ttl()) {
     maintenance_.RenewTtl(request.get().allocation_id());
+  } else if (request.has_get() && request.timeout_ms() == 0) {
+    // From a replica of release 0.2.0, which does not mark the get that precedes a memory command.
+    maintenance_.RestartIdleEstimate(request.get().allocation_id());
   }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
@@ -179,6 +182,16 @@ absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request&
     code = absl::StatusCode::kFailedPrecondition;
   }
   return {code, barrier_.DescribeQuorumLoss()};
+}
+
+void Leader::RefuseWaitingChanges() {
+  if (!LacksQuorum() || barrier_.GetQuorumLossDuration() < kChangeRefusalDelay ||
+      context_.now < next_refusal_time_) {
+    return;
+  }
+  next_refusal_time_ = context_.now + kChangeRefusalDelay;
+  scheduler_.RefuseWaitingChanges(
+      [this](const PendingChange& change) { return CheckQuorum(change.identity, change.request); });
 }
 
 absl::Status Leader::DescribeHalt() const {

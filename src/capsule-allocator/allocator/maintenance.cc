@@ -18,13 +18,16 @@ void Maintenance::Tick() {
 }
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
-  if (!context_.options.allows_two_step_resize()) old_replica_time_ = context_.now;
   DeleteExpiredAllocations(switch_id);
   RebalanceSwitch(switch_id);
 }
 
 void Maintenance::RenewTtl(AllocationId id) {
   lost_idle_times_.erase(id);
+  RestartIdleEstimate(id);
+}
+
+void Maintenance::RestartIdleEstimate(AllocationId id) {
   if (IdleEstimator* estimator = state_.FindIdleEstimator(id)) estimator->RecordActivity(id);
 }
 
@@ -33,7 +36,7 @@ bool Maintenance::IsIdleFor(AllocationId id, Duration duration) {
   if (traffic.IsIdleFor(context_.now, duration)) return true;
   const IdleEstimator* estimator = state_.FindIdleEstimator(id);
   return estimator != nullptr && estimator->IsIdleFor(id, duration) &&
-         context_.now - std::max(traffic.activity_time, old_replica_time_) >= duration;
+         context_.now - traffic.activity_time >= duration;
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {

@@ -20,6 +20,8 @@ class Maintenance {
 
   // Restarts the idle time of an allocation, unless its switch measures that.
   void RenewTtl(AllocationId id);
+  // The same, but only on a switch of release 0.2.0.
+  void RestartIdleEstimate(AllocationId id);
 
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
@@ -38,8 +40,6 @@ class Maintenance {
   const Scheduler& scheduler_;
   absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
   TimePoint next_lost_expiry_time_;
-  // When a replica may last have run release 0.2.0, which hides memory commands from the leader.
-  TimePoint old_replica_time_;
 };
 
 }  // namespace capsule::allocator

@@ -208,7 +208,10 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
   } else if (destination == Message::KIND_RECEIVING && context_.now >= progress.loss_deadline) {
     Record next = record;
     // The new epoch may have to take the blocks that the other cell has granted.
-    if (record.move().has_peer()) *next.mutable_spec()->mutable_tables() = record.move().tables();
+    if (record.move().has_peer() && HasMoreRows(record.move().tables(), record.spec().tables())) {
+      *next.mutable_spec()->mutable_tables() = record.move().tables();
+      next.set_unchecked_quota_epoch(record.epoch() + 1);
+    }
     lifecycle_.DeclareLost(std::move(next), lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {

@@ -113,15 +113,32 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
   const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
   if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
   // `other_words` includes an import unless its source cell had already committed the move.
-  if (target_words - std::min(other_words, CountImportingWords(state, tenant.id())) <= quota) {
+  if (target_words - std::min(other_words, CountImportingWords(state, tenant.id())) <=
+      quota + usage.transient_word_count) {
     return absl::UnavailableError(
-        "the quota cannot be checked until an allocation of the tenant has changed cells; retry");
+        "the quota cannot be checked until an allocation of the tenant has moved; retry");
   }
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "tenant '{}' has a quota of {} words, uses {} and asks for {} more, including "
                    "block padding beyond {} words; shrink or delete an allocation, or ask the "
                    "operator for a larger quota",
                    tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
+}
+
+absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record) {
+  const proto::Tenant& tenant = record.tenant();
+  if (record.has_primary() || record.epoch() != record.unchecked_quota_epoch() ||
+      !tenant.is_quota_per_cell()) {
+    return absl::OkStatus();
+  }
+  const AllocationIndex& index = state.allocations();
+  const uint64_t word_count =
+      index.GetTenantUsage(tenant.id())
+          .CountQuotaWords(index.Find(record.id())->spec().tables(), record.spec().tables());
+  if (word_count <= tenant.quota_words()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "tenant '{}' has a quota of {} words in this cell, and would use {}",
+                   tenant.name(), tenant.quota_words(), word_count);
 }
 
 absl::Status CheckSpecBytes(const CellState& state, const Record& record) {

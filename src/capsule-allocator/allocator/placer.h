@@ -21,9 +21,13 @@ placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record
                                             const Tables& tables);
 
 // Whether the tenant may replace tables `current` by tables `target` in this cell. UNAVAILABLE
-// while that depends on an import that `words_in_other_cells` may include too.
+// while that depends on an import that `words_in_other_cells` may include too, or on the shrink
+// that follows the move of a resize.
 absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
                         uint64_t words_in_other_cells, const Tables& current, const Tables& target);
+
+// Whether `record`, which has no switch, may get one in this cell. See `unchecked_quota_epoch`.
+absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record);
 
 // Whether the tenant of `record` may add its spec to those that it has in this cell. Every
 // allocator holds all specs in memory.

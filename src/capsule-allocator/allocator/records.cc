@@ -109,8 +109,19 @@ uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const T
   if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
   const Tables& tables = record.spec().tables();
   const RowCounts& target = record.operation().row_counts();
-  return std::max(count_words(tables),
-                  target.empty() ? 0 : count_words(ReplaceRowCounts(tables, target)));
+  if (target.empty() || (record.move().has_peer_cell() && record.tenant().is_quota_per_cell())) {
+    return count_words(tables);
+  }
+  return count_words(TakeLargerRowCounts(ReplaceRowCounts(tables, target), tables));
+}
+
+uint64_t CountWordsBeyondTarget(const Record& record) {
+  const RowCounts& row_counts = record.operation().row_counts();
+  if (!IsVisible(record) || row_counts.empty()) return 0;
+  const Tables target = ReplaceRowCounts(record.spec().tables(), row_counts);
+  const Tables larger = TakeLargerRowCounts(target, record.spec().tables());
+  return std::max(CountWords(larger) - CountWords(target),
+                  CountGrantedWords(larger) - CountGrantedWords(target));
 }
 
 std::vector<uint32_t> CountArrayBlocks(const Tables& tables) {

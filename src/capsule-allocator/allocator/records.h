@@ -52,8 +52,11 @@ void CheckRecord(const Record& record);
 uint64_t CountWords(const Tables& tables);
 // With each array rounded up to whole blocks.
 uint64_t CountGrantedWords(const Tables& tables);
-// Applies one of those two. A resize in progress counts at the larger of its two sizes.
+// Applies one of those two. Each table of a resize in progress counts at the larger of its two
+// sizes. A quota for each cell is not charged for the rows that another cell grants.
 uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&));
+// At most this many of those words are freed by the shrink that follows the move of a resize.
+uint64_t CountWordsBeyondTarget(const Record& record);
 // One count for each array.
 std::vector<uint32_t> CountArrayBlocks(const Tables& tables);
 

@@ -185,6 +185,7 @@ absl::Status Relocator::RelocateWithinCell(const Record& record, const placement
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
+  CAPSULE_RETURN_IF_ERROR(CheckQuotaOfNewEpoch(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(state_, record, demand));
   Record next = record;
   AssignPrimary(state_, next, plan);
@@ -259,7 +260,8 @@ bool Relocator::IsSearchDue(Search& search) {
 bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
                               Search& search) {
   const auto continue_search = [this, id = record.id()] { Relocate(id); };
-  const bool may_move_neighbor = search.neighbor_move_count < kMaxNeighborMoves;
+  const bool may_move_neighbor =
+      search.neighbor_move_count < kMaxNeighborMoves && CheckQuotaOfNewEpoch(state_, record).ok();
   if (may_move_neighbor && search.refused_offer_count == 0 && MakeRoom(demand, continue_search)) {
     ++search.neighbor_move_count;
     return true;

@@ -48,6 +48,7 @@ void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellReq
   proto::CellRequest& waiting = entry->second.change.request;
   waiting.set_words_in_other_cells(request.words_in_other_cells());
   *waiting.mutable_word_count_position() = request.word_count_position();
+  *waiting.mutable_cell_word_counts() = request.cell_word_counts();
   Attempt(identity.key);
 }
 
@@ -165,6 +166,20 @@ void Scheduler::Tick() {
     const std::string key = deadlines_.begin()->second;
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
                           entries_.at(key).shortage));
+  }
+}
+
+void Scheduler::RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check) {
+  // A change that blocks its allocation is last, because its end starts those behind it.
+  std::set<std::pair<bool, std::string>> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (!entry.blocker_id || entry.is_queued) continue;
+    keys.emplace(*entry.blocker_id != entry.change.identity.allocation_id, key);
+  }
+  for (const auto& [is_blocking, key] : keys) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) continue;
+    if (const absl::Status status = check(entry->second.change); !status.ok()) Remove(key, status);
   }
 }
 

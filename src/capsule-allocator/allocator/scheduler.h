@@ -46,6 +46,9 @@ class Scheduler {
   // Refuses the queued requests whose deadline has passed.
   void Tick();
 
+  // Ends each change that waits for another, and is not queued, if `check` returns an error for it.
+  void RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check);
+
   // A change of the allocation is queued, or waits for another change.
   bool HasWaitingChange(AllocationId id) const { return allocation_keys_.contains(id); }
 
@@ -98,7 +101,7 @@ class Scheduler {
   RequestLog& requests_;
   ChangeHandler handler_;
   ResizeMerger merger_;
-  // The hash maps are never iterated.
+  // Nothing depends on the order of the hash maps.
   absl::node_hash_map<std::string, Entry> entries_;
   // The keys of `entries_` by the allocation that they name, in the order of arrival.
   absl::flat_hash_map<AllocationId, std::list<std::string>> allocation_keys_;

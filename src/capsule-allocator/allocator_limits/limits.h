@@ -275,8 +275,8 @@ inline constexpr Duration kMinForwardingResendInterval = std::chrono::millisecon
 inline constexpr Duration kMaxForwardingResendInterval = std::chrono::milliseconds(2400);
 // A change of leader ends the delay.
 inline constexpr Duration kMaxRoutingRetryDelay = std::chrono::milliseconds(70);
-// Cells may point at each other during a move. After this many hops a call starts again, a tick
-// later.
+// Cells may point at each other during a move. After this many hops from cells that it has visited
+// before, a call starts again at its first cell, a tick later.
 inline constexpr uint32_t kMaxHopCount = 8;
 inline constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
 inline constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);

@@ -145,16 +145,6 @@ ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
   CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
   *first.mutable_resize() = request;
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
-  if (first.words_in_other_cells() > 0) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto word_counts,
-                                co_await CountWordsByCell(router_, first, caller.deadline));
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto later_counts,
-                                co_await CountWordsByCell(router_, first, caller.deadline));
-    // The cells do not answer at one instant, so one count can find an allocation in two of them.
-    for (size_t cell = 0; cell < word_counts.size(); ++cell) {
-      first.add_cell_word_counts(std::min(word_counts[cell], later_counts[cell]));
-    }
-  }
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
                                 IsConfinedToHomeCell(caller) ? 1 : router_.cell_count());
 }

@@ -71,6 +71,12 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
       attempts.SetWordsInOtherCells(word_count, response.word_count_position());
       continue;
     }
+    if (response.needs_cell_word_counts()) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(const auto word_counts,
+                                  co_await CountWordsByCell(router, attempts.request(), deadline));
+      attempts.SetCellWordCounts(word_counts);
+      continue;
+    }
     auto result = attempts.HandleResponse(std::move(response));
     if (!result) continue;
     if (result->status_code() != 0) co_return MakeStoredRefusal(*result);
