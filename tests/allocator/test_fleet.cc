@@ -141,7 +141,16 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
     }
     options.fleet_addresses = {GetReplicaAddress(1)};
     options.generate_random = [this] { return random_(); };
-    options.get_unix_time_ms = [this] { return GetUnixTimeMs(); };
+    options.get_unix_time_ms = [this, replica_id] {
+      const auto lead = wall_clock_leads_ms.find(replica_id);
+      return GetUnixTimeMs() + (lead == wall_clock_leads_ms.end() ? 0 : lead->second);
+    };
+    options.get_fleet_time_ms = [this] {
+      int64_t time_ms = 0;
+      for (const auto& [id, lead_ms] : wall_clock_leads_ms)
+        time_ms = std::max(time_ms, GetUnixTimeMs() + lead_ms);
+      return time_ms;
+    };
     options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
     options.allows_two_step_resize = [this] { return !shape_.has_old_replica; };
     Replica& replica = GetReplica(replica_id);

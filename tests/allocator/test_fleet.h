@@ -99,10 +99,12 @@ class TestFleet {
   const FleetShape& shape() const { return shape_; }
   uint32_t switch_count() const { return switches_.size(); }
   TimePoint now() const { return now_; }
-  // Every replica's wall clock.
+  // Every replica's wall clock, without `wall_clock_leads_ms`.
   int64_t GetUnixTimeMs() const;
 
   MemoryStore store;
+  // By replica ID: how far its wall clock is ahead. Replicas have a fleet clock only with an entry.
+  std::map<uint32_t, int64_t> wall_clock_leads_ms;
   uint64_t transaction_count = 0;
   // Of the keys and values written, and of the batches for watchers.
   uint64_t written_byte_count = 0;

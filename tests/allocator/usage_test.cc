@@ -1,4 +1,6 @@
 // Usage totals and suspension.
+#include <gtest/gtest-spi.h>
+
 #include "allocator/fleet_fixture.h"
 #include "allocator/usage_meter.h"
 
@@ -115,6 +117,33 @@ TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
   fleet.RunChange(MakeDelete(allocation));
   fail_over_after_three_seconds();
   EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
+}
+
+TEST(UsageTest, AFailoverToAReplicaWhoseClockIsAheadAddsNoWordHours) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const uint32_t leader_id = fleet.FindLeader().value_or(0);
+  for (uint32_t id = 1; id <= 3; ++id)
+    fleet.wall_clock_leads_ms[id] = id == leader_id ? 0 : 600'000;
+  fleet.Create(1280);
+  fleet.RunFor(seconds(3));
+  fleet.KillReplica(leader_id);
+  fleet.RunFor(seconds(3));
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 6, 100);
+}
+
+// The expected failure of the known issue B299.
+TEST(UsageTest, AClockThatStepsAheadDuringAnOutageAddsNoWordHours) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.wall_clock_leads_ms[1] = 0;
+  fleet.Create(1280);
+  fleet.RunFor(seconds(3));
+  for (uint32_t id = 1; id <= 3; ++id) {
+    fleet.wall_clock_leads_ms[id] = 600'000;
+    fleet.RestartReplica(id);
+  }
+  fleet.RunFor(seconds(3));
+  const double word_seconds = GetUsage(fleet).word_hours() * 3600;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(word_seconds, 1280 * 7), "word_seconds");
 }
 
 TEST(UsageTest, HasEveryCapsuleOnceTheDeletionIsAnswered) {

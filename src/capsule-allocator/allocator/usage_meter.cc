@@ -52,7 +52,12 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
 }
 
 TimePoint UsageMeter::GetWriteTime(const proto::UsagePage& page) const {
-  const int64_t age_ms = context_.options.get_unix_time_ms() - page.unix_time_ms();
+  int64_t age_ms = context_.options.get_unix_time_ms() - page.unix_time_ms();
+  // The writer's wall clock may be behind this one. The fleet's clock is not, but it jumps when any
+  // replica's wall clock does.
+  if (page.fleet_time_ms() != 0) {
+    age_ms = std::min(age_ms, context_.options.get_fleet_time_ms() - page.fleet_time_ms());
+  }
   return context_.now - std::chrono::milliseconds(std::max<int64_t>(age_ms, 0));
 }
 
@@ -193,6 +198,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
 
 void UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
   page.set_unix_time_ms(context_.options.get_unix_time_ms());
+  page.set_fleet_time_ms(context_.options.get_fleet_time_ms());
   Mutation mutation;
   mutation.writes.push_back({std::move(key), page.SerializeAsString()});
   mutation.is_deferrable = true;
