@@ -62,12 +62,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);
   }
-  if (request.authorizes_memory_command() || request.get().renews_ttl()) {
-    maintenance_.RenewTtl(request.get().allocation_id());
-  } else if (request.has_get() && request.timeout_ms() == 0) {
-    // From a replica of release 0.2.0, which does not mark the get that precedes a memory command.
-    maintenance_.RestartIdleEstimate(request.get().allocation_id());
-  }
+  if (request.has_get()) maintenance_.HandleGet(request);
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell(request);

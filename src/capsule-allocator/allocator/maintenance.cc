@@ -27,6 +27,15 @@ void Maintenance::RenewTtl(AllocationId id) {
   RestartIdleEstimate(id);
 }
 
+void Maintenance::HandleGet(const proto::CellRequest& request) {
+  if (request.authorizes_memory_command() || request.get().renews_ttl()) {
+    RenewTtl(request.get().allocation_id());
+  } else if (request.timeout_ms() == 0) {
+    // From a replica of release 0.2.0, which does not mark the get that precedes a memory command.
+    RestartIdleEstimate(request.get().allocation_id());
+  }
+}
+
 void Maintenance::RestartIdleEstimate(AllocationId id) {
   if (IdleEstimator* estimator = state_.FindIdleEstimator(id)) estimator->RecordActivity(id);
 }

@@ -20,13 +20,15 @@ class Maintenance {
 
   // Restarts the idle time of an allocation, unless its switch measures that.
   void RenewTtl(AllocationId id);
-  // The same, but only on a switch of release 0.2.0.
-  void RestartIdleEstimate(AllocationId id);
+  // `request` has a get body, which may show that its allocation is in use.
+  void HandleGet(const proto::CellRequest& request);
 
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
 
  private:
+  // Only a switch of release 0.2.0 has one.
+  void RestartIdleEstimate(AllocationId id);
   bool IsIdleFor(AllocationId id, Duration duration);
   void DeleteExpiredAllocations(SwitchId switch_id);
   void DeleteExpiredLostAllocations();
