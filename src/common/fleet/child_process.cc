@@ -22,6 +22,13 @@ constexpr Duration kExitPollInterval = std::chrono::milliseconds(1);
 constexpr int kSignalExitCodeBase = 128;
 constexpr size_t kChildStackBytes = size_t{256} << 10;
 constexpr size_t kMaxOutputBytes = size_t{64} << 20;
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer treats every clone as a fork and resets its state in the child, which must thus
+// not share the parent's memory. A failed exec then shows only as the child's exit code.
+constexpr int kCloneFlags = CLONE_VFORK | SIGCHLD;
+#else
+constexpr int kCloneFlags = CLONE_VM | CLONE_VFORK | SIGCHLD;
+#endif
 
 // Everything the child needs between clone and exec, where it must not allocate.
 struct SpawnRequest {
@@ -73,8 +80,7 @@ class SpawnThread {
   // Returns the pid, or -1 with request.error_number set.
   pid_t Spawn(SpawnRequest& request) {
     std::packaged_task<pid_t()> task([&] {
-      const pid_t pid = clone(ExecuteInChild, stack_.data() + stack_.size(),
-                              CLONE_VM | CLONE_VFORK | SIGCHLD, &request);
+      const pid_t pid = clone(ExecuteInChild, stack_.data() + stack_.size(), kCloneFlags, &request);
       if (pid < 0) request.error_number = errno;
       return pid;
     });
