@@ -12,6 +12,7 @@
 #include "dataplane/allocation_counter.h"
 #include "dataplane/batch.h"
 #include "pipeline/test_switch.h"
+#include "port/link_message.h"
 #include "support/test_helpers.h"
 #include "wire/udp_socket.h"
 
@@ -199,6 +200,21 @@ TEST_F(PacketThreadTest, BacklogOfUnbatchedCapsulesExecutesSeriallyOnSeveralThre
   }
   EXPECT_EQ(totals.size(), kRoundCount * kBacklog);
   EXPECT_EQ(*totals.rbegin(), kRoundCount * kBacklog);
+}
+
+// For ThreadSanitizer. The packet thread removes each doorbell from the batch of an I/O thread.
+TEST_F(PacketThreadTest, IoThreadsReadNoSubmittedBatch) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  constexpr size_t kCapsuleCount = 100;
+  for (size_t round = 0; round < 40; ++round) {
+    RunOnPacketThread([&](Pipeline&) {
+      for (size_t count = 0; count < kCapsuleCount; ++count) {
+        port::SendLinkMessage(*client_, thread_->local_address(), {});
+        SendCapsules(increment_, 1);
+      }
+    });
+    ASSERT_EQ(Receive(kCapsuleCount).replies.size(), kCapsuleCount);
+  }
 }
 
 TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {

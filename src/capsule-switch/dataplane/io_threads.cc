@@ -194,10 +194,12 @@ bool IoThreads::ReceiveAndSubmit(uint32_t slot_index) {
   options_.source.Receive(input);
   if (options_.has_low_priority) full_receive_count_ = input.IsFull() ? full_receive_count_ + 1 : 0;
   if (input.IsEmpty()) return false;
+  // Once `slot` is submitted, the packet thread removes datagrams from `input`.
+  const bool needs_another_thread = IsUnbatchedBacklog(input) && !is_throttling_;
   slot.is_submitted = 1;
   submitted_mask_ |= 1U << slot_index;
   options_.packet_thread.Notify();
-  if (IsUnbatchedBacklog(input) && !is_throttling_) WakeThread();
+  if (needs_another_thread) WakeThread();
   return true;
 }
 
