@@ -236,17 +236,25 @@ bool CacheOwnership::TrackFirstEndpoint(const AllocationSpec& spec, TimePoint no
 // Keeps reads working while the cache has no switch for long. A successor at another address gets
 // requests only as endpoint 0, and waits for the lease after it has become that.
 void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
+  const bool has_read_record = record_read_time_ && allocation_.ConfirmRecord(*record_read_time_);
   const AllocationInfo info = allocation_.GetInfo();
+  const bool is_first_endpoint = TrackFirstEndpoint(info.spec, Clock::now());
+  if (has_read_record && is_first_endpoint) lease_->Renew(*record_read_time_);
+  if (has_read_record) record_read_time_.reset();
   const bool is_registered = takeover_.registered_address != Address();
   // The lease of an idle origin without a timer ends although its switch answers.
   const bool lacks_switch = !allocation_.IsSwitchAvailable() || HoldsLease(now);
-  const bool is_needed =
-      (is_registered && lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2)) ||
-      forwarding_epoch_ > std::max(restorable_epoch_, lease_->confirmed_epoch.load());
-  if (!TrackFirstEndpoint(info.spec, Clock::now()) || !is_needed ||
-      lease_->is_call_pending.exchange(true)) {
-    return;
+  const bool needs_lease =
+      is_registered && lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2);
+  // A cell that lacks half of its switches acknowledges no update, but answers a read. Only a
+  // handle without a Client is confirmed at once, which proves nothing.
+  if (is_first_endpoint && needs_lease && !record_read_time_ && !allocation_.ConfirmRecord(now)) {
+    record_read_time_ = now;
   }
+  const bool is_needed =
+      needs_lease ||
+      forwarding_epoch_ > std::max(restorable_epoch_, lease_->confirmed_epoch.load());
+  if (!is_first_endpoint || !is_needed || lease_->is_call_pending.exchange(true)) return;
   allocator_call_time_ = now;
   // An update that changes only the version proves that `info` is current.
   allocation_.RequestUpdate(

@@ -181,6 +181,8 @@ class CacheOwnership {
   std::string first_endpoint_;
   uint64_t first_endpoint_version_ = 0;
   TimePoint allocator_call_time_;
+  // The start of a pending read of the record, from which that renews the lease.
+  std::optional<TimePoint> record_read_time_;
   std::optional<std::chrono::microseconds> first_switch_time_;
   bool has_wait_ended_ = false;
   // Of failed writes, and of the slots that were still inherited when the wait ended. Rows may
