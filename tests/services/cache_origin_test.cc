@@ -1,6 +1,8 @@
 // Restarts and replacements of the origin, expiry and invalidation.
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "base/status.h"
 #include "services/cache_fixture.h"
 
@@ -148,6 +150,35 @@ TEST_P(CacheTest, ReadsButNoWritesSucceedWhileTheSwitchIsSilentOrLost) {
   }
   EXPECT_EQ(store_->GetVersion(key), 1);
   EXPECT_EQ(GetCounters().malformed_forwards, 0);
+}
+
+TEST(CacheLeaseTest, SuccessorWaitsFromItsRegistrationAsTheEndpoint) {
+  MemoryStore store;
+  ManualOrigin manual({}, store);
+  // This client never hears of the new endpoint.
+  AllocationInfo info = manual.simulated.allocation().GetInfo();
+  info.switch_address = {};
+  Cache cache = Cache::Open(Allocation(info)).value();
+  const auto successor = CacheServer::Start(kAnyLoopbackPort).value();
+  auto serve_result = std::async(std::launch::async, [&] {
+    return successor->Serve(manual.simulated.allocation(), std::make_shared<MemoryStore>());
+  });
+  // The earlier origin gets no completions, so it renews its lease at the allocator.
+  ASSERT_TRUE(WaitUntil([&] {
+    manual.origin->Maintain(*manual.channel);
+    return manual.simulated.allocation().GetInfo().spec.metadata_version >
+           info.spec.metadata_version;
+  }));
+  manual.simulated.SetEndpoints({successor->GetAddress()});
+  ASSERT_OK(serve_result.get());
+
+  manual.simulated.LoseContents();
+  const auto channel = Channel::Open({.timeout = seconds(5)}).value();
+  ASSERT_OK(cache.SubmitRead(*channel, "k", 0));
+  manual.origin->HandleForward(manual.ReceiveForward(*channel), *manual.endpoint, *manual.channel);
+  manual.endpoint->Flush();
+  EXPECT_THAT(GetMessage(Cache::ParseRead(channel->Poll(seconds(5))[0]).status()),
+              testing::HasSubstr("cannot tell"));
 }
 
 TEST(MemoryStoreTest, KeyExpiresUnlessItIsWrittenAgain) {

@@ -261,7 +261,8 @@ class TakeoverRun {
 
   // Requires that the slots are fenced, because a registration renews the lease.
   absl::Status WaitForLease() {
-    for (const TimePoint end_time = Clock::now() + kLeaseExpiryDelay; Clock::now() < end_time;
+    const TimePoint refusal_time = Clock::now() + kLeaseExpiryDelay;
+    for (TimePoint end_time = TimePoint::max();;
          std::this_thread::sleep_for(kCacheControlRetryDelay)) {
       CAPSULE_RETURN_IF_ERROR(
           UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
@@ -271,9 +272,15 @@ class TakeoverRun {
       if (is_vacant || (packed_address_ != 0 && GetHolderAddress() == result_.registered_address)) {
         return absl::OkStatus();
       }
+      // Endpoint 0 can renew its lease at the allocator, so the wait begins when that has changed.
+      if (IsFirstEndpoint(allocation_, GetHolderAddress())) {
+        if (Clock::now() >= refusal_time) break;
+        end_time = TimePoint::max();
+      } else {
+        end_time = std::min(end_time, Clock::now() + kLeaseExpiryDelay);
+        if (Clock::now() >= end_time) return absl::OkStatus();
+      }
     }
-    // Endpoint 0 can renew its lease at the allocator.
-    if (!IsFirstEndpoint(allocation_, GetHolderAddress())) return absl::OkStatus();
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "the earlier origin at {} does not answer and is still endpoint 0; register "
                      "the new origin as endpoint 0, then serve again",
