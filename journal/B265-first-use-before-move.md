@@ -8,4 +8,8 @@
 
 **Test.** `test_ttl_starts_with_a_first_capsule_just_before_a_move`, with one move and with two.
 
-**Cost.** Two additive fields. A first capsule that a crash hides (K12), or whose source runs 0.2.0, still starts no TTL.
+**Cost.** Two additive fields.
+
+**Open.** A first capsule that a crash hides (K12), or whose source runs 0.2.0, starts no TTL until the next capsule. The allocators
+receive the same messages as for an allocation that nobody has used, and expiring that one would bring back
+[B213](B213-expiry-after-recovery.md). `test_ttl_starts_with_a_first_capsule_just_before_a_crash` is the expected failure.

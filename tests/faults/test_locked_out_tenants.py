@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
+from harness import INCREMENT, check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import restore_backup, save_backup
 
 import capsule
@@ -39,6 +39,25 @@ def test_ttl_starts_with_a_first_capsule_just_before_a_move(move_count):
     capsule.Channel(timeout=10).call(allocation, INCREMENT)
     for _ in range(move_count):
         client.move_allocation(allocation)
+    check_promise(poll_until(lambda: not client.list_allocations(), 15), "it did not expire")
+
+
+@known_bug("B265")
+def test_ttl_starts_with_a_first_capsule_just_before_a_crash():
+    fleet = start_fleet(3)
+    allocation_id = fleet.connect_client().create_allocation([capsule.Table(1)], ttl_s=5).id
+    save_backup(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    client = fleet.connect_client()
+    wait_until(lambda: client.list_allocations()[0].state == "serving")
+    allocation = client.open_allocation(allocation_id)
+    epoch = allocation.info.epoch
+    switch = f"s{allocation.info.switch_id}"
+    fleet.partition([switch], fleet.allocators)
+    capsule.Channel(timeout=10).call(allocation, INCREMENT)
+    fleet.kill(switch)
+    wait_until(lambda: allocation.info.epoch > epoch)
     check_promise(poll_until(lambda: not client.list_allocations(), 15), "it did not expire")
 
 

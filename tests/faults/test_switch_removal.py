@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-from harness import check_promise, run_in_background, start_fleet, try_call
+from harness import Fleet, check_promise, run_in_background, start_fleet, try_call, wait_until
 
 import capsule
 
@@ -54,3 +54,22 @@ def test_refused_rack_removal_removes_no_switch():
         check_promise(switch_count == expected_count, f"{switch_count} switches after {output}")
         fleet.run_cli("rack", "add", 1, "--fleet", fleet.fleet_path, "--no-fill")
         fleet.wait_until_ready()
+
+
+def test_refused_rack_removal_leaves_no_switch_draining():
+    fleet = Fleet(5)
+    fleet.switches["s2"]["rack"] = 0
+    fleet.start_all()
+    # The witness sets settle.
+    time.sleep(2)
+    # Switch 1 keeps its lease from the other switches, so it is down and cannot be fenced.
+    fleet.partition(["s1", "s3"], fleet.allocators)
+    wait_until(lambda: fleet.run_cli("switch", "list")["switches"][0]["state"] == "down")
+    # Longer than a fencing takes.
+    time.sleep(4)
+
+    output = fleet.try_cli("rack", "remove", 0)
+
+    assert "may still answer capsules" in output["error"]["message"], output
+    switches = fleet.run_cli("switch", "list")["switches"]
+    check_promise(not any(switch["draining"] for switch in switches), f"it left {switches}")

@@ -40,8 +40,10 @@ std::string GetHeadKey(uint32_t cell) { return GetCellPrefix(cell).append(kHeadN
 
 std::string GetCellRecordKey(uint32_t cell) { return GetCellPrefix(cell).append(kCellName); }
 
+std::string GetSwitchKeyPrefix(uint32_t cell) { return GetCellPrefix(cell).append(kSwitchPrefix); }
+
 std::string GetSwitchKey(uint32_t cell, SwitchId switch_id) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kSwitchPrefix, switch_id);
+  return fmt::format("{}{}", GetSwitchKeyPrefix(cell), switch_id);
 }
 
 std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id) {

@@ -17,6 +17,7 @@ inline constexpr uint32_t kLedgerFormatVersion = 1;
 std::string GetCellPrefix(uint32_t cell);
 std::string GetHeadKey(uint32_t cell);
 std::string GetCellRecordKey(uint32_t cell);
+std::string GetSwitchKeyPrefix(uint32_t cell);
 std::string GetSwitchKey(uint32_t cell, SwitchId switch_id);
 std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number);

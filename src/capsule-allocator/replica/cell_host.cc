@@ -25,13 +25,7 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
   for (const SwitchConfig& config : fleet.switches) {
     options.fleet_addresses.push_back(config.data_address);
     options.fleet_addresses.push_back(config.node_address);
-    if (config.cell != cell) continue;
-    proto::SwitchSpec& spec = options.initial_switches.emplace_back();
-    spec.set_id(config.id);
-    spec.set_cell(config.cell);
-    spec.set_rack(config.rack);
-    spec.set_data_address(config.data_address.ToString());
-    spec.set_node_address(config.node_address.ToString());
+    if (config.cell == cell) options.initial_switches.push_back(MakeSwitchSpec(config));
   }
   options.generate_random = GenerateRandomUint64;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
@@ -39,6 +33,16 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
 }
 
 }  // namespace
+
+proto::SwitchSpec MakeSwitchSpec(const SwitchConfig& config) {
+  proto::SwitchSpec spec;
+  spec.set_id(config.id);
+  spec.set_cell(config.cell);
+  spec.set_rack(config.rack);
+  spec.set_data_address(config.data_address.ToString());
+  spec.set_node_address(config.node_address.ToString());
+  return spec;
+}
 
 uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id, uint32_t cell) {
   const auto replica = std::ranges::find(fleet.allocators, replica_id, &AllocatorConfig::id);

@@ -14,6 +14,8 @@
 
 namespace capsule::replica {
 
+proto::SwitchSpec MakeSwitchSpec(const SwitchConfig& config);
+
 // An event loop that runs cells, and their store.
 struct CellThread {
   asio::io_context* io_context = nullptr;

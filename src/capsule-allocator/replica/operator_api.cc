@@ -40,6 +40,20 @@ absl::flat_hash_map<uint32_t, proto::TenantUsage> SumUsage(
   return totals;
 }
 
+bool IsRegistration(const proto::ChangeSwitchRequest& request) {
+  return request.action() == proto::ChangeSwitchRequest::ACTION_ADD &&
+         !request.spec().node_address().empty();
+}
+
+proto::SwitchClaims::Claim MakeClaim(const Caller& caller,
+                                     const proto::ChangeSwitchRequest& request) {
+  proto::SwitchClaims::Claim claim;
+  *claim.mutable_spec() = request.spec();
+  claim.set_request_id(request.request_id());
+  claim.set_request_time_ms(caller.request_time_ms);
+  return claim;
+}
+
 proto::CellRequest MakeUsageRequest(const Caller& caller) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_usage();
@@ -212,33 +226,24 @@ ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Emp
   co_return list;
 }
 
-ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
-                                                      TimePoint deadline) {
+ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const Caller& caller,
+                                                      const proto::ChangeSwitchRequest& request) {
   const proto::SwitchSpec& spec = request.spec();
-  const bool is_registration =
-      request.action() == proto::ChangeSwitchRequest::ACTION_ADD && !spec.node_address().empty();
+  const bool is_registration = IsRegistration(request);
   if (is_registration && spec.cell() >= router_.cell_count()) {
     co_return MakeInvalidArgument("cell {} does not exist: the fleet file has cell_count {}",
                                   spec.cell(), router_.cell_count());
   }
   if (router_.cell_count() == 1) co_return 0;
-  if (!is_registration) co_return co_await switches_.FindCell(spec.id(), deadline);
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto registered, co_await switches_.Refresh(deadline));
-  for (const proto::SwitchSpec& other : registered) {
-    if (other.cell() != spec.cell() &&
-        (other.id() == spec.id() || other.node_address() == spec.node_address() ||
-         other.data_address() == spec.data_address())) {
-      co_return MakeError(absl::StatusCode::kAlreadyExists,
-                          "switch {} of cell {} has that ID or address; remove it first",
-                          other.id(), other.cell());
-    }
-  }
+  if (!is_registration) co_return co_await switches_.FindCell(spec.id(), caller.deadline);
+  CAPSULE_CO_RETURN_IF_ERROR(
+      co_await switches_.ClaimSwitch(MakeClaim(caller, request), caller.deadline));
   co_return spec.cell();
 }
 
 ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
                                                           proto::ChangeSwitchRequest request) {
-  const auto cell = co_await ChooseCellForSwitch(request, caller.deadline);
+  const auto cell = co_await ChooseCellForSwitch(caller, request);
   // These two refusals depend on the current state, so the result of an earlier copy comes first.
   if (!absl::IsNotFound(cell.status()) && !absl::IsAlreadyExists(cell.status())) {
     CAPSULE_CO_RETURN_IF_ERROR(cell.status());
@@ -249,9 +254,15 @@ ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
       co_await FindDecidingCell(router_, caller, request.request_id(), cell));
   change.set_cell(deciding_cell);
   *change.mutable_change_switch() = std::move(request);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
-  if (change.change_switch().action() == proto::ChangeSwitchRequest::ACTION_ADD &&
-      !change.change_switch().spec().node_address().empty() && router_.cell_count() > 1) {
+  auto result = co_await router_.Call(change, caller.deadline);
+  const bool has_claim = IsRegistration(change.change_switch()) && router_.cell_count() > 1;
+  if (has_claim && !absl::IsUnavailable(result.status())) {
+    const absl::Status status =
+        co_await switches_.ReleaseClaim(MakeClaim(caller, change.change_switch()), caller.deadline);
+    status.IgnoreError();
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, std::move(result));
+  if (has_claim) {
     *change.mutable_announce_switch() = response.switch_status().spec();
     const auto responses = co_await router_.CollectFromEveryCell(change, caller.deadline);
     // The switch is registered, so the only error is an unknown outcome.

@@ -46,8 +46,9 @@ class OperatorApi {
   Task<absl::Status> CheckNoAllocationExists(TenantChange& change, TimePoint deadline);
   // Also sets `checked_tenant_id` and `deletion_sequence`.
   Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
-  ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
-                                           TimePoint deadline);
+  // For a registration it also claims the switch.
+  ResultTask<uint32_t> ChooseCellForSwitch(const Caller& caller,
+                                           const proto::ChangeSwitchRequest& request);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
   Task<absl::Status> ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
                                          bool keep_credentials, HaltFence& fence);

@@ -129,7 +129,7 @@ void Replica::CreateComponents() {
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
   mirror_.emplace(io_context_, *router_, heartbeats_,
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
-  switches_.emplace(fleet, *router_);
+  switches_.emplace(fleet, *router_, *store_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, *request_times_,
                           pool_);
@@ -182,7 +182,11 @@ absl::Status Replica::StartSupervisor() {
 }
 
 Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup) {
-  exit_status_ = co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+  // First, because the number of cells cannot be lowered again.
+  exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
+  if (exit_status_.ok()) {
+    exit_status_ = co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+  }
   if (!exit_status_.ok()) {
     io_context_.stop();
     co_return;

@@ -185,6 +185,25 @@ absl::Status CheckSwitchIsEmpty(const SwitchInfo& info, const SwitchOptions& opt
                    info.spec.id, info.allocation_count, info.spec.rack);
 }
 
+// Ends the drain of each of `switches` that was not draining when it was listed. Returns `error`,
+// with the switches for which that has failed.
+absl::Status EndDrains(Client& client, std::span<const SwitchInfo> switches,
+                       const absl::Status& error) {
+  std::vector<SwitchId> failed_ids;
+  absl::Status status;
+  for (const SwitchInfo& info : switches) {
+    if (info.draining) continue;
+    const SwitchAction action = info.filling ? SwitchAction::kAdd : SwitchAction::kAddWithoutFill;
+    // After one timeout, the other calls would only add theirs.
+    if (!absl::IsUnavailable(status))
+      status = client.ChangeSwitch(action, {.id = info.spec.id}).status();
+    if (!status.ok()) failed_ids.push_back(info.spec.id);
+  }
+  if (failed_ids.empty()) return error;
+  return MakeError(error.code(), "{}. Switches {} may be left draining", GetMessage(error),
+                   fmt::join(failed_ids, ", "));
+}
+
 // A draining switch gets no allocation, so a rack that is empty after this stays empty. On failure
 // it ends the drains that it has begun.
 absl::Status DrainEmptyRack(Client& client, const std::vector<SwitchInfo>& switches,
@@ -198,12 +217,7 @@ absl::Status DrainEmptyRack(Client& client, const std::vector<SwitchInfo>& switc
     status = info.ok() ? CheckSwitchIsEmpty(*info, options) : info.status();
   }
   if (status.ok()) return status;
-  for (const SwitchInfo& info : std::span(switches).first(drained_count)) {
-    if (info.draining) continue;
-    const SwitchAction action = info.filling ? SwitchAction::kAdd : SwitchAction::kAddWithoutFill;
-    CAPSULE_RETURN_IF_ERROR(client.ChangeSwitch(action, {.id = info.spec.id}).status());
-  }
-  return status;
+  return EndDrains(client, std::span(switches).first(drained_count), status);
 }
 
 absl::Status RemoveRack(Context& context, Client& client, std::vector<SwitchInfo> switches,
@@ -213,11 +227,13 @@ absl::Status RemoveRack(Context& context, Client& client, std::vector<SwitchInfo
   // The cell may refuse a switch that is down and not fenced, so those come first.
   const auto responsive = std::ranges::stable_partition(switches, IsUnresponsive);
   // A forced removal must also work in a cell that waits for its switches and drains none.
-  CAPSULE_RETURN_IF_ERROR(DrainEmptyRack(
-      client, {options.force ? responsive.begin() : switches.begin(), switches.end()}, options));
-  for (const SwitchInfo& info : switches) {
-    CAPSULE_RETURN_IF_ERROR(
-        client.ChangeSwitch(ApplyFlags(SwitchAction::kRemove, options), info.spec).status());
+  const auto first_drained = options.force ? responsive.begin() : switches.begin();
+  CAPSULE_RETURN_IF_ERROR(DrainEmptyRack(client, {first_drained, switches.end()}, options));
+  for (auto info = switches.begin(); info != switches.end(); ++info) {
+    const auto result = client.ChangeSwitch(ApplyFlags(SwitchAction::kRemove, options), info->spec);
+    if (!result.ok()) {
+      return EndDrains(client, {std::max(info, first_drained), switches.end()}, result.status());
+    }
   }
   context.PrintResult({{"rack", options.spec.rack}, {"removed_switch_ids", ids}},
                       fmt::format("removed switches {}", fmt::join(ids, ", ")));

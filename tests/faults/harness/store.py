@@ -67,11 +67,14 @@ def wait_for_members(fleet, *nodes):
     wait_until(lambda: all(is_member_up(fleet, node) for node in nodes or fleet.allocators), 60)
 
 
-def run_etcdctl(fleet, node, *arguments):
+def run_etcdctl(fleet, node, *arguments, input=None):
     """Returns the JSON output of a call to the member of `node`, or None if it fails."""
     command = ["etcdctl", f"--endpoints=unix://{MEMBER_SOCKET_NAME}", "--write-out=json"]
     result = subprocess.run(
-        [*command, *map(str, arguments)], cwd=fleet.directory / node, stdout=subprocess.PIPE
+        [*command, *map(str, arguments)],
+        cwd=fleet.directory / node,
+        input=input,
+        stdout=subprocess.PIPE,
     )
     return None if result.returncode else json.loads(result.stdout)
 
