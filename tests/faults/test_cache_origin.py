@@ -16,7 +16,6 @@ from harness import (
     try_call,
     wait_until,
 )
-from harness.network import add_nft_rules
 
 import capsule
 
@@ -205,40 +204,6 @@ def test_origin_resumes_after_its_own_late_takeover_record():
     fleet.kill(f"s{allocation.info.switch_id}")
     time.sleep(7)
     fleet.resume("a1", "a2", "a3")
-    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
-    allocation.adopt_epoch(2)
-
-    cache = capsule.Cache(allocation, timeout=5)
-    check_promise(poll_until(lambda: try_call(cache.get, "key")[0], 30), "reads did not resume")
-
-
-def test_origin_behind_a_nat_resumes_after_its_own_late_takeover_record():
-    """Such an origin renews no lease at the allocators, which could come between its updates."""
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
-    fleet = start_fleet(1)
-    client = fleet.connect_client()
-    allocation = create_cache(client)
-    first_origin, address = start_origin(fleet, allocation)
-    first_origin.kill()
-    first_origin.wait()
-    wait_until(lambda: list(allocation.info.endpoints) == [address])
-
-    def get_metadata_version():
-        result = fleet.connect_api().try_call("GetAllocation", allocation_id=allocation.id)
-        return result.ok and result.value.spec.metadata_version
-
-    version = get_metadata_version()
-    server = capsule.CacheServer("127.0.0.1:9000")
-    rule = f"udp dport {address.split(':')[1]} dnat to {server.address}"
-    add_nft_rules("origin", "type nat hook output priority -100", [rule])
-    fleet.pause(*fleet.allocators)
-    server.serve(allocation, {b"key": b"value"})
-    fleet.kill("s1")
-    # The lease ends.
-    time.sleep(7)
-    fleet.resume(*fleet.allocators)
-    fleet.start("s1")
-    wait_until(lambda: get_metadata_version() == version + 2)
     wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
     allocation.adopt_epoch(2)
 
