@@ -8,6 +8,7 @@
 
 **Fix.** An origin records the versions that its own conditional updates create, and counts only the others.
 
-**Test.** `test_origin_resumes_after_its_own_late_takeover_record`. It passed one run with the fix reverted, so it is too weak.
+**Test.** `test_origin_resumes_after_its_own_late_takeover_record` passes without the fix, because `Serve` now waits for that record
+(B123). A late renewal of the lease is still such an update: `test_origin_does_not_count_its_own_late_lease_renewal` fails without the fix.
 
 **Cost and limits.** An own update with an unknown outcome counts as foreign.

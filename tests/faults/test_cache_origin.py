@@ -211,6 +211,35 @@ def test_origin_resumes_after_its_own_late_takeover_record():
     check_promise(poll_until(lambda: try_call(cache.get, "key")[0], 30), "reads did not resume")
 
 
+def test_origin_does_not_count_its_own_late_lease_renewal():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
+    origin, _ = start_origin(fleet, allocation)
+
+    def get_metadata_version():
+        result = api.try_call("GetAllocation", allocation_id=allocation.id)
+        return result.ok and result.value.spec.metadata_version
+
+    version = get_metadata_version()
+    fleet.pause(*fleet.allocators)
+    fleet.kill(f"s{allocation.info.switch_id}")
+    # After 2.5 s the origin asks the allocators to renew its lease, which ends after 5 s.
+    time.sleep(5.5)
+    origin.send_signal(signal.SIGSTOP)
+    fleet.resume(*fleet.allocators)
+    wait_until(lambda: get_metadata_version() == version + 1)
+    # One update of another process does not show a successor.
+    api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"other")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    origin.send_signal(signal.SIGCONT)
+
+    cache = capsule.Cache(allocation, timeout=5)
+    has_resumed = poll_until(lambda: try_call(cache.put, "key", "value")[1] is None, 30)
+    check_promise(has_resumed, "writes did not resume")
+
+
 def test_read_outlasts_a_switch_crash_while_the_origin_reads_its_store():
     fleet = start_fleet(3)
     client, server, store = fleet.connect_client(), capsule.CacheServer(), SlowStore(3)

@@ -1,5 +1,7 @@
 """Switches that the operator drains, removes, and adds to another cell."""
 
+import time
+
 from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
 from harness.store import list_halt_reasons
 
@@ -80,3 +82,22 @@ def test_switch_that_was_added_to_another_cell_is_no_endpoint():
         output = fleet.try_cli("alloc", "create", "--rack", 0, "--endpoint", endpoint)
         check_promise("error" in output, f"{endpoint} was accepted")
     fleet.run_cli("alloc", "create", "--rack", 0, "--endpoint", f"{fleet.get_ip('s5')}:9000")
+
+
+def test_running_switches_that_were_removed_cause_no_election():
+    fleet = start_fleet(4, cell_count=2)
+    for switch_id in (3, 4):
+        fleet.run_cli("switch", "drain", switch_id)
+        fleet.run_cli("switch", "remove", switch_id)
+    # Each cell returns to its preferred replica.
+    time.sleep(5)
+
+    def get_term():
+        return wait_until(
+            lambda: [cell["term"] for cell in fleet.list_cells() if cell["term"]][1:]
+        )[0]
+
+    first_term = get_term()
+    time.sleep(15)
+    election_count = get_term() - first_term
+    check_promise(election_count <= 2, f"the cell had {election_count} elections")

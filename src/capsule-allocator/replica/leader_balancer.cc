@@ -92,6 +92,11 @@ void LeaderBalancer::SendProbes(const std::vector<Address>& addresses) const {
 void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
   const TimePoint now = Clock::now();
   SendProbes(reachability_.TakeDueAddresses(now));
+  // A cell's leader does not probe unregistered switches, or those that have confirmed a cold
+  // start. TransferCellsIfCutOff would count them as silent between two rounds.
+  for (const uint32_t cell : host_.ListLedCells()) {
+    SendProbes(reachability_.ListQuietAddresses(cell, now));
+  }
   for (const Address address : reachability_.ListAddedSwitches(now)) {
     heartbeat.add_added_switch_addresses(address.ToString());
   }

@@ -48,6 +48,16 @@ class SwitchReachability {
     return addresses;
   }
 
+  // The reachable switches of `cell` that have not answered within the last heartbeat interval.
+  std::vector<Address> ListQuietAddresses(uint32_t cell, TimePoint now) const {
+    std::vector<Address> addresses = ListAddresses(cell);
+    std::erase_if(addresses, [&](Address address) {
+      const Entry& entry = switches_.at(address);
+      return !entry.IsReachable(now) || now - entry.answer_time < kHeartbeatInterval;
+    });
+    return addresses;
+  }
+
   // The switches of `cell` are unreachable until they answer again.
   void ForgetAnswers(uint32_t cell) {
     for (auto& [address, entry] : switches_) {
