@@ -3,6 +3,16 @@
 **Found by** the independent reviewer of the store's fixes. Tenant calls on that allocator failed before B126's fix too. Since then a get fails as well.
 The libraries and the command line move on to another allocator.
 
-**Cause,** by reading. Its own member has no leader, and a read needs two members. No fix was tried.
+**Cause.** There are two, and each fails a call by itself:
+
+| Cut | etcd leader | `GetTenant` |
+|---|---|---|
+| Only the etcd ports | Unchanged | Times out. The own member gets no entries, and a read needs two members |
+| Only the etcd ports | Moved to the third member | Succeeds |
+| All ports | Moved to the third member | Times out. The same allocator leads the cell, and no replica relays a request to it |
+
+**Attempt.** Moving the etcd leadership to the member that both reach, by hand, gave the last two rows. It is not enough, and
+a replica that leads every cell takes that leadership back. A fix also has to move each cell to the third replica, or to relay
+requests and changes through it. Neither was written.
 
 **Test.** `test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves` in `tests/faults/test_partial_network_faults.py` is an expected failure.

@@ -24,13 +24,24 @@ switch that knows returns. Half of the cells must be able both to change tenants
 meet. `test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss[2]` is an expected failure. The same holds within a
 cell for a change acknowledged by exactly half of its switches, after one of them restarted. `test_evenly_split_cell.py` has its expected failure.
 
-**Why no rule closes these cases.** Split the switches into halves A and B. In one run A acknowledges a change while B is
-cut off; then all disks go back, B restarts, and A is silent. In another run there is no change, the fleet loses power, and
-only B returns. The disks and all messages after the restart are the same, so the allocators act the same in both. The
-runbook promises that the second run resumes, so the first is safe only if A never acknowledges alone. But A must do so
-when it is the half that returned from a power loss, or the only live cell of two, whose changes the other cell's faults
-may not delay. A fix has to give up one of these promises. The argument needs a restart in B. Without one, a cold start
-could wait for more than half, at the price of stopping both cells of two while one is silent. That was not tried.
+**Why no rule closes these cases.** Split the switches into halves A and B, and cut B off at time T. Compare two runs:
+
+1. A change is acknowledged while B is cut off. The allocators stop, all disks go back to T, and then only B answers.
+2. The allocators crash at T, and stay down for as long. Then only B answers.
+
+The disks, the memory of B and all later messages are the same, so the allocators act the same in both. They must either
+not acknowledge in the first run, or not serve in the second. Each choice breaks a promise:
+
+| Halves | The first run must acknowledge | The second run must serve |
+|---|---|---|
+| Two cells | Faults of one cell's switches delay no change of another (`test_creates_and_tenant_changes_use_the_other_cell`) | The same promise after a restart of the allocators (`test_cancellation_while_another_cell_waits_after_a_cold_start`) |
+| One cell, and a switch of B restarts after T | Half of a cell acknowledges, as it must when it is all that has returned from a power loss | The fleet resumes from a power loss with half of each cell |
+
+No restart is needed between cells. Within a cell the cold start already waits unless a switch has restarted. A fixed tie-breaker,
+such as cell 0, only makes the promise fail for one of the halves. Evidence that survives, such as a disk in each switch,
+does not help either, because B has never heard of the change. Waiting for more than half of the cells would make every restart of
+the allocators with one dead cell of two an outage of all tenants, to cover a rollback of every disk between two opposite
+partitions. So the cold start still accepts half.
 
 **Failed attempt.** Holding back the offer of a move too aborted moves whose source cell had only paused.
 

@@ -224,8 +224,8 @@ def test_origin_does_not_count_its_own_late_lease_renewal():
     version = get_metadata_version()
     fleet.pause(*fleet.allocators)
     fleet.kill(f"s{allocation.info.switch_id}")
-    # After 2.5 s the origin asks the allocators to renew its lease, which ends after 5 s.
-    time.sleep(5.5)
+    # After 2.5 s the origin asks the allocators for a lease, which would last until 7.5 s.
+    time.sleep(8.5)
     origin.send_signal(signal.SIGSTOP)
     fleet.resume(*fleet.allocators)
     wait_until(lambda: get_metadata_version() == version + 1)
