@@ -1,6 +1,8 @@
 """Tenants are served after the operator has changed the switches of the fleet."""
 
-from harness import INCREMENT, check_promise, known_bug, start_fleet
+import threading
+
+from harness import INCREMENT, check_promise, known_bug, poll_until, run_in_background, start_fleet
 
 import capsule
 
@@ -39,3 +41,30 @@ def test_new_tenant_with_a_quota_allocates_after_a_cell_was_emptied():
         fleet.run_cli("tenant", "create", name, *options, profile=operator_profile)
         output = fleet.try_cli("alloc", "create", "--tenant", name)
         check_promise("error" not in output, f"tenant {name} cannot allocate: {output}")
+
+
+def test_fill_moves_allocations_that_are_always_busy():
+    fleet = start_fleet(2)
+    fleet.run_cli("switch", "drain", 2)
+    api = fleet.connect_api()
+    allocation_ids = [api.create_allocation().id for _ in range(4)]
+    stop_event = threading.Event()
+
+    def run_updates(allocation_id):
+        calls = []
+        while not stop_event.is_set():
+            endpoints = {"addresses": ["127.0.0.1:9000"]}
+            calls.append(
+                api.start_call("UpdateAllocation", allocation_id=allocation_id, endpoints=endpoints)
+            )
+            if len(calls) == 100:
+                assert calls.pop(0).wait_for_result().ok
+
+    updaters = [run_in_background(run_updates, allocation_id) for allocation_id in allocation_ids]
+    fleet.run_cli("switch", "add", 2)
+
+    is_filled = poll_until(lambda: sum(a.switch_id == 2 for a in api.list_allocations()) == 2, 20)
+    stop_event.set()
+    for updater in updaters:
+        updater.result()
+    check_promise(is_filled, "switch 2 has not got half of the allocations")

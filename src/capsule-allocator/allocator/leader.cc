@@ -226,6 +226,7 @@ void Leader::RunWorkList() {
   }
   for (const AllocationId id : advanced_ids) {
     if (!is_busy(id)) relocator_.Resume(id);
+    if (!is_busy(id)) filler_.Resume(id);
   }
   GrantFreedMemory();
   for (const AllocationId id : advanced_ids) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "allocator/placer.h"
 #include "allocator_limits/limits.h"
@@ -25,16 +26,31 @@ void SwitchFiller::Tick() {
   }
   if (filling_ids.empty() || IsDrainMoving()) {
     start_time_.reset();
+    awaited_id_ = 0;
     moved_ids_.clear();
     return;
   }
   if (!start_time_) start_time_ = context_.now + kFillDelay;
   if (context_.now < *start_time_) return;
 
-  next_check_time_ = context_.now;
   const SwitchId emptiest_id =
       std::ranges::min(filling_ids, {}, std::bind_front(&SwitchFiller::GetWordCount, this));
-  if (!StartMoveTo(emptiest_id, std::move(serving_ids))) FinishFill(emptiest_id);
+  const AllocationId awaited_id = std::exchange(awaited_id_, 0);
+  if (StartMoveTo(emptiest_id, std::move(serving_ids))) {
+    awaited_id_ = 0;
+  } else if (awaited_id_ == 0) {
+    FinishFill(emptiest_id);
+  } else if (const RecordPointer awaited = state_.allocations().Find(awaited_id);
+             awaited && !IsBusy(*awaited)) {
+    moved_ids_.insert(awaited_id);
+  }
+  if (awaited_id_ == 0) next_check_time_ = context_.now;
+}
+
+void SwitchFiller::Resume(AllocationId id) {
+  if (id != awaited_id_) return;
+  next_check_time_ = context_.now;
+  Tick();
 }
 
 void SwitchFiller::MarkLateSwitches() {
@@ -72,9 +88,15 @@ bool SwitchFiller::StartMoveBetween(SwitchId source, SwitchId destination, int64
   const uint32_t rack = state_.memory().switches().at(destination).rack;
   std::vector<std::pair<int64_t, AllocationId>> candidates;
   for (const auto& [id, resident] : state_.memory().switches().at(source).residents) {
-    if (!resident.movable || !resident.racks.Accepts(rack) || moved_ids_.contains(id)) continue;
-    const int64_t word_count = CountWords(state_.allocations().Find(id)->spec().tables());
-    if (word_count <= max_word_count) candidates.emplace_back(word_count, id);
+    if (!resident.racks.Accepts(rack) || moved_ids_.contains(id)) continue;
+    const RecordPointer record = state_.allocations().Find(id);
+    const int64_t word_count = CountWords(record->spec().tables());
+    if (word_count > max_word_count) continue;
+    if (resident.movable) {
+      candidates.emplace_back(word_count, id);
+    } else if (awaited_id_ == 0 && IsBusy(*record)) {
+      awaited_id_ = id;
+    }
   }
   std::ranges::sort(candidates, std::greater());
   for (const auto& [word_count, id] : candidates) {

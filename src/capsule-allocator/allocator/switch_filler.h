@@ -18,12 +18,14 @@ class SwitchFiller {
   SwitchFiller(Context& context, CellState& state) : context_(context), state_(state) {}
 
   void Tick();
+  // Call it when the allocation has stopped being busy, before its next change starts.
+  void Resume(AllocationId id);
 
  private:
   // Marks the switches of the fleet file that have not started although the cell has allocations.
   void MarkLateSwitches();
   bool IsDrainMoving() const;
-  // Returns false if no allocation can move to `destination`.
+  // Returns false if no allocation can move to `destination` now.
   bool StartMoveTo(SwitchId destination, std::vector<SwitchId> serving_ids);
   bool StartMoveBetween(SwitchId source, SwitchId destination, int64_t max_word_count);
   void FinishFill(SwitchId switch_id);
@@ -35,6 +37,8 @@ class SwitchFiller {
   // When the switches that are marked may get their first move. Absent while none can get one.
   std::optional<TimePoint> start_time_;
   AllocationId moving_id_ = 0;
+  // An allocation that could move if it were not busy. The fill does not end while there is one.
+  AllocationId awaited_id_ = 0;
   // Each allocation is tried once, so that moves that fail cannot prolong a fill.
   absl::flat_hash_set<AllocationId> moved_ids_;
 };

@@ -58,6 +58,7 @@ class AllocationDriver {
            former_switches_.IsActive();
   }
   // Nothing of the allocation remains, and this object may be destroyed.
+  bool is_installed() const { return is_installed_; }
   bool IsGone() const { return !is_desired_ && !IsActive(); }
 
   // Present while this switch is the sealed source of a move.

@@ -144,8 +144,12 @@ void SwitchCore::FollowCell(uint32_t cell) {
   const uint32_t previous_cell = std::exchange(cell_, cell).value_or(cell);
   if (previous_cell == cell) return;
   term_ = sequence_ = 0;
+  context_.tenant_counters.LeaveCell();
   counters_by_cell_[previous_cell] =
       std::exchange(context_.tenant_counters, counters_by_cell_[cell]);
+  for (const auto& [allocation_id, driver] : drivers_) {
+    if (driver.is_installed()) context_.tenant_counters.ExcludeAllocation(allocation_id);
+  }
 }
 
 void SwitchCore::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
