@@ -230,6 +230,58 @@ TEST_F(PartitionTest, TheNextEpochWaitsForTheLeaseOfTheWitnesses) {
   EXPECT_EQ(fleet_.Increment(allocation_), std::nullopt);
 }
 
+// Every other switch is a witness.
+class FourSwitchPartitionTest : public PartitionTest {
+ protected:
+  FourSwitchPartitionTest() : PartitionTest(4) {}
+};
+
+TEST_F(FourSwitchPartitionTest, ASwitchThatIsRemovedAndAddedAgainGetsNoLeaseForItsLostEpoch) {
+  using Change = proto::ChangeSwitchRequest;
+  CutOff({host_});
+  fleet_.WaitUntilServing(allocation_, 2);
+  ASSERT_OK(GetStatus(fleet_.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1))));
+  fleet_.RunFor(seconds(2));
+  const uint64_t incarnation = fleet_.GetSwitch(1).process->peer().incarnation();
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation;
+  };
+  fleet_.draw_link_delays = nullptr;
+  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  *addition.mutable_change_switch()->mutable_spec() = fleet_.GetSwitch(1).spec;
+  ASSERT_OK(GetStatus(fleet_.Run(addition)));
+  const auto is_served = [&] { return fleet_.Increment(allocation_).has_value(); };
+  EXPECT_FALSE(fleet_.RunUntil(is_served, seconds(2)));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_FALSE(fleet_.RunUntil(is_served, seconds(2)));
+  fleet_.node_message_filter = nullptr;
+  EXPECT_FALSE(fleet_.RunUntil(is_served, seconds(2)));
+  EXPECT_EQ(fleet_.Increment(fleet_.CreateOn(1, 100)), 1);
+}
+
+TEST_F(PartitionTest, AnAnswerToTheProbeOfAnotherCellChangesNothing) {
+  proto::Probe probe;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    if (message.has_probe() && message.probe().sequence() == 0) probe = message.probe();
+    return true;
+  };
+  fleet_.RunFor(kHeartbeatInterval);
+  probe.set_cell(1);
+  proto::NodeMessage heartbeat;
+  heartbeat.mutable_heartbeat()->set_switch_id(1);
+  heartbeat.mutable_heartbeat()->set_max_renewal(probe.renewal() + 1000);
+  *heartbeat.mutable_heartbeat()->mutable_probe() = probe;
+  proto::NodeMessage exit_report;
+  exit_report.mutable_exit_report()->set_switch_id(1);
+  *exit_report.mutable_exit_report()->mutable_probe() = probe;
+  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
+  leader.cells[0]->HandleNodeMessage(leader.now, exit_report);
+  leader.cells[0]->HandleNodeMessage(leader.now, heartbeat);
+  fleet_.RunFor(seconds(1));
+  EXPECT_EQ(fleet_.GetCellStatus().halt_reason(), "");
+  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
+}
+
 TEST_F(PartitionTest, SwitchesWithoutCellLeasesDoNotCountTowardTheMajority) {
   // The leader gets the heartbeats of release 0.2.0 from most switches.
   std::vector<proto::NodeMessage> heartbeats;

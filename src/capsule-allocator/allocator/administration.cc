@@ -258,10 +258,12 @@ void Administration::HandleMessage(const proto::CellMessage& message) {
 std::vector<SwitchId> Administration::ListUnclearedSwitches() const {
   std::vector<SwitchId> ids;
   for (const auto& [switch_id, record] : state_.switches()) {
-    // An incarnation that the store does not know is admitted at once, but need not be empty.
+    // An incarnation that the store does not know can count as fenced, but need not be empty.
+    const bool is_running =
+        record.state() == proto::SWITCH_STATE_UP || monitor_.IsResponsive(switch_id);
     const SwitchSession* session = state_.FindCommittedSession(switch_id);
     if (record.unfenced_generation() != 0 || session == nullptr ||
-        (record.state() == proto::SWITCH_STATE_UP && !session->IsQuiescent())) {
+        (is_running && !session->IsQuiescent())) {
       ids.push_back(switch_id);
     }
   }

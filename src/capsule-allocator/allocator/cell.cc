@@ -14,6 +14,18 @@ namespace capsule::allocator {
 // With kSilenceTimeout, it stays below the 2 s in which a crash is reported.
 constexpr Duration kMaxStarvationReportAge = std::chrono::milliseconds(500);
 
+namespace {
+
+// A message is routed by its sender's address, and the sender may have changed cells since it wrote
+// it. Terms, sequences and probe counters mean nothing in another cell.
+bool AnswersOtherCell(const proto::NodeMessage& message, uint32_t cell) {
+  const proto::Probe& probe =
+      message.has_heartbeat() ? message.heartbeat().probe() : message.exit_report().probe();
+  return probe.has_cell() && probe.cell() != cell;
+}
+
+}  // namespace
+
 struct Cell::State {
   State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}
 
@@ -97,6 +109,7 @@ void Cell::HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest
 
 void Cell::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
   state_->context.now = now;
+  if (AnswersOtherCell(message, state_->context.options.cell)) return;
   if (state_->leader && state_->leader->ledger().is_loaded()) {
     state_->leader->HandleNodeMessage(message);
   } else if (message.probe_request().has_starvation()) {

@@ -77,11 +77,20 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     if (record->state() != proto::SWITCH_STATE_JOINING) contact.restart_time = context_.now;
     proto::SwitchRecord next = *record;
     next.set_incarnation(heartbeat.incarnation());
-    next.set_generation(state_.IssueGeneration());
-    next.clear_unfenced_generation();
     next.clear_witness_sets();
     next.set_supports_cell_lease(heartbeat.has_lease_request());
-    Admit(std::move(next), record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
+    if (heartbeat.sequence() != 0) {
+      // It has had a Configure that the ledger does not know of, as before a removal or a restore,
+      // and may hold lost epochs. Like any switch that is down, it is admitted once it is empty.
+      // Without witnesses it needs no lease, but new ones could not fence an earlier generation.
+      if (record->state() == proto::SWITCH_STATE_JOINING) witnesses_.AppendWitnessSet(next);
+      DeclareDown(std::move(next));
+    } else {
+      next.set_generation(state_.IssueGeneration());
+      next.clear_unfenced_generation();
+      Admit(std::move(next),
+            record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
+    }
   } else if (record->supports_cell_lease() != heartbeat.has_lease_request()) {
     // A leader of release 0.2.0 has admitted this incarnation.
     proto::SwitchRecord next = *record;
