@@ -178,6 +178,7 @@ size_t CellState::ReleaseBlocks(const Record& record) {
 }
 
 size_t CellState::GrantBlocks(const Record& record) {
+  const bool is_exporting = IsOwned(record) && record.move().has_peer_cell();
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
@@ -188,7 +189,7 @@ size_t CellState::GrantBlocks(const Record& record) {
     placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
                                  .retired_blocks = {retired.begin(), retired.end()},
                                  .movable = residency == &record.primary() && !IsBusy(record),
-                                 .is_leaving = residency != &target,
+                                 .is_leaving = residency != &target || is_exporting,
                                  .may_leave_cell = FindCellConfinement(record) == nullptr,
                                  .racks = GetAutomaticMoveRacks(record, residency->rack()),
                                  .packets_per_s = residency == &target ? GetPacketRate(record) : 0};

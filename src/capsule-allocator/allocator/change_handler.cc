@@ -19,9 +19,9 @@ constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
 // The wait for a move ends within this time once the switch that it vacates is silent.
 constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
 
-// A move within the cell holds more memory than the allocation does before or after it.
+// A move holds more memory than the allocation does before or after it.
 bool HoldsTwoCopies(const Record& record) {
-  return record.has_primary() && ListResidencies(record).size() > 1;
+  return record.has_primary() && (record.has_move() || !record.revoked().empty());
 }
 
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
@@ -179,7 +179,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
       return WaitFor(record.id());
     }
   }
-  if (!IsGranted(plan)) return HandleShortage(change, plan, plan_resize);
+  if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_resize);
   if (plan->switch_id == switch_id) {
     BeginResizeInPlace(record, tables, plan->layout);
     state_.StoreAllocation(std::move(record));
@@ -224,7 +224,7 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
                                                  record.id(), demand.racks, destination));
     return placement::Plan{move.destination, move.layout, std::nullopt};
   };
-  return WaitForRelease(change, plan_move).value_or(status);
+  return WaitForRelease(change, record, plan_move).value_or(status);
 }
 
 AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
@@ -280,7 +280,7 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
     return placement::PlanCreate(memory, demand);
   };
   const auto plan = plan_create(state_.memory());
-  if (!IsGranted(plan)) return HandleShortage(change, plan, plan_create);
+  if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
   if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
   state_.StoreAllocation(std::move(record));
@@ -309,7 +309,7 @@ AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record rec
   return {};
 }
 
-AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
+AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record& record,
                                             const absl::StatusOr<placement::Plan>& plan,
                                             Planner planner) {
   if (plan.ok()) {
@@ -319,21 +319,23 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
     state_.AddReservation(move.allocation_id, plan->reservation);
     return WaitFor(move.allocation_id);
   }
-  if (std::optional<AttemptResult> wait = WaitForRelease(change, planner)) return *std::move(wait);
+  if (std::optional<AttemptResult> wait = WaitForRelease(change, record, planner))
+    return *std::move(wait);
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
   return result;
 }
 
 std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change,
+                                                           const Record& record,
                                                            Planner planner) const {
   if (!change.release_deadline) change.release_deadline = context_.now + kPendingReleaseTimeout;
   if (context_.now >= *change.release_deadline) return std::nullopt;
   const placement::CellMemory& memory = state_.memory();
   const absl::StatusOr<placement::Plan> settled_plan = planner(memory.CopySettled());
-  if (!settled_plan.ok()) return std::nullopt;
   const std::optional<AllocationId> blocker_id =
-      placement::FindBlockingChange(memory, *settled_plan);
+      settled_plan.ok() ? placement::FindBlockingChange(memory, *settled_plan)
+                        : FindMemberInTwoRacks(state_, record);
   if (!blocker_id) return std::nullopt;
   AttemptResult result = WaitFor(*blocker_id);
   // A reservation hides blocks that are free, so it must not cause a refusal however long it lasts.

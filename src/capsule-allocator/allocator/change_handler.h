@@ -78,10 +78,12 @@ class ChangeHandler {
 
   using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::CellMemory&)>;
   // For a `plan` of `planner` that is a refusal, or that needs a neighbor to move first.
-  AttemptResult HandleShortage(PendingChange& change, const absl::StatusOr<placement::Plan>& plan,
-                               Planner planner);
-  // Absent unless `planner` would grant the request once the changes in progress have ended.
-  std::optional<AttemptResult> WaitForRelease(PendingChange& change, Planner planner) const;
+  AttemptResult HandleShortage(PendingChange& change, const Record& record,
+                               const absl::StatusOr<placement::Plan>& plan, Planner planner);
+  // Absent unless `planner` would grant the request once the changes in progress have ended, or a
+  // move in the anti-affinity group of `record` is about to free a rack.
+  std::optional<AttemptResult> WaitForRelease(PendingChange& change, const Record& record,
+                                              Planner planner) const;
   // For a lost allocation whose former switch may still serve.
   AttemptResult WaitForFencing(const Record& record) const;
   // For a change that involves no switch.

@@ -4,12 +4,16 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
 
 using Message = proto::CellMessage;
+
+// A refusal must reach the source cell before that aborts the move, which would end the request.
+constexpr Duration kMaxAnswerDelay = kOfferTimeout * 3 / 4;
 
 }  // namespace
 
@@ -102,7 +106,7 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
   const proto::MoveRecord& move = offered.move();
   if (!HasFleetWideQuota(offered.tenant())) {
     const absl::Status status = CheckQuota(state_, offered.tenant(), 0, {}, move.tables());
-    if (absl::IsUnavailable(status)) return std::nullopt;
+    if (absl::IsUnavailable(status) && MayDelayAnswer(offer)) return std::nullopt;
     CAPSULE_RETURN_IF_ERROR(status);
   } else if (HasMoreRows(move.tables(), offered.spec().tables())) {
     return absl::ResourceExhaustedError("a tenant with a quota grows only within its home cell");
@@ -115,11 +119,8 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
     growth.block_counts = CountArrayBlocks(move.growth_tables());
     growth.may_move_neighbor = true;
     const auto growth_plan = placement::PlanCreate(state_.memory(), growth);
-    if (!growth_plan.ok()) {
-      // The source cell repeats its offer while the changes in progress free the memory.
-      if (placement::PlanCreate(state_.memory().CopySettled(), growth).ok()) return std::nullopt;
-      return growth_plan.status();
-    }
+    if (!growth_plan.ok() && WaitsForRelease(offer, growth)) return std::nullopt;
+    CAPSULE_RETURN_IF_ERROR(growth_plan.status());
     if (!growth_plan->neighbor_move) demand.switch_id = growth_plan->switch_id;
     if (!placement::PlanCreate(state_.memory(), demand).ok()) demand.switch_id.reset();
   }
@@ -128,12 +129,33 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
     return state_.MakeResidency(plan->switch_id, move.version(),
                                 EncodeLayout(move.tables(), plan->layout));
   }
+  const bool is_requested = offered.has_operation() || !move.growth_tables().empty();
+  if (is_requested && WaitsForRelease(offer, demand)) return std::nullopt;
   // The deadline ends the series if the source cell has given up and sends the offer no more.
   const auto handle_again = [this, offer] {
     if (context_.now < make_room_deadline_) HandleOffer(offer);
   };
   if (move.may_make_room() && relocator_.MakeRoom(demand, handle_again)) return std::nullopt;
   return plan.status();
+}
+
+bool Importer::WaitsForRelease(const Message& offer, const placement::Demand& demand) {
+  const auto settled_plan = placement::PlanCreate(state_.memory().CopySettled(), demand);
+  if (!settled_plan.ok()) return false;
+  const auto blocker_id = placement::FindBlockingChange(state_.memory(), *settled_plan);
+  if (!blocker_id) return false;
+  // An offer of this cell may in turn be waiting for the memory that `offer` frees.
+  const proto::MoveRecord& move = state_.allocations().Find(*blocker_id)->move();
+  return (!move.has_peer_cell() || move.has_peer()) && MayDelayAnswer(offer);
+}
+
+bool Importer::MayDelayAnswer(const Message& offer) {
+  std::erase_if(delay_start_times_, [this](const auto& entry) {
+    return context_.now - entry.second > 2 * kOfferTimeout;
+  });
+  const auto entry =
+      delay_start_times_.try_emplace({offer.allocation_id(), offer.move_version()}, context_.now);
+  return context_.now - entry.first->second < kMaxAnswerDelay;
 }
 
 void Importer::EndImport(Record record, const Message& message) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "allocator/move_protocol.h"
 #include "allocator/relocator.h"
@@ -38,6 +39,11 @@ class Importer {
   // Absent while other allocations move to make room, or the answer depends on a change in
   // progress.
   absl::StatusOr<std::optional<proto::Residency>> PlanDestination(const proto::CellMessage& offer);
+  // Whether to leave `offer` unanswered, because `demand` fits once the changes in progress have
+  // ended. The source cell repeats the offer.
+  bool WaitsForRelease(const proto::CellMessage& offer, const placement::Demand& demand);
+  // True for a limited time from the first call for the move.
+  bool MayDelayAnswer(const proto::CellMessage& offer);
   // Ends an import, with a commit or an abort.
   void EndImport(Record record, const proto::CellMessage& message);
   void TakeOwnership(const proto::Residency& destination, const proto::CellMessage& commit);
@@ -49,6 +55,8 @@ class Importer {
   RequestLog& requests_;
   Relocator& relocator_;
   std::map<AllocationId, LastReport> last_reports_;
+  // By allocation and move version.
+  std::map<std::pair<AllocationId, uint32_t>, TimePoint> delay_start_times_;
   TimePoint make_room_deadline_;
 };
 

@@ -14,6 +14,11 @@ using GroupKind = AllocationIndex::GroupKind;
 // For a quota of up to one switch. That is over 1,500 bytes for each allocation that it allows.
 constexpr uint64_t kMaxTenantSpecBytes = uint64_t{16} << 20;
 
+bool IsChangingRack(const Record& record) {
+  return record.move().has_destination() &&
+         record.move().destination().rack() != record.primary().rack();
+}
+
 absl::Status ApplyAffinity(const AllocationIndex& index, const Record& record,
                            placement::RackFilter& filter) {
   const std::string& group = record.spec().racks().affinity_group();
@@ -21,7 +26,7 @@ absl::Status ApplyAffinity(const AllocationIndex& index, const Record& record,
     const RecordPointer member = index.Find(id);
     if (id == record.id() || !member->has_primary()) continue;
     const uint32_t rack = member->primary().rack();
-    if (member->move().has_destination() && member->move().destination().rack() != rack) {
+    if (IsChangingRack(*member)) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "affinity group '{}' is moving to another rack; retry", group);
     }
@@ -101,6 +106,17 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
   placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
   CAPSULE_RETURN_IF_ERROR(ApplyAffinity(state.allocations(), record, demand.racks));
   return demand;
+}
+
+std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const Record& record) {
+  const AllocationIndex& index = state.allocations();
+  const std::string& group = record.spec().racks().anti_affinity_group();
+  for (const AllocationId id :
+       index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group)) {
+    const RecordPointer member = index.Find(id);
+    if (id != record.id() && IsChangingRack(*member)) return id;
+  }
+  return std::nullopt;
 }
 
 absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,

@@ -20,6 +20,9 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
                                             const Tables& tables);
 
+// Another member of the anti-affinity group of `record`, which excludes two racks while it moves.
+std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const Record& record);
+
 // Whether the tenant may replace tables `current` by tables `target` in this cell. UNAVAILABLE
 // while that depends on an import that `words_in_other_cells` may include too, or on the shrink
 // that follows the move of a resize.
