@@ -44,8 +44,8 @@ def test_growth_that_times_out_in_a_cell_without_a_quorum_does_not_run_later():
     assert api.get_allocation(allocation_id).spec.tables[0].row_count == 128
 
 
-@known_bug("B283", is_deterministic=False)
-def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_is_listed():
+def move_out_of_silent_cell():
+    """Starts a move to switch 4 just after most switches of the allocation's cell have stopped."""
     fleet = start_fleet(6, cell_count=2)
     api = fleet.connect_api()
     fields = {"allocation_id": api.create_allocation().id}
@@ -54,9 +54,31 @@ def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_is_listed():
 
     fleet.pause("s2", "s3")
     api.try_call("MoveAllocation", timeout_s=3, switch_id=4, **fields)
+    return fleet, api, fields["allocation_id"]
+
+
+def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_is_listed():
+    fleet, api, allocation_id = move_out_of_silent_cell()
 
     result = api.try_call("ListAllocations", timeout_s=3)
     check_promise(result.ok, f"the list got {result}")
+    assert [(entry.id, entry.epoch) for entry in api.list_allocations()] == [(allocation_id, 1)]
+
+    fleet.resume("s2", "s3")
+    wait_until(lambda: api.get_state(allocation_id) == "SERVING")
+    assert api.get_allocation(allocation_id).epoch == 1
+
+
+@known_bug("B283", is_deterministic=False)
+def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_gets_a_loss_notice():
+    fleet, api, allocation_id = move_out_of_silent_cell()
+
+    node = f"s{api.get_allocation(allocation_id).switch_id}"
+    fleet.kill(node)
+    fleet.start(node)
+
+    is_lost = poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 4)
+    check_promise(is_lost, "the loss was not declared")
 
 
 def test_failed_move_between_cells_bills_the_allocation_once():

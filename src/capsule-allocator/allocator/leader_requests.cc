@@ -24,6 +24,10 @@ bool RequiresOperator(const Request& request) {
          request.has_recovery_step();
 }
 
+bool IsReadOnlyGet(const Request& request) {
+  return request.has_get() && !request.authorizes_memory_command() && !request.get().renews_ttl();
+}
+
 bool IsRemoval(const Request& request) {
   return request.change_switch().action() == proto::ChangeSwitchRequest::ACTION_REMOVE;
 }
@@ -64,6 +68,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_get()) maintenance_.HandleGet(request);
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
+  // Without a quorum, HoldExports keeps the other cell from taking an exported allocation.
+  if (LacksQuorum() && IsReadOnlyGet(request)) request.set_accepts_exported(true);
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell(request);
   if (request.has_cancel()) return scheduler_.Cancel(request);

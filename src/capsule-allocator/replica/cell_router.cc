@@ -145,7 +145,11 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   const auto found = calls_.find(call_id);
   if (found == calls_.end()) return;
   PendingCall& call = found->second;
-  if (response.has_exported_allocation()) call.exported_allocation = response.exported_allocation();
+  if (response.has_exported_allocation()) {
+    call.exported_allocation = response.exported_allocation();
+    // A source cell without a quorum sends it unasked.
+    call.request.set_accepts_exported(true);
+  }
   if (call.exported_allocation &&
       call.exported_allocation->version() == response.importing_version()) {
     // The move is committed, and the destination cell has changed nothing since.
