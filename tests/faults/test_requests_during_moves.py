@@ -68,6 +68,24 @@ def test_quota_counts_an_allocation_between_two_cells_once():
     assert excessive_create.wait_for_result().code == "RESOURCE_EXHAUSTED"
 
 
+def test_quota_counts_an_allocation_that_leaves_the_home_cell_once():
+    fleet, tenant, operator = start_two_cells(2)
+    allocation_id = tenant.create_allocation(51200, 10).id
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
+    fleet.partition(["s1"], ["s2"])
+    start_drain(operator, 1)
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 2)
+    operator.call("ChangeSwitch", action="ACTION_ADD", spec={"id": 1}, skip_fill=True)
+
+    result = tenant.try_call("CreateAllocation", spec=make_spec())
+
+    check_promise(result.ok, f"a create within the quota got {result}")
+    assert "quota" in tenant.try_call("CreateAllocation", spec=make_spec(51200, 10)).message
+    fleet.heal_partitions()
+    wait_until(lambda: tenant.get_state(allocation_id) == "SERVING")
+    assert "quota" in tenant.try_call("CreateAllocation", spec=make_spec(51200, 10)).message
+
+
 def test_quota_counts_an_allocation_between_two_other_cells_once():
     fleet = start_fleet(3, cell_count=3)
     tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()

@@ -44,7 +44,7 @@ proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record*
   return history;
 }
 
-// Sets `moving_word_counts` and `tenant_export_sequence`. `usage` is that of a tenant.
+// Sets the fields that describe the moves between cells of the tenant that has `usage`.
 void DescribeCellChanges(const AllocationIndex& index, const AllocationIndex::Usage& usage,
                          proto::CellResponse& response) {
   response.set_tenant_export_sequence(usage.max_export_sequence);
@@ -53,6 +53,7 @@ void DescribeCellChanges(const AllocationIndex& index, const AllocationIndex::Us
   for (const AllocationId id : index.moving_ids()) {
     const RecordPointer record = index.Find(id);
     if (!usage.ids.contains(id) || !record->move().has_peer_cell()) continue;
+    if (IsOwned(*record)) response.add_exporting_allocation_ids(id);
     // Its padding counts only as far as that of the tenant's other allocations lets it.
     const uint64_t previous_count = CombineWordCounts(requested_word_count, granted_word_count);
     requested_word_count -= CountChargedWords(*record, CountWords);

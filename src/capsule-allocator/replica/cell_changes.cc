@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "allocator/context.h"
 #include "requests/request_id.h"
@@ -37,6 +38,11 @@ ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::Ce
   }
   std::vector<uint64_t> word_counts(responses.size());
   absl::flat_hash_map<AllocationId, uint64_t> counted_words;
+  // The home cell keeps counting what it exports, and asks for a new count once that has left.
+  proto::CellResponse& home = responses[change.home_cell()];
+  for (const AllocationId id : home.exporting_allocation_ids()) {
+    counted_words[id] = std::exchange((*home.mutable_moving_word_counts())[id], 0);
+  }
   for (size_t distance = 1; distance <= responses.size(); ++distance) {
     const size_t cell = (change.home_cell() + distance) % responses.size();
     word_counts[cell] = responses[cell].tenant_words();

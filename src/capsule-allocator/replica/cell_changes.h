@@ -8,7 +8,7 @@
 namespace capsule::replica {
 
 // Of the tenant of `change`, which has a `home_cell`. An allocation that is changing cells counts
-// once, and outside the home cell while another cell has it.
+// once: in the home cell while that owns it, and otherwise outside it while another cell has it.
 ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
                                                    TimePoint deadline);
 ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,

@@ -1,0 +1,14 @@
+# B324: an allocation that left its home cell counted twice
+
+**Found by** the independent tester of the core. It is another trigger of [B217](B217-quota-during-import.md).
+
+**Cause.** During the copy the home cell counted the allocation, and the count of the other cells had its import.
+
+**Fix.** The home cell names the allocations that it exports, and the front end leaves them out of the other cells' count. The commit of
+the move raises the export sequence, so the home cell then asks for a new count.
+
+**Limit.** After a failed move, the destination cell counts the import until it has heard of the failure.
+
+**Test.** `test_quota_counts_an_allocation_that_leaves_the_home_cell_once` in `tests/faults/test_requests_during_moves.py` fails without the fix.
+
+**Cost.** One field in a cell's answer.
