@@ -1,10 +1,20 @@
 """A cache whose memory is cleared, together with the switch's record of its origin."""
 
+import os
 import time
 from pathlib import Path
 
 import pytest
-from harness import check_promise, run_in_background, start_fleet, start_python
+from harness import (
+    check_promise,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    start_python,
+    try_call,
+    wait_until,
+)
+from harness.network import add_nft_rules, run_nft
 
 import capsule
 
@@ -27,8 +37,24 @@ input()
 """
 
 
-def start_origin(fleet):
-    process = start_python(ORIGIN_SOURCE, fleet.profile)
+# Its store is in memory, and it adopts each epoch. A packet filter can match its group ID.
+ADOPTING_ORIGIN_SOURCE = """
+import os, sys, capsule
+os.setgid(4242)
+def adopt_epoch(notice):
+    if notice.kind == "lost":
+        allocation.adopt_epoch(notice.epoch)
+client, server = capsule.Client(sys.argv[1], on_notice=adopt_epoch), capsule.CacheServer()
+print(server.address)
+allocation = client.open_allocation(int(input()))
+server.serve(allocation, {b"key": b"old"})
+print("serving")
+input()
+"""
+
+
+def start_origin(fleet, source=ORIGIN_SOURCE):
+    process = start_python(source, fleet.profile)
     return process, process.stdout.readline().strip()
 
 
@@ -61,3 +87,41 @@ def test_write_of_an_earlier_origin_is_seen_after_a_clear(is_created_with_endpoi
     write.result()
 
     check_promise(cache.get("key") == b"new", "the cache serves the overwritten value")
+
+
+def test_origin_that_was_replaced_behind_a_nat_after_a_clear_does_not_resume():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    client = fleet.connect_client()
+    tables = capsule.Cache.make_tables(5000)
+    allocation = client.create_allocation(tables, endpoints=["127.0.0.9:7900"])
+    cache = capsule.Cache(allocation, timeout=5)
+    first, first_address = start_origin(fleet, ADOPTING_ORIGIN_SOURCE)
+    second, second_address = start_origin(fleet)
+
+    def translate_address(address):
+        run_nft("table ip public\ndelete table ip public\n")
+        ip, port = address.split(":")
+        rule = f"ip daddr 127.0.0.9 udp dport 7900 ip daddr set {ip} udp dport set {port}"
+        add_nft_rules("public", "type filter hook output priority -300", [rule])
+
+    translate_address(first_address)
+    serve_cache(first, allocation)
+    assert cache.get("key") == b"old"
+    rule = "meta skgid 4242 ip protocol udp drop"
+    add_nft_rules("cut", "type filter hook output priority 0", [rule])
+    client.clear_memory(allocation)
+    Path("key").write_text("new")
+    translate_address(second_address)
+    serve_cache(second, allocation)
+    assert cache.get("key") == b"new"
+
+    second.kill()
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    translate_address(first_address)
+    run_nft("delete table ip cut\n")
+
+    value = poll_until(lambda: try_call(cache.get, "key")[0], 8)
+    check_promise(value is None, f"the replaced origin returned {value}")

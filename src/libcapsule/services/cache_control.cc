@@ -115,12 +115,10 @@ class TakeoverRun {
 
   absl::StatusOr<Takeover> Run() {
     CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
-    const bool seems_new = predecessor == 0 && result_.epoch == 1;
-    bool is_recorded = false;
-    if (seems_new) {
+    if (predecessor == 0 && result_.epoch == 1) {
       // A clear empties the table too, so the first origin leaves a record for its successors.
-      CAPSULE_ASSIGN_OR_RETURN(is_recorded,
-                               RecordTakeoverAtAllocator(allocation_, result_.own_versions));
+      CAPSULE_RETURN_IF_ERROR(
+          RecordTakeoverAtAllocator(allocation_, result_.own_versions).status());
       const uint64_t version = allocation_.GetInfo().spec.metadata_version;
       is_first_origin_ =
           result_.own_versions->CountForeignVersions(0, version) < kTakeoverUpdateCount;
@@ -128,7 +126,8 @@ class TakeoverRun {
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      if (!is_recorded && (words_[kHolderIndex] & kReleasedBit) == 0) {
+      // An origin ignores the updates that it sees under its lease.
+      if ((words_[kHolderIndex] & kReleasedBit) == 0) {
         CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
       }
       // Frees the slots that the predecessor has cleared meanwhile.
