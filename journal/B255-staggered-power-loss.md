@@ -10,7 +10,7 @@ peer, so it seemed able to keep its cell lease.
 
 **Fix.** Most of all registered switches are a quorum too, and so is half if one has restarted. Every cold start therefore
 needs half of them, which undoes the fix of B176. A switch that is silent alone is declared down. A cell without a quorum
-reports a wait reason, so `status` shows a fault and `/readyz` answers 503.
+reports a wait reason, so `status` shows a fault.
 
 **Test.** `RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. `TheLastVoterDoesNotConfirm...` replaces a test that
 asserted the wait, and checks the rollback that the wait prevented. `LastVoterTest` runs that test's drain and failover, and then

@@ -63,8 +63,12 @@ def test_loss_of_most_switches_is_reported_across_a_failover():
 
 
 @known_bug("K20")
-def test_loss_is_reported_although_most_switches_die_with_their_monitors():
-    check_notice_deadline(start_fleet(3), ["s1", "s2"])
+@pytest.mark.parametrize(("switch_count", "killed_count"), [(1, 1), (3, 2), (6, 4)])
+def test_loss_is_reported_although_most_switches_die_with_their_monitors(
+    switch_count, killed_count
+):
+    killed_nodes = [f"s{index + 1}" for index in range(killed_count)]
+    check_notice_deadline(start_fleet(switch_count), killed_nodes)
 
 
 def fill_switch_with_long_records(fleet):
