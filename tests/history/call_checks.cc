@@ -92,13 +92,16 @@ void CheckRepeatedCalls(CheckContext& context) {
 bool WasImportedDuring(const CheckContext& context, const Record& record, const Listing& listing) {
   const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
   bool was_in_other_cell = false;
-  for (const auto& [revision, other] :
-       context.epochs.at({record.allocation, record.epoch}).installed_records) {
-    if (revision > record.revision) break;
-    if (cells.at(other->switch_id) != cells.at(record.switch_id)) {
-      was_in_other_cell = true;
-    } else if (other->time < listing.invoked) {
-      was_in_other_cell = false;
+  // An allocation that changes cell while it is lost was last installed in an earlier epoch.
+  for (auto epoch = context.epochs.lower_bound({record.allocation, 0});
+       epoch != context.epochs.upper_bound({record.allocation, record.epoch}); ++epoch) {
+    for (const auto& [revision, other] : epoch->second.installed_records) {
+      if (revision > record.revision) break;
+      if (cells.at(other->switch_id) != cells.at(record.switch_id)) {
+        was_in_other_cell = true;
+      } else if (other->time < listing.invoked) {
+        was_in_other_cell = false;
+      }
     }
   }
   return was_in_other_cell;

@@ -186,6 +186,23 @@ TEST_F(CheckerTest, AcceptsOverlappingBlocksOnlyForAnImportDuringTheListing) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
 }
 
+TEST_F(CheckerTest, AcceptsOverlappingBlocksForALostAllocationOnlyIfItChangedCellDuringTheListing) {
+  history.faults.push_back({"kill", true, 4, 4'500'000, 4'501'000, 6'000'000, 6'100'000});
+  Call& create = AddCall(CallKind::kCreate, 500);
+  create.row_counts = create.result.row_counts;
+  create.result.allocation = kAllocation + 1;
+  create.result.switch_id = 4;
+  Record imported = MakeRecord(5001, 2);
+  imported.allocation = kAllocation + 1;
+  history.listings[0].records.push_back(imported);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+  history.header.switch_cells[4] = 1;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  imported.time = 4'900'000;
+  history.records.push_back(imported);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+}
+
 TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
   Call& create = AddCall(CallKind::kCreate, 5000);
   create.name = "refused";
