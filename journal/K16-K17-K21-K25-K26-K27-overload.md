@@ -8,7 +8,7 @@ The tests are in `tests/faults/test_overload.py` and `test_bystander_latency.py`
 |---|---|---|---|
 | K16 | 10,000 records of 6 KB, then two elections | An allocator's peak was 473 to 510 MiB. The reported 978 MiB was not reached | Expected failure, above 256 MiB |
 | K17 | A batch of 2,000 forwards to an endpoint that serves 200 a second | About 1,740 timed out | Expected failure |
-| K17 | Merged UDP at 3 million capsules a second | Not tried: it needs a whole idle machine | None |
+| K17 | Merged UDP at 3 million capsules a second | [Reproduced later](K17-overload-collapse.md), on four cores | Expected failure |
 | K21 | A switch and the allocators on one core, with resizes back to back | The bystander's p99 rose by a median of 1.4 to 1.6 ms in three runs, and by -0.2 ms in a control without resizes. At under 40 changes a second the busy machine's noise hid any effect | Expected failure |
 | K25 | A flood from 128 sockets, on two cores | A neighbor lost up to 28 of 500 one-way capsules, and none with one flooding socket | Expected failure |
 | K25 | `fanout` over UDP on two cores | Passed 4 of 4 runs on 0.2.0. The overflow of an outbox was not tried | None |

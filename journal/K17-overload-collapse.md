@@ -22,4 +22,6 @@ which cost more than the shared batch. That was not measured again.
 
 The last two also refuse an origin's invalidations, and 900 to 36,000 cache operations in a run were declined.
 
-**Test.** None, because it needs idle cores and a load within about a tenth of their capacity.
+**Test.** `tests/faults/test_rate_after_stall.py` is an expected failure. It bisects for the capacity of its cores, and may pass if no rate is close
+enough. On four cores, 1.8 M/s fell to 1.1 after the pause, and 1.6 M/s recovered. The hypervisor withheld 3 to 5% of the time, and a
+run without the pause also fell, from 1.9 M/s to 0.9.
