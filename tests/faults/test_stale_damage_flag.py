@@ -71,7 +71,7 @@ def remove_record(fleet, node, key):
 def test_confirmed_database_is_copied():
     fleet = start_with_checksums()
     fleet.kill("a1")
-    # The file is rewritten without fsync. The database stays intact.
+    # The database stays intact.
     path = fleet.directory / "a1/etcd/record-checksums"
     data = path.read_bytes()
     path.write_bytes(data[:16] + bytes(len(data) - 24) + data[-8:])
@@ -150,6 +150,73 @@ def test_lagging_member_does_not_copy_a_database_that_lacks_a_record(has_checksu
     fleet.terminate("a3")
     fleet.start("a3", arguments=["--trust-data-directory"])
     check_promise(poll_until(partial(is_member_up, fleet, "a3"), 60), "the option has no effect")
+
+
+def stop_with_log_gap_after_checksums(tenant_time, has_checksums=True):
+    """Stops a fleet in which a1 has caught up by snapshot and has completed no pass since.
+
+    The tenant is created "before_pass", "in_gap" or "after_gap". a2 lags by a snapshot interval.
+    """
+    fleet = start_fleet()
+    wait_for_members(fleet)
+
+    def create_tenant_at(time):
+        if time == tenant_time:
+            fleet.create_tenant("acme")
+
+    create_tenant_at("before_pass")
+    wait_for_checksum_pass(fleet, "a1")
+    checksum_path = fleet.directory / "a1/etcd/record-checksums"
+    earlier_checksums = wait_until(checksum_path.read_bytes)
+    fleet.kill("a1")
+    create_tenant_at("in_gap")
+    append_log_entries(fleet, "a2", 11_000)
+    fleet.start("a1")
+    wait_for_members(fleet)
+    create_tenant_at("after_gap")
+    fleet.kill("a2")
+    append_log_entries(fleet, "a1", 6000)
+    fleet.kill("a3")
+    fleet.terminate("a1")
+    checksum_path.write_bytes(earlier_checksums if has_checksums else b"")
+    return fleet
+
+
+def damage_tenant_and_start(fleet):
+    path = fleet.directory / "a1/etcd/member/snap/db"
+    assert b"tenants/acme" in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(b"tenants/acme", b"tenants/acmd"))
+    fleet.start("a1", "a2")
+    start_on_empty_disks(fleet, "a3")
+
+
+@pytest.mark.parametrize("has_checksums", [True, False], ids=["old_checksums", "no_checksums"])
+def test_intact_database_with_a_log_gap_is_copied(has_checksums):
+    fleet = stop_with_log_gap_after_checksums("in_gap", has_checksums)
+    fleet.start("a1", "a2")
+    start_on_empty_disks(fleet, "a3")
+    check_promise(poll_until(partial(is_member_up, fleet, "a2"), 45), "the store stays down")
+    check_members_have_tenant(fleet)
+
+
+@pytest.mark.parametrize(
+    ("tenant_time", "reason"),
+    [("before_pass", DAMAGE_REASON), ("after_gap", UNVERIFIED_REASON)],
+    ids=["before_pass", "after_gap"],
+)
+def test_damage_outside_a_log_gap_is_not_copied(tenant_time, reason):
+    fleet = stop_with_log_gap_after_checksums(tenant_time)
+    damage_tenant_and_start(fleet)
+    check_member_waits(fleet, "a2", reason)
+    check_member_waits(fleet, "a3", reason)
+
+
+@known_bug("B264")
+def test_damage_inside_a_log_gap_is_not_copied():
+    fleet = stop_with_log_gap_after_checksums("in_gap")
+    damage_tenant_and_start(fleet)
+    if poll_until(partial(is_member_up, fleet, "a2"), 45):
+        check_promise("kvs" in read_key(fleet, "a2", TENANT_KEY), "a majority lacks the tenant")
 
 
 @known_bug("B264")

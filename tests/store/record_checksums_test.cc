@@ -45,6 +45,18 @@ TEST(RecordChecksumsTest, ATruncatedFileCoversNoRecord) {
   }
 }
 
+TEST(RecordChecksumsTest, APassDoesNotOverwriteThePreviousFileInPlace) {
+  const TemporaryDirectory directory;
+  const TemporaryDirectory link_directory;
+  RecordChecksums writer(directory.path());
+  writer.AddConfirmedPage(MakePage("a", "x", 5), /*log_index=*/10);
+  std::filesystem::create_hard_link(directory.path() / "record-checksums",
+                                    link_directory.path() / "record-checksums");
+  writer.AddConfirmedPage(MakePage("a", "y", 8), /*log_index=*/20);
+  EXPECT_EQ(RecordChecksums(link_directory.path()).log_index(), 10);
+  EXPECT_EQ(RecordChecksums(directory.path()).log_index(), 20);
+}
+
 TEST(RecordChecksumsTest, MatchOnlyTheDatabaseThatFollowsFromThePassAndTheLog) {
   const TemporaryDirectory directory;
   RecordChecksums checksums(directory.path());

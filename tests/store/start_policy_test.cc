@@ -111,5 +111,30 @@ TEST(StartPolicyTest, FindsALaggingMemberThatListsFewerVoters) {
   EXPECT_EQ(FindElectableLaggingMember(2, reports), std::nullopt);
 }
 
+TEST(SourceVerificationTest, ASourceWithoutChecksumsIsCopiedOnlyIfNoQuorumCanCompareIt) {
+  const MemberReport empty;
+  const MemberReport lagging{.position = {2, 100}};
+  const MemberReport failing{.is_failing = true, .position = {2, 9000}};
+  const MemberReport of_release_020{.is_running = true, .position = {2, 9000}};
+  MemberReport unverified = of_release_020;
+  unverified.cluster_id = 7;
+  MemberReport unverifiable = unverified;
+  unverifiable.has_unverifiable_database = true;
+  MemberReport damaged = unverifiable;
+  damaged.has_damaged_database = true;
+  const auto may_copy = [&](const MemberReport& source, const MemberReport& other,
+                            size_t member_count = 3) {
+    return CheckSourcesAreVerified(empty, member_count, {{1, source}, {2, other}, {3, empty}}).ok();
+  };
+  for (const MemberReport& source : {of_release_020, unverifiable}) {
+    EXPECT_TRUE(may_copy(source, lagging));
+    EXPECT_TRUE(may_copy(source, empty));
+    EXPECT_FALSE(may_copy(source, failing));
+    EXPECT_TRUE(may_copy(source, failing, /*member_count=*/5));
+  }
+  EXPECT_FALSE(may_copy(unverified, lagging));
+  EXPECT_FALSE(may_copy(damaged, lagging));
+}
+
 }  // namespace
 }  // namespace capsule::store

@@ -23,6 +23,7 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_snapshot_index(report.snapshot_index);
   body.set_has_damaged_database(report.has_damaged_database);
   body.set_has_verified_database(report.has_verified_database);
+  body.set_has_unverifiable_database(report.has_unverifiable_database);
   body.set_cluster_token(report.cluster_token);
   *body.mutable_lineage() = report.lineage;
   body.mutable_voter_ids()->Assign(report.voter_ids.begin(), report.voter_ids.end());
@@ -50,7 +51,8 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()},
                              .snapshot_index = body.snapshot_index(),
                              .has_damaged_database = body.has_damaged_database(),
-                             .has_verified_database = body.has_verified_database()};
+                             .has_verified_database = body.has_verified_database(),
+                             .has_unverifiable_database = body.has_unverifiable_database()};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
     report.checkpoints.push_back({{entry.term(), entry.index()},
                                   entry.checksum(),

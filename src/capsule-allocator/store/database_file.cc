@@ -2,9 +2,11 @@
 
 #include <endian.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <map>
+#include <unordered_map>
 
 #include "store/record_checksums.h"
 
@@ -112,6 +114,25 @@ class DatabaseReader {
   std::unordered_set<uint64_t> visited_offsets_;
 };
 
+// Whether `records` have the last applied write to each key that the log writes after its last gap.
+bool MatchesEndOfLog(const std::filesystem::path& member_directory,
+                     const etcdserverpb::RangeResponse& records, uint64_t applied_index) {
+  const auto writes = ListLoggedWrites(member_directory, FindContiguousLogStart(member_directory),
+                                       applied_index, 0);
+  if (!writes) return false;
+  std::unordered_map<size_t, std::optional<size_t>> actual_hashes;
+  for (const auto& record : records.kvs()) {
+    actual_hashes[ComputeKeyHash(record.key())] = ComputeWriteHash(record.key(), record.value());
+  }
+  auto expected_hashes = actual_hashes;
+  for (const LoggedWrite& write : *writes) {
+    if (write.is_rejected || write.log_index > applied_index) continue;
+    expected_hashes[write.key_hash] = write.write_hash;
+  }
+  std::erase_if(expected_hashes, [](const auto& entry) { return !entry.second; });
+  return actual_hashes == expected_hashes;
+}
+
 }  // namespace
 
 DatabaseFileState CheckDatabaseFile(const std::filesystem::path& member_directory) {
@@ -145,6 +166,7 @@ DatabaseFileState CheckDatabaseFile(const std::filesystem::path& member_director
   if (writes && checksums.MatchesDatabase(page, applied_index, *writes)) {
     return DatabaseFileState::kVerified;
   }
+  const bool is_unverifiable = !writes && MatchesEndOfLog(member_directory, page, applied_index);
   // The file lags behind the log, so the checksums may be those of a record's successor.
   const auto pending_writes = ReadLoggedWrites(member_directory, applied_index + 1, applied_index);
   if (!pending_writes) return DatabaseFileState::kUnverified;
@@ -154,7 +176,8 @@ DatabaseFileState CheckDatabaseFile(const std::filesystem::path& member_director
   }
   const bool is_damaged = checksums.HasChangedRecord(
       page, ReadLoggedWrites(member_directory, checksums.log_index() + 1, applied_index));
-  return is_damaged ? DatabaseFileState::kDamaged : DatabaseFileState::kUnverified;
+  if (is_damaged) return DatabaseFileState::kDamaged;
+  return is_unverifiable ? DatabaseFileState::kUnverifiable : DatabaseFileState::kUnverified;
 }
 
 }  // namespace capsule::store

@@ -10,7 +10,11 @@ enum class DatabaseFileState {
   kVerified,
   // A record fails the checksums or the log.
   kDamaged,
-  // Neither is shown. Also for a missing file or an unknown structure, which is for etcd to report.
+  // The log does not reach back to the checksums, as after a copy from the leader, and the file
+  // contradicts neither.
+  kUnverifiable,
+  // A record may be missing or outdated. Also for a missing file or an unknown structure, which is
+  // for etcd to report.
   kUnverified,
 };
 

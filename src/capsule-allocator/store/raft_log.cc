@@ -369,6 +369,29 @@ size_t ComputeWriteHash(const std::string& key, const std::string& value) {
   return std::hash<std::string>()(fmt::format("{} {}{}", key.size(), key, value));
 }
 
+uint64_t FindContiguousLogStart(const fs::path& member_directory) {
+  uint64_t start_index = 1;
+  uint64_t next_index = 1;
+  uint64_t commit_index = 0;
+  for (const fs::path& path : ListSegments(member_directory)) {
+    // etcd may have purged it.
+    const absl::StatusOr<Segment> segment = ReadSegment(path);
+    if (!segment.ok()) continue;
+    for (const LogEvent& event : segment->events) {
+      const uint64_t index = event.position.index;
+      if (event.type == WalRecord::TYPE_STATE) {
+        commit_index = index;
+      } else if (event.type == WalRecord::TYPE_ENTRY) {
+        if (index > next_index) start_index = index;
+        next_index = index + 1;
+      } else if (index > commit_index) {
+        start_index = std::max(start_index, index + 1);
+      }
+    }
+  }
+  return start_index;
+}
+
 std::optional<std::vector<LoggedWrite>> ListLoggedWrites(const fs::path& member_directory,
                                                          uint64_t first_index, uint64_t last_index,
                                                          uint64_t earlier_entry_count) {

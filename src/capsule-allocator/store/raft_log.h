@@ -84,6 +84,10 @@ struct LoggedWrite {
   bool is_rejected = false;
 };
 
+// The index from which the log has every entry: the first after a purge or a snapshot from the
+// leader.
+uint64_t FindContiguousLogStart(const std::filesystem::path& member_directory);
+
 // The writes of the entries from `first_index` on, and of the `earlier_entry_count` entries before
 // it that the log has. No value unless the log has all entries from `first_index` to `last_index`.
 std::optional<std::vector<LoggedWrite>> ListLoggedWrites(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <fstream>
 #include <unordered_map>
 
 #include "base/file.h"
@@ -90,8 +89,8 @@ void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page,
   std::ranges::sort(*current_pass_.mutable_checksums());
   complete_pass_ = std::exchange(current_pass_, {});
   complete_pass_.set_digest(ComputeDigest(complete_pass_.SerializeAsString()));
-  // Not synced, which would delay etcd's own syncs. A member can do without the file.
-  std::ofstream(path_, std::ios::binary) << complete_pass_.SerializeAsString();
+  // After a failure the file keeps the previous pass, which is still valid.
+  WriteFileAtomically(path_, complete_pass_.SerializeAsString()).IgnoreError();
 }
 
 }  // namespace capsule::store

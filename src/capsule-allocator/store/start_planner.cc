@@ -15,8 +15,6 @@ using etcdserverpb::MemberListResponse;
 
 // Far below the million by which a recovery raises the progress for each second since the last.
 constexpr uint64_t kMaxEntriesSinceReport = 100'000;
-// The leader sends its database to a member that lacks more than 5,000 entries.
-constexpr uint64_t kMaxCatchUpEntryCount = 4000;
 
 // A member that has never had a quorum accepts connections but does not answer, and an allocator
 // may still be starting. The timeout starts short for those cases, and grows for a slow disk.
@@ -40,13 +38,6 @@ proto::StoreLineage FindRunningLineage(uint64_t cluster_id, MemberReports report
   return reports.empty() ? proto::StoreLineage() : FindNewestReport(reports).second.lineage;
 }
 
-bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports) {
-  return std::ranges::any_of(reports, [&own](const auto& entry) {
-    return entry.second.is_running &&
-           entry.second.position.index > own.position.index + kMaxCatchUpEntryCount;
-  });
-}
-
 bool NeedsDatabase(const MemberReport& report, const MemberReports& reports) {
   return !report.HasHadLeader() || MayCopyDatabase(report, reports);
 }
@@ -58,44 +49,6 @@ size_t CountMembersWithDatabase(const MemberReports& reports) {
     return report.HasHadLeader() && !report.is_failing &&
            (report.is_running || !MayCopyDatabase(report, reports));
   });
-}
-
-// As MayCopyDatabase(), and also for a short lag: after a restart, etcd sends no entry from before
-// its last snapshot.
-bool MayCopyFrom(const MemberReport& own, const MemberReport& source) {
-  return source.is_running &&
-         (own.position.index < source.snapshot_index || MayCopyDatabase(own, {{0, source}}));
-}
-
-// A copy of a damaged database would confirm the reads of the original.
-absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports) {
-  for (const auto& [id, other] : reports) {
-    if (other.has_damaged_database && MayCopyFrom(own, other)) {
-      return MakeError(
-          absl::StatusCode::kUnavailable,
-          "allocator {0} has a damaged record that this member could copy. Start a member with a "
-          "recent log, or restart allocator {0} on an empty directory if another has the data, or "
-          "restore a backup. `--trust-data-directory` on this allocator accepts the damage",
-          id);
-    }
-  }
-  return absl::OkStatus();
-}
-
-// Without a quorum nothing can be compared, so each source must have verified its own records.
-absl::Status CheckSourcesAreVerified(const MemberReport& own, const MemberReports& reports) {
-  CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(own, reports));
-  for (const auto& [id, other] : reports) {
-    if (!other.has_verified_database && MayCopyFrom(own, other)) {
-      return MakeError(
-          absl::StatusCode::kUnavailable,
-          "allocator {} has not verified the database that this member could copy. If that lasts, "
-          "start a member with a recent log, or restore a backup. `--trust-data-directory` on this "
-          "allocator accepts the database as it is",
-          id);
-    }
-  }
-  return absl::OkStatus();
 }
 
 // Whether a member that runs has every entry of the log of `own`.
@@ -270,11 +223,12 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
                          FindClusterToken(cluster_id, reports),
                          FindRunningLineage(cluster_id, reports)};
   const bool accepts_damage = options_.trust_data_directory && !attempt.has_served;
+  size_t voter_count = options_.allocators.size();
   // A member that waits for this reason must not keep one with a longer log from its next attempt.
   for (auto& [id, report] : reports) {
-    report.is_failing |= !accepts_damage && !CheckSourcesAreVerified(report, reports).ok();
+    report.is_failing |=
+        !accepts_damage && !CheckSourcesAreVerified(report, voter_count, reports).ok();
   }
-  size_t voter_count = options_.allocators.size();
   const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
   const absl::Status election_status = CheckNoLaggingMajority(reports, list);
   if (!list.members().empty()) {
@@ -298,7 +252,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     return absl::UnavailableError(attempt.data_error);
   }
   if (!accepts_damage) {
-    CAPSULE_RETURN_IF_ERROR(CheckSourcesAreVerified(attempt.own_report, reports));
+    CAPSULE_RETURN_IF_ERROR(CheckSourcesAreVerified(attempt.own_report, voter_count, reports));
   }
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {

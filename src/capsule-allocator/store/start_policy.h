@@ -37,6 +37,8 @@ struct MemberReport {
   // Of a member that runs without a leader: see DatabaseFileState::kVerified. Release 0.2.0 never
   // reports it.
   bool has_verified_database = false;
+  // The same for DatabaseFileState::kUnverifiable.
+  bool has_unverifiable_database = false;
 
   bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };
@@ -68,5 +70,17 @@ StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberRepo
 // once that of `own_id` runs. The report of `own_id` must have the member ID that it would run
 // with.
 std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const MemberReports& reports);
+
+// Whether a member that runs is so far ahead of `own` that it would send its database.
+bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports);
+
+// A copy of a damaged database would confirm the reads of the original.
+absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports);
+
+// For a start without a quorum: each member whose database `own` could get must have verified it.
+// A source that lacks the data for that is accepted, unless a majority of the `member_count`
+// members can compare their databases. Otherwise no wait could show more about it.
+absl::Status CheckSourcesAreVerified(const MemberReport& own, size_t member_count,
+                                     const MemberReports& reports);
 
 }  // namespace capsule::store

@@ -8,7 +8,6 @@
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
-#include "store/database_file.h"
 #include "store/lineage.h"
 #include "store/raft_campaign.h"
 
@@ -149,6 +148,8 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
     // The first scan may have read a record while etcd wrote it.
     CAPSULE_ASSIGN_OR_RETURN(log, ScanRaftLog(member_directory_, parse_progress));
   }
+  const DatabaseFileState file_state =
+      is_running ? file_state_.load() : DatabaseFileState::kUnverified;
   return MemberReport{.is_running = is_running,
                       .is_failing = start_failed_ || !CheckFreeSpace().ok(),
                       .position = log.position,
@@ -162,13 +163,13 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
                       .voter_ids = std::move(log.voter_ids),
                       .snapshot_index = log.snapshot_index,
                       .has_damaged_database = is_running && has_damaged_database_,
-                      .has_verified_database = is_running && has_verified_database_};
+                      .has_verified_database = file_state == DatabaseFileState::kVerified,
+                      .has_unverifiable_database = file_state == DatabaseFileState::kUnverifiable};
 }
 
 void Supervisor::CheckFileOfStoppedMember() {
-  const DatabaseFileState state = CheckDatabaseFile(member_directory_);
-  if (state == DatabaseFileState::kDamaged) has_damaged_database_ = true;
-  has_verified_database_ = state == DatabaseFileState::kVerified;
+  file_state_ = CheckDatabaseFile(member_directory_);
+  if (file_state_ == DatabaseFileState::kDamaged) has_damaged_database_ = true;
 }
 
 void Supervisor::RunLoop() {
@@ -216,7 +217,8 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
                           has_damaged_records_}));
   if (!HasRaftLog(member_directory_)) {
     last_failure_.is_data_unusable = has_damaged_records_ = false;
-    has_damaged_database_ = has_verified_database_ = false;
+    has_damaged_database_ = false;
+    file_state_ = DatabaseFileState::kUnverified;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }
@@ -275,11 +277,11 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
       }
     }
     if (IsHealthy()) {
-      has_verified_database_ = false;
+      file_state_ = DatabaseFileState::kUnverified;
       file_check_time = Clock::now() + kFileCheckInterval;
     } else if (const TimePoint now = Clock::now(); now >= file_check_time) {
       // etcd may write the file meanwhile, so a failure does not show damage.
-      has_verified_database_ = CheckDatabaseFile(member_directory_) == DatabaseFileState::kVerified;
+      file_state_ = CheckDatabaseFile(member_directory_);
       file_check_time = Clock::now() + std::max(kFileCheckInterval, 4 * (Clock::now() - now));
     }
     absl::Status status;

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "store/database_file.h"
 #include "store/start_planner.h"
 
 namespace capsule::store {
@@ -75,8 +76,8 @@ class Supervisor {
   std::atomic<bool> start_failed_ = false;
   // From a failed check of a record until the other members have confirmed all records.
   std::atomic<bool> has_damaged_database_ = false;
-  // The last check of the database file has verified it, and the member has had no leader since.
-  std::atomic<bool> has_verified_database_ = false;
+  // From the last check of the database file. kUnverified if the member has had a leader since.
+  std::atomic<DatabaseFileState> file_state_ = DatabaseFileState::kUnverified;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
