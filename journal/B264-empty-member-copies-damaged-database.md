@@ -22,11 +22,12 @@ and the file must equal it, with no record missing. The log does not say which t
 an earlier one had the same conditions and replaced their guard. A wrong guess gives a mismatch, and so a wait.
 A member without a leader repeats the check every 2 s, because damage can arise while it runs.
 `--trust-data-directory` on the waiting allocator accepts an unverified source.
+[B325](B325-unverifiable-source-keeps-store-down.md) covers a source that lacks the data for a verification.
 
 **Open.** Damage that arises between the last check and the copy is copied. A fix needs a check of the copy before its
 member votes, but etcd receives the copy only as a voter when there is no quorum. A source of release 0.2.0 does not report its last snapshot,
 so a member that lags it by under 4,000 entries does not wait, and can still get its database. Waiting at every lag would keep a
-fleet of mixed releases down after each power loss. A key that only pending entries of the log write is not checked.
+fleet of mixed releases down after each power loss. Damage that a source has no data to find is copied if no majority can compare it (B325). A key that only pending entries of the log write is not checked.
 
 **Test.** In `tests/faults/test_store_divergence.py`: `test_empty_member_waits_for_the_intact_one_after_a_power_loss`, the two
 after it, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`.
@@ -36,5 +37,4 @@ missing record and the option. `test_damage_between_the_verification_and_the_cop
 **Cost.** After a power loss an empty member no longer stands in for a slow or disconnected one. Each check makes a status
 call and reads its page from every member. While members differ, each reads its log once a second.
 Each start of a member reads its database once and its log up to three times more, and so does a member without a leader
-every 2 s, for at most a fifth of its time. A copy from a member that has just lost its quorum starts about 3 s later. A source
-that runs 0.2.0, or has neither checksums nor its whole log, needs the operator if no second member can run.
+every 2 s, for at most a fifth of its time. A copy from a member that has just lost its quorum starts about 3 s later.

@@ -5,7 +5,7 @@
 **Symptom.** After a torn checksum file, an intact database stayed marked as damaged. The store stayed down when both other
 disks were then emptied. Damage that was found at run time was still copied.
 
-**Cause.** `Supervisor::CheckData` neither set nor cleared the flag. The checksum file is written without fsync, and nothing
+**Cause.** `Supervisor::CheckData` neither set nor cleared the flag. The checksum file was written without fsync, and nothing
 showed that it was torn.
 
 **Fix.** A failed comparison sets the flag, and a whole pass without a failure clears it. That alone leaves the store down if
