@@ -3,7 +3,8 @@
 **Found by** the independent reviewer of [B264](B264-empty-member-copies-damaged-database.md)'s fix, which caused it.
 
 **Symptom.** One member lagged by a snapshot, one had a new disk, and both waited for the intact third until the operator
-acted. The third had just caught up by snapshot, or had lost its checksum file in a power loss, or ran release 0.2.0.
+acted. The third had just caught up by snapshot, or had lost its checksum file in a power loss, or ran release 0.2.0,
+or etcd had purged its log during a long pass of checksums.
 
 **Cause.** A verification needs the checksums and every log entry since. A source without those reported the same as one
 whose file contradicts them, and no pass of checksums runs without a quorum. The checksum file was rewritten in place.
