@@ -1,5 +1,6 @@
 // Restarts and replacements of the origin, expiry and invalidation.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -117,6 +118,18 @@ TEST_P(CacheTest, WriteWithATtlFailsIfTheStoreDoesNotReportIt) {
   }
   ReadUntilHit("second", std::nullopt);
   for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("first", "v"));
+}
+
+// Expected failure for B312.
+TEST_P(CacheTest, LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported) {
+  const auto store = std::make_shared<PartialTtlStore>("");
+  ASSERT_OK(server_->Serve(switch_.allocation(), store));
+  ASSERT_FALSE(cache_.Put(*channel_, "k", "v", seconds(1000)).ok());
+  ASSERT_OK(server_->Serve(switch_.allocation(), store));
+  ReadUntilHit("k", "v");
+  switch_.AdvanceTime(seconds(1001));
+  const bool is_cached_after_ttl = Read("k", "v");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cached_after_ttl), "is_cached_after_ttl");
 }
 
 TEST_P(CacheTest, StoreMayCallTheDefaultGetTtlForKeysThatDoNotExpire) {

@@ -123,6 +123,9 @@ class LoadBalancer {
   // depends on a pin that this process does not know, or if no pool is stored. It follows the
   // handle's record, so call it after Allocation::ConfirmRecord has returned true.
   std::optional<uint32_t> FindBypassBackend(uint64_t flow) const;
+  // Private to the library. FindBypassBackend, which with `ignores_overrides` assumes that no UDP
+  // proxy has pinned `flow` to another backend since this process last read the pins.
+  std::optional<uint32_t> PredictBackend(uint64_t flow, bool ignores_overrides) const;
 
   // For a backend. Returns nothing for a forward of another program.
   static std::optional<RoutedPacket> ParseForward(const Forward& forward);

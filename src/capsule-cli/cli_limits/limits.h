@@ -56,6 +56,10 @@ inline constexpr std::chrono::milliseconds kLookupTimeout{100};
 // A flow that may have a pin waits this long for a silent switch or its loss. Its queued datagrams
 // are then dropped.
 inline constexpr std::chrono::seconds kUnknownPinTimeout{3};
+// After a silence of this length, no flow waits for a pin that a proxy may have overridden, nor
+// does an open flow whose server is unusable. Below kUnknownPinTimeout, so that no datagram is
+// dropped.
+inline constexpr std::chrono::milliseconds kOverriddenPinTimeout{2500};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};

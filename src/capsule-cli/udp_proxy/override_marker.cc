@@ -10,12 +10,17 @@ using services::kOverrideMark;
 
 constexpr std::chrono::seconds kMarkHoldDuration{5};
 constexpr std::chrono::milliseconds kMinUpdateInterval{100};
+constexpr std::chrono::milliseconds kMarkTimeout{500};
 
 }  // namespace
 
 bool OverrideMarker::RequestOverride(TimePoint now) {
   need_end_time_ = now + kMarkHoldDuration;
-  return allocation_.ConfirmRecord(now - kOverrideLeaseDuration) && HasMark();
+  if (allocation_.ConfirmRecord(now - kOverrideLeaseDuration) && HasMark()) return true;
+  if (!first_request_time_) first_request_time_ = now;
+  if (now < *first_request_time_ + kMarkTimeout) return false;
+  RecordOverride(now);
+  return true;
 }
 
 void OverrideMarker::RecordOverride(TimePoint now) {
@@ -34,9 +39,9 @@ bool OverrideMarker::HasMark() {
 void OverrideMarker::Maintain(TimePoint now) {
   const bool is_needed = now < need_end_time_ || unmarked_pin_time_;
   const TimePoint read_time = now - kOverrideLeaseDuration / 2;
-  if (is_needed && allocation_.ConfirmRecord(read_time) && HasMark() &&
-      unmarked_pin_time_ <= read_time) {
-    unmarked_pin_time_.reset();
+  if (!is_needed || (allocation_.ConfirmRecord(read_time) && HasMark())) {
+    first_request_time_.reset();
+    if (unmarked_pin_time_ <= read_time) unmarked_pin_time_.reset();
   }
   if (!HasMark() || earliest_removal_time_ == TimePoint()) {
     earliest_removal_time_ = now + kMarkHoldDuration;

@@ -17,6 +17,7 @@ class OverrideMarker {
   explicit OverrideMarker(Allocation allocation) : allocation_(std::move(allocation)) {}
 
   // Returns whether a flow may be given another server now. If not, Maintain obtains the mark.
+  // If the allocators do not confirm the mark within a timeout, returns true until they do.
   bool RequestOverride(TimePoint now);
   // The switch has stored such a pin by `now`. A scan after the mark's removal will find it.
   void RecordOverride(TimePoint now);
@@ -31,6 +32,8 @@ class OverrideMarker {
   TimePoint need_end_time_;
   // Of the latest RecordOverride, until a later read has shown the mark.
   std::optional<TimePoint> unmarked_pin_time_;
+  // Of the first RequestOverride since the mark was last confirmed.
+  std::optional<TimePoint> first_request_time_;
   uint64_t revision_ = 0;
   bool has_mark_ = false;
   // Another proxy may need the mark, so it is removed at most once in each hold duration.

@@ -127,15 +127,36 @@ bool Proxy::MustWait(Lookup& lookup) {
   const Flow* const flow = flows_.FindFlow(lookup.client);
   if (flow != nullptr && usable_servers_.contains(flow->server.peer)) return false;
   const uint64_t flow_id = GetFlowId(lookup.client);
-  if (!lookup.backend && is_confirmed) lookup.bypass_backend = balancer_.FindBypassBackend(flow_id);
+  const bool has_timed_out =
+      !lookup.was_throttled &&
+      Clock::now() >= std::min(lookup.start_time, last_switch_ready_time_) + kOverriddenPinTimeout;
+  if (!lookup.backend && is_confirmed)
+    lookup.bypass_backend = PredictBackend(lookup, has_timed_out);
   const std::optional<uint32_t> backend = lookup.backend ? lookup.backend : lookup.bypass_backend;
-  if (!backend) return slots_.has_value();
+  if (!backend) {
+    const bool may_follow_hash =
+        (flow != nullptr && has_timed_out) || (is_confirmed && usable_servers_.size() == 1);
+    return slots_ && !(may_follow_hash && override_marker_.RequestOverride(Clock::now()));
+  }
   const auto chosen = std::ranges::find(backends_, *backend, &Backend::index);
   const bool is_in_pool = chosen != backends_.end();
   if (!slots_ || (is_in_pool && usable_servers_.contains(chosen->address))) return false;
   const bool follows_pool = !is_in_pool && services::GetHashedBackend(*slots_, flow_id) ==
                                                services::GetHashedBackend(pool_slots_, flow_id);
   return !follows_pool && !override_marker_.RequestOverride(Clock::now());
+}
+
+std::optional<uint32_t> Proxy::PredictBackend(const Lookup& lookup, bool has_timed_out) const {
+  const uint64_t flow_id = GetFlowId(lookup.client);
+  if (const auto backend = balancer_.FindBypassBackend(flow_id)) return backend;
+  const auto backend = balancer_.PredictBackend(flow_id, /*ignores_overrides=*/true);
+  if (has_timed_out) return backend;
+  // While a server is down, that accounts for the override mark. Other proxies move its flows by
+  // the same hash as this one, and move no flow of a server that has not failed.
+  const bool has_recovered = std::ranges::any_of(usable_servers_, [&](const auto& entry) {
+    return entry.second.backend == backend && entry.second.has_recovered;
+  });
+  return failed_servers_.empty() || has_recovered ? std::nullopt : backend;
 }
 
 Flow* Proxy::AddFlow(const Lookup& lookup) {
@@ -284,7 +305,7 @@ void Proxy::RunPeriodicTasks() {
     if (notice) allocation.AdoptEpoch(notice->epoch);
   }
   // Restores the pool of a new epoch before the first new flow needs it.
-  balancer_.IsSwitchReady();
+  if (balancer_.IsSwitchReady()) last_switch_ready_time_ = now;
   ReadPool();
   // A lookup that may time out then finds the record confirmed.
   for (const auto& [tag, lookup] : lookups_) {
@@ -354,13 +375,20 @@ void Proxy::SelectUsableServers() {
     return backend.weight > 0 && health_.IsUp(backend.address);
   });
   const auto earlier_servers = std::exchange(usable_servers_, {});
+  const auto earlier_failed_servers = std::exchange(failed_servers_, {});
   std::array<uint32_t, kMaxEndpoints> weights{};
   for (const Backend& backend : backends_) {
-    if (!ignores_health && !health_.IsUp(backend.address)) continue;
+    if (!ignores_health && !health_.IsUp(backend.address)) {
+      failed_servers_.insert(backend.address);
+      continue;
+    }
     const auto earlier = earlier_servers.find(backend.address);
-    usable_servers_[backend.address] = {backend.index, earlier == earlier_servers.end()
-                                                           ? Clock::now()
-                                                           : earlier->second.usable_since};
+    Server server = earlier != earlier_servers.end()
+                        ? earlier->second
+                        : Server{.usable_since = Clock::now(),
+                                 .has_recovered = earlier_failed_servers.contains(backend.address)};
+    server.backend = backend.index;
+    usable_servers_[backend.address] = server;
     weights[backend.index] = backend.weight;
   }
   slots_.reset();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
@@ -46,7 +47,7 @@ class Proxy {
     uint32_t epoch = 0;
     bool was_pinned = false;
     bool was_throttled = false;
-    // Without `backend`, the one that the switch would certainly choose.
+    // Without `backend`, the one that the switch is expected to choose.
     std::optional<uint32_t> bypass_backend{};
   };
   struct Renewal {
@@ -58,6 +59,8 @@ class Proxy {
   struct Server {
     uint32_t backend = 0;
     TimePoint usable_since;
+    // It was down earlier, so flows that hash to it may be pinned to other servers.
+    bool has_recovered = false;
   };
 
   Proxy(asio::io_context& context, services::LoadBalancer balancer,
@@ -72,6 +75,8 @@ class Proxy {
   // Whether AddFlow would have to guess the flow's pin, or override it without the knowledge of
   // other proxies. Sets `lookup.bypass_backend`, for an AddFlow that follows at once.
   bool MustWait(Lookup& lookup);
+  // The switch's choice for an unanswered `lookup`, or nothing if the flow should wait for it.
+  std::optional<uint32_t> PredictBackend(const Lookup& lookup, bool has_timed_out) const;
   // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.
@@ -107,6 +112,7 @@ class Proxy {
   TimePoint next_check_time_;
   OverrideMarker override_marker_{balancer_.GetAllocation()};
   TimePoint next_report_time_;
+  TimePoint last_switch_ready_time_ = Clock::now();
 
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
@@ -115,6 +121,7 @@ class Proxy {
   // As in the switch, regardless of health.
   services::PoolSlots pool_slots_{};
   absl::flat_hash_map<Address, Server> usable_servers_;
+  absl::flat_hash_set<Address> failed_servers_;
   // Of the usable servers. Absent if none has a weight.
   std::optional<services::PoolSlots> slots_;
 

@@ -97,6 +97,14 @@ void Channel::Impl::Flush() {
   }
 }
 
+[[gnu::noinline]] void Channel::Impl::WaitForConfirmations(TimePoint now) {
+  for (RunDueWork(now); now < bypass_->confirmation_flush_deadline; RunDueWork(now)) {
+    socket_->WaitUntilReadable(std::min(bypass_->confirmation_flush_deadline, GetNextDeadline()) -
+                               now);
+    now = Clock::now();
+  }
+}
+
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   FreeDeliveredReplies();
   // Uses the entries that the last Poll used, which are in the processor's cache.
@@ -110,8 +118,10 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
                                .has_pending_capsules = pending_count() > 0,
                                .has_due_batch = next_batch_deadline_ <= now});
   }
-  if (now - last_poll_time_ >= kSenderIdIdleTimeout) [[unlikely]] {
-    ResumeAfterIdleness(now);
+  if (const Duration interval = now - last_poll_time_; interval >= kBypassDelay) [[unlikely]] {
+    if (interval >= kSenderIdIdleTimeout) ResumeAfterIdleness(now);
+    // The next Poll may be as late as this one, too late for a one-way capsule that bypasses.
+    if (bypass_ != nullptr) WaitForConfirmations(Clock::now());
     now = Clock::now();
   }
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {

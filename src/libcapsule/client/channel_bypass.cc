@@ -107,14 +107,17 @@ void Channel::Impl::CheckConfirmations(TimePoint now) {
                              : slot.route->FindTracker(route.allocation_id);
     const auto record = tracker ? tracker->ConfirmRecord(entry.time) : std::nullopt;
     const uint64_t revision = extensions_[slot.arguments[0]].bypass_revision.value_or(0);
+    const bool has_expired = now >= slot.start_time.Expand(now) + options_.timeout;
     if (record && (is_lost ? record->metadata_revision : record->revision) <= revision) {
       slot.progress.may_bypass = false;
+      // A caller that polls less often than the timeout would otherwise never send it.
+      if (has_expired) slot.progress.has_start_time = false;
       StartBypass(entry.slot_index);
     } else if (record && is_lost) {
       CompleteWithoutReply(entry.slot_index, Outcome::kLost);
     } else if (record) {
       Dispatch(entry.slot_index);
-    } else if (now >= slot.start_time.Expand(now) + options_.timeout) {
+    } else if (has_expired) {
       CompleteWithoutReply(entry.slot_index, Outcome::kUnavailable);
     } else {
       waiting_routes.insert(slot.route);

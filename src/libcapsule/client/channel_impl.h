@@ -83,6 +83,8 @@ class alignas(64) Channel::Impl {
   // For the first Poll after kSenderIdIdleTimeout without one. Waits for the sender IDs of capsules
   // that expect no reply, because the next Poll may again come too late to use them.
   void ResumeAfterIdleness(TimePoint start_time);
+  // Waits as long as Flush does for the confirmations of one-way capsules.
+  void WaitForConfirmations(TimePoint now);
   // Keeps the replies that a Call or a Flush has received for the next Poll.
   void RetainReplies() {
     has_retained_replies_ = completed_count_ > 0;

@@ -102,11 +102,15 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
 }
 
 std::optional<uint32_t> LoadBalancer::FindBypassBackend(uint64_t flow) const {
+  return PredictBackend(flow, /*ignores_overrides=*/false);
+}
+
+std::optional<uint32_t> LoadBalancer::PredictBackend(uint64_t flow, bool ignores_overrides) const {
   const std::optional<uint32_t> hashed_backend = FindHashedBackend(flow);
   if (!hashed_backend) return std::nullopt;
   const std::scoped_lock lock(state_->mutex);
   return state_->pins.FindBackend(HashKey(flow), *hashed_backend, state_->backends,
-                                  state_->options.idle_timeout);
+                                  state_->options.idle_timeout, ignores_overrides);
 }
 
 const Program& LoadBalancer::ChooseProgramAfterBypass(uint64_t flow) const {

@@ -43,16 +43,23 @@ void PinHistory::ApplyPool(const AllocationInfo& info) {
   const bool had_override_mark =
       std::exchange(has_override_mark_, metadata.ends_with(kOverrideMark));
   if (has_override_mark_) metadata.pop_back();
+  may_have_overrides_ |= has_override_mark_;
   if (std::exchange(epoch_, info.epoch) != info.epoch) {
     removed_backends_.reset();
     ResetCandidates();
   }
   // A version that this process has not received may have added or removed any backend.
   if (spec.metadata_version > next_version) {
-    DiscardKnowledge();
+    RestartScan();
+    scanned_pins_.clear();
+    candidates_.fill(BackendSet().set());
     assumed_pool_version_ = pool_version_ = spec.metadata_version;
   } else if (had_override_mark || has_override_mark_) {
-    DiscardKnowledge();
+    may_have_overrides_ = true;
+    if (!has_override_mark_) {
+      RestartScan();
+      needs_scan_ = true;
+    }
   } else if (spec.metadata_version == next_version && slots_ && metadata == metadata_ &&
              spec.endpoints == endpoints_) {
     needs_second_scan_ = std::exchange(needs_scan_, true);
@@ -67,10 +74,8 @@ void PinHistory::ApplyPool(const AllocationInfo& info) {
   RecordRemovals(spec, pool.value_or(Pool()));
 }
 
-void PinHistory::DiscardKnowledge() {
+void PinHistory::RestartScan() {
   InvalidatePins(allocation_hash_);
-  scanned_pins_.clear();
-  candidates_.fill(BackendSet().set());
   ++scan_number_;
   // The second half is for a pin that is on its way to the switch.
   earliest_scan_time_ = Clock::now() + 2 * kOverrideLeaseDuration;
@@ -80,6 +85,7 @@ void PinHistory::ResetCandidates() {
   scanned_pins_.clear();
   candidates_.fill({});
   needs_scan_ = false;
+  may_have_overrides_ = has_override_mark_;
   AddCurrentPool();
 }
 
@@ -121,11 +127,13 @@ void PinHistory::ApplyScan(const ScannedPins& pins) {
 
 std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_backend,
                                                 BackendSet backends,
-                                                std::chrono::milliseconds idle_timeout) const {
+                                                std::chrono::milliseconds idle_timeout,
+                                                bool ignores_overrides) const {
   BackendSet candidates = candidates_[flow_hash >> kPoolSlotShift];
   const auto scanned = scanned_pins_.find(flow_hash);
   if (scanned != scanned_pins_.end()) candidates.set(scanned->second.backend);
-  if (has_override_mark_ && has_switch_) candidates.set();
+  const bool may_be_overridden = may_have_overrides_ && !ignores_overrides;
+  if (may_be_overridden && has_switch_) candidates.set();
   candidates &= backends;
   candidates.set(hashed_backend);
 
@@ -133,15 +141,16 @@ std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_
   std::optional<uint32_t> backend = FindPin(key, idle_timeout);
   if (backend && removed_backends_[*backend]) backend.reset();
   // A known pin that differs from the scanned one is newer, because ApplyScan discards the others.
-  if (!backend && scanned != scanned_pins_.end() &&
+  if (!backend && !may_be_overridden && scanned != scanned_pins_.end() &&
       Clock::now() < scanned->second.earliest_expiry_time) {
     backend = scanned->second.backend;
   }
-  if (!backend || !backends[*backend] || may_be_shrinking_ || has_override_mark_) {
+  if (!backend || !backends[*backend] || may_be_shrinking_ ||
+      (has_override_mark_ && !ignores_overrides)) {
     return candidates.count() == 1 ? std::optional(hashed_backend) : std::nullopt;
   }
   // The flow is not idle, although the switch does not see its packets.
-  RecordPin(key, backend);
+  if (!ignores_overrides) RecordPin(key, backend);
   return backend;
 }
 

@@ -34,7 +34,7 @@ class PinHistory {
   // Ignores a record that is older than an applied one.
   void ApplyRecord(const AllocationInfo& info);
   // Whether a pool slot may have pins to more than one backend, or a scan has been requested.
-  bool NeedsScan() const { return needs_scan_ && !has_override_mark_; }
+  bool NeedsScan() const { return needs_scan_; }
   // Until then a proxy may still rely on an override mark that has been removed.
   TimePoint earliest_scan_time() const { return earliest_scan_time_; }
   // `pins` are all that the switch had during scan_number(), after the update to pool_version() had
@@ -42,9 +42,11 @@ class PinHistory {
   void ApplyScan(const ScannedPins& pins);
 
   // Returns the flow's pin, or `hashed_backend` if it has no pin to another of `backends`. Returns
-  // nothing if neither is certain.
+  // nothing if neither is certain. With `ignores_overrides`, assumes that no proxy has overridden
+  // the flow's pin since the last scan.
   std::optional<uint32_t> FindBackend(Word flow_hash, uint32_t hashed_backend, BackendSet backends,
-                                      std::chrono::milliseconds idle_timeout) const;
+                                      std::chrono::milliseconds idle_timeout,
+                                      bool ignores_overrides = false) const;
 
   // Whether a known pin to `backend` may be older than a removal of that index.
   bool MayHaveBeenRemoved(uint32_t backend) const { return removed_backends_[backend]; }
@@ -61,8 +63,8 @@ class PinHistory {
   void ApplyPool(const AllocationInfo& info);
   // A shrink evicts pins, after which their flows can be pinned to other backends.
   void ApplyLayout(const AllocationInfo& info);
-  // Until the next scan, any flow may be pinned to any backend.
-  void DiscardKnowledge();
+  // Discards the known pins, and makes the next scan find every override made so far.
+  void RestartScan();
   // Leaves the backends of the current pool as the only candidates.
   void ResetCandidates();
   void AddCurrentPool();
@@ -83,6 +85,8 @@ class PinHistory {
   // An epoch that has not had a switch has no pin.
   bool has_switch_ = false;
   bool has_override_mark_ = false;
+  // From the override mark until the first scan after its removal.
+  bool may_have_overrides_ = false;
   TimePoint earliest_scan_time_;
   std::vector<std::string> endpoints_;
   // Without the override mark.

@@ -148,7 +148,8 @@ void PinTracker::ApplyRecord(uint32_t handle_hash, const AllocationInfo& info) {
 
 std::optional<uint32_t> PinTracker::FindBackend(Word flow_hash, uint32_t hashed_backend,
                                                 BackendSet backends,
-                                                std::chrono::milliseconds idle_timeout) const {
+                                                std::chrono::milliseconds idle_timeout,
+                                                bool ignores_overrides) const {
   const uint32_t adopted_epoch = allocation_.GetEpoch();
   const uint32_t min_live_epoch = adopted_epoch + (allocation_.IsLost() ? 1 : 0);
   TrackerTable& table = GetTrackerTable();
@@ -156,7 +157,7 @@ std::optional<uint32_t> PinTracker::FindBackend(Word flow_hash, uint32_t hashed_
   const PinHistory& history = table.balancers.at(allocation_.GetHandleHash()).history;
   // A switch has reported the loss of the pins before the allocator.
   if (history.epoch() < min_live_epoch) return hashed_backend;
-  return history.FindBackend(flow_hash, hashed_backend, backends, idle_timeout);
+  return history.FindBackend(flow_hash, hashed_backend, backends, idle_timeout, ignores_overrides);
 }
 
 bool PinTracker::MayHaveBeenRemoved(uint32_t backend) const {

@@ -19,7 +19,8 @@ class PinTracker {
 
   // PinHistory::FindBackend for the latest epoch.
   std::optional<uint32_t> FindBackend(Word flow_hash, uint32_t hashed_backend, BackendSet backends,
-                                      std::chrono::milliseconds idle_timeout) const;
+                                      std::chrono::milliseconds idle_timeout,
+                                      bool ignores_overrides) const;
   bool MayHaveBeenRemoved(uint32_t backend) const;
   // For a record that the handle may have received while the constructor ran.
   static void ApplyRecord(uint32_t handle_hash, const AllocationInfo& info);

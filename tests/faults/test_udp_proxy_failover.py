@@ -1,0 +1,108 @@
+"""A server of `capsule balancer serve` fails together with the allocators or the switch."""
+
+import time
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    poll_until,
+    run_in_background,
+    wait_until,
+)
+from harness.udp_proxy import create_balancer, create_clients, query_servers
+from test_udp_proxy_flows import (
+    SECOND_PORT,
+    isolate_proxy,
+    start_isolatable_proxy,
+    start_servers,
+)
+
+PROXY_OPTIONS = ["--idle-timeout", 300, "--health-interval", 0.2]
+SECOND_ADDRESS = ("127.0.0.1", SECOND_PORT)
+SILENCE_RULE = "udp dport 7410 drop"
+
+
+@pytest.fixture(autouse=True)
+def use_udp_transport(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+
+
+def check_servers(clients, expected_names):
+    def has_expected_names():
+        return set(query_servers(clients, timeout_s=0.5)) == expected_names
+
+    check_promise(poll_until(has_expected_names, 20), "open flows got no answer")
+    names = set(query_servers(create_clients(40), timeout_s=5))
+    check_promise(names == expected_names, f"new flows were answered by {names}")
+
+
+@pytest.mark.parametrize("server_fails_first", [False, True])
+@pytest.mark.parametrize("fault", ["no_quorum", "rotation", "silence"])
+def test_flows_leave_a_failed_server(fault, server_fails_first):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    fleet = balancer.fleet
+    balancer.start_proxy(*PROXY_OPTIONS)
+    clients = create_clients(40)
+    wait_until(lambda: set(query_servers(clients)) == set("ABC"))
+    if server_fails_first:
+        servers[0].stop()
+        check_servers(clients, set("BC"))
+    # The first scan ends.
+    time.sleep(5)
+
+    if fault == "no_quorum":
+        fleet.kill("a1")
+    elif fault == "rotation":
+        options = ["--rotate-credential", "--output-profile", fleet.make_profile_path()]
+        fleet.run_cli("tenant", "update", "games", *options)
+    else:
+        add_filter_rules(SILENCE_RULE)
+    time.sleep(1)
+    if not server_fails_first:
+        servers[0].stop()
+    check_servers(clients, set("BC"))
+
+
+def test_new_flows_are_served_after_a_server_recovers_in_a_silence():
+    servers = start_servers()
+    create_balancer(servers).start_proxy(*PROXY_OPTIONS)
+    servers[0].stop()
+    check_servers(create_clients(40), set("BC"))
+    # The first scan ends.
+    time.sleep(5)
+    add_filter_rules(SILENCE_RULE)
+    servers[0].start()
+
+    def uses_every_server():
+        return set(query_servers(create_clients(40), timeout_s=4)) == set("ABC")
+
+    check_promise(poll_until(uses_every_server, 30), "new flows got no answer")
+
+
+@known_bug("B243", is_deterministic=False)
+@pytest.mark.parametrize("trigger", ["long_silence", "no_mark"])
+def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    balancer.start_proxy(*PROXY_OPTIONS)
+    start_isolatable_proxy(balancer, *PROXY_OPTIONS)
+    # The first scans end.
+    time.sleep(5)
+    if trigger == "no_mark":
+        isolate_proxy(balancer, keeps_switch=True)
+    servers[1].stop()
+    wait_until(lambda: set(query_servers(create_clients(30), SECOND_ADDRESS)) == {"A"})
+    clients = create_clients(60)
+    assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == {"A"}
+    servers[1].start()
+    wait_until(lambda: "B" in query_servers(create_clients(8)))
+
+    add_filter_rules(SILENCE_RULE)
+    silence_s = 6 if trigger == "long_silence" else 1
+    run_in_background(lambda: (time.sleep(silence_s), clear_filter_rules()))
+    names = set(query_servers(clients, timeout_s=10))
+    check_promise("B" not in names, "the first proxy moved flows that the second had pinned")
