@@ -15,6 +15,7 @@ returns an error, that origin never fills the key, and it applies no further wri
 deadlines in the origin: they would be lost with it.
 
 **Limits.** In C++, the one write that returned the error is in the store, and a later origin can cache it beyond its ttl.
+`CacheTest.LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported` is the expected failure.
 
 **Test.** The test of a ttl in `tests/faults/test_cache_serve.py` fails without the fix. `CacheTest.WriteWithATtlFailsIfTheStoreDoesNotReportIt`
 and `StoreMayCallTheDefaultGetTtlForKeysThatDoNotExpire` cover C++.

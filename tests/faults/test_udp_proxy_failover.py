@@ -88,7 +88,8 @@ def test_new_flows_are_served_after_a_server_recovers_in_a_silence():
 def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
     servers = start_servers()
     balancer = create_balancer(servers[:2])
-    balancer.start_proxy(*PROXY_OPTIONS)
+    # Without health checks the first proxy sets no mark of its own.
+    balancer.start_proxy("--idle-timeout", 300, "--health-interval", 0)
     start_isolatable_proxy(balancer, *PROXY_OPTIONS)
     # The first scans end.
     time.sleep(5)
