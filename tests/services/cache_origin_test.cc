@@ -122,7 +122,11 @@ TEST_P(CacheTest, WriteWithATtlFailsIfTheStoreDoesNotReportIt) {
 
 // Expected failure for B312.
 TEST_P(CacheTest, LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported) {
-  const auto store = std::make_shared<PartialTtlStore>("");
+  struct FencedStore : PartialTtlStore {
+    using PartialTtlStore::PartialTtlStore;
+    bool FenceEarlierOrigins() override { return true; }
+  };
+  const auto store = std::make_shared<FencedStore>("");
   ASSERT_OK(server_->Serve(switch_.allocation(), store));
   ASSERT_FALSE(cache_.Put(*channel_, "k", "v", seconds(1000)).ok());
   ASSERT_OK(server_->Serve(switch_.allocation(), store));
