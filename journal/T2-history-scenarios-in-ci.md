@@ -2,9 +2,17 @@
 
 **Found by** the independent review of the checks, by reading.
 
-All 49 ran once with seed 1, on three cores of a busy machine, with the fixes up to 35904df. All passed, and none was
-inconclusive. The slowest `lost` notice took 1,550 ms (`late_leader_kill`), and the slowest failover 814 ms
-(`lossy_one_way_partition`).
+All 49 passed once with seed 1 at 35904df. The other 19 then ran with seed 1, on five cores of a machine whose other cores were
+overloaded. The hypervisor withheld a fifth of the time in one sample.
 
-One run does not show that the other 19 are stable, so they still do not gate CI. `availability` is still off in
-`lossy_network`. `test_every_capsule_is_answered_once_at_4_percent_packet_loss` now checks answers under packet loss instead.
+| Runs | Result |
+|---|---|
+| 19, two at a time | 14 passed. In five a failover took 1.0 to 1.9 s, while the allocators waited 0.4 to 1.1 s for a CPU |
+| Those five, one at a time | All passed |
+| 19, one at a time | 18 passed. `cells_drain_random` showed a fault of the checker, [B330](B330-checker-lost-import.md) |
+| 19, one at a time | 17 passed. Two drain scenarios failed only a new coverage rule, that a crash must require a notice. That depends on timing during drains, so the rule now omits them |
+
+One at a time, the slowest failover took 767 ms and the slowest `lost` notice 1,589 ms. The 19 take 330 s in all.
+
+`availability` is still off in `lossy_network`. `test_every_capsule_is_answered_once_at_4_percent_packet_loss` checks answers
+under packet loss instead.

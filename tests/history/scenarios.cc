@@ -275,7 +275,7 @@ std::vector<std::string> Scenario::ListRequiredStatistics() const {
   std::vector<std::string> names = required_statistics;
   AddRequiredStatistics(workload, names);
   for (const Episode& episode : episodes) AddRequiredStatistics(episode, names);
-  // A drain can empty a switch just before its crash.
+  // During drains, no allocation need be at rest on a switch when it crashes.
   if (workload.drain_scope != DrainScope::kNone) std::erase(names, "required_notices");
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
