@@ -1,5 +1,6 @@
 """A server of `capsule balancer serve` fails together with the allocators or the switch."""
 
+import subprocess
 import time
 
 import pytest
@@ -107,3 +108,22 @@ def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
     run_in_background(lambda: (time.sleep(silence_s), clear_filter_rules()))
     names = set(query_servers(clients, timeout_s=10))
     check_promise("B" not in names, "the first proxy moved flows that the second had pinned")
+
+
+def test_open_flow_does_not_return_to_a_recovered_server_in_a_silence():
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    proxy = balancer.start_proxy(*PROXY_OPTIONS, stderr=subprocess.PIPE)
+    balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    clients = create_clients(40)
+    wait_until(lambda: set(query_servers(clients)) == set("AB"))
+    servers[0].stop()
+    assert any("is down" in line for line in proxy.stderr)
+    wait_until(lambda: set(query_servers(clients, SECOND_ADDRESS, timeout_s=0.3)) == {"B"})
+    servers[0].start()
+    assert any("is up" in line for line in proxy.stderr)
+
+    add_filter_rules(SILENCE_RULE)
+    run_in_background(lambda: (time.sleep(0.7), clear_filter_rules()))
+    names = set(query_servers(clients, timeout_s=10))
+    check_promise(names == {"B"}, f"the moved flows were answered by {names}")

@@ -125,11 +125,16 @@ bool Proxy::MustWait(Lookup& lookup) {
   const bool is_confirmed = lookup.backend || allocation.ConfirmRecord(lookup.start_time);
   ReadPool();
   const Flow* const flow = flows_.FindFlow(lookup.client);
-  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) return false;
   const uint64_t flow_id = GetFlowId(lookup.client);
   const bool has_timed_out =
       !lookup.was_throttled &&
       Clock::now() >= std::min(lookup.start_time, last_switch_ready_time_) + kOverriddenPinTimeout;
+  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
+    if (lookup.backend || HasStableServer(*flow) || has_timed_out) return false;
+    // Another proxy may have moved the flow while its server was unusable.
+    return !is_confirmed ||
+           balancer_.FindBypassBackend(flow_id) != usable_servers_.at(flow->server.peer).backend;
+  }
   if (!lookup.backend && is_confirmed)
     lookup.bypass_backend = PredictBackend(lookup, has_timed_out);
   const std::optional<uint32_t> backend = lookup.backend ? lookup.backend : lookup.bypass_backend;
