@@ -152,7 +152,8 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     origin.send_signal(signal.SIGCONT)
 
     value = poll_until(lambda: try_call(cache.get, "key")[0], 3 if has_allocators else 30)
-    check_promise(value is None or not is_replaced, f"the replaced origin returned {value}")
+    expected_value = None if is_replaced else b"old"
+    check_promise(value == expected_value, f"the origin returned {value}, not {expected_value}")
 
 
 def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time():

@@ -11,7 +11,9 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
+    known_bug,
     poll_until,
+    run_shell,
     start_fleet,
     wait_until,
 )
@@ -46,7 +48,8 @@ def test_flush_cancels_a_pending_one(delays_s):
     check_promise(poll_until(lambda: is_hit(client, "key"), 15), "caching has not resumed")
 
 
-def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
+def start_memcached_with_fake_clock(*options):
+    """The origin's clock follows `set_origin_clock`."""
     command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     clock_path = Path("clock").absolute()
     clock_path.write_text("+0")
@@ -56,8 +59,20 @@ def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "0",
     }
+    start_memcached(*options, env=os.environ | variables)
+
+
+def set_origin_clock(offset_s):
+    Path("next_clock").write_text(f"+{offset_s}")
+    Path("next_clock").rename("clock")
+    origin = Connection(ORIGIN_PORT)
+    wait_until(lambda: int(origin.get_stats()["uptime"]) >= offset_s)
+    origin.close()
+
+
+def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
     fleet = start_fleet(2, allocator_count=1)
-    start_memcached("-l", "127.0.0.2", env=os.environ | variables)
+    start_memcached_with_fake_clock("-l", "127.0.0.2")
     first_front_end = fleet.start_cli("memcached", "--origin", f"127.0.0.2:{ORIGIN_PORT}")
     writer = Connection(timeout_s=60)
     writer.set_value("key", "old")
@@ -66,11 +81,7 @@ def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
     list_sockets = ["ss", "--tcp", "--info", "dst", "127.0.0.2"]
     wait_until(lambda: b"backoff" in subprocess.check_output(list_sockets))
     first_front_end.send_signal(signal.SIGSTOP)
-    Path("next_clock").write_text("+3600")
-    Path("next_clock").rename(clock_path)
-    origin = Connection(ORIGIN_PORT)
-    wait_until(lambda: int(origin.get_stats()["uptime"]) >= 3600)
-    origin.close()
+    set_origin_clock(3600)
     start_front_end(fleet, "--max-age", 600, port=SECOND_PORT)
     reader = Connection(SECOND_PORT)
     has_hit = poll_until(lambda: is_hit(reader, "key"), 5)
@@ -82,3 +93,33 @@ def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
     check_promise(reader.get_value("key") == "n" * 200, "the successor differs from the origin")
     first_front_end.kill()
     wait_until(lambda: is_hit(reader, "key"))
+
+
+@known_bug("B335", is_deterministic=False)
+def test_clean_restart_caches_after_an_earlier_outage():
+    # The outage must outlast the retransmissions of the closed lock connection.
+    run_shell("echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
+    fleet = start_fleet(1, allocator_count=1)
+    start_memcached_with_fake_clock()
+    front_end = start_front_end(fleet)
+
+    def has_hits():
+        client = Connection()
+        client.set_value("key", "value")
+        return poll_until(lambda: is_hit(client, "key"), 20)
+
+    assert has_hits()
+    add_filter_rules(f"tcp dport {ORIGIN_PORT} drop")
+    time.sleep(20)
+    clear_filter_rules()
+    time.sleep(8)
+    assert has_hits()
+    idle_connection = Connection(ORIGIN_PORT)
+    front_end.terminate()
+    front_end.wait()
+    set_origin_clock(1800)
+
+    start_front_end(fleet)
+
+    check_promise(has_hits(), "no hit within 20 s of the restart")
+    idle_connection.close()
