@@ -37,8 +37,8 @@ and a silent switch with allocations is declared down only if it lacks half of t
 
 **A growing partition.** A second group that was cut off in the 375 ms before the first was declared down still seemed to answer,
 and formed a majority with the first. The probes now name a silent switch from 0.6 s before its timeout, and their recipients exchange no
-cell lease with it. Only a peer that has answered such a probe counts for the declaration. The cost: if all allocators fail just then, a switch
-that returns in time keeps its contents, but pauses until there is a leader.
+cell lease with it. Only a peer that has answered such a probe counts for the declaration. B332 added the exception for a switch
+that reaches all its peers, and describes the remaining cost.
 
 The first version of that delayed the notices of a new leader by a round of probes, which now starts at once. It also excluded the switches
 that a recovery declares down. `GrowingPartitionTest` and `tests/faults/test_growing_partition.py` fail without the fix.

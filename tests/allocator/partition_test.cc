@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
@@ -181,6 +182,72 @@ TEST_F(PartitionTest, ASwitchThatResumesInTimeServesWithoutAnAllocatorAgain) {
   fleet_.RunFor(3 * kHeartbeatInterval);
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
   EXPECT_TRUE(ServesThroughout(seconds(4)));
+}
+
+TEST_F(PartitionTest, ASwitchServesUntilItsLinkReturnsAfterAnIsolationOfTheAllocators) {
+  NodeSet replicas;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    replicas.insert(&fleet_.GetReplica(id));
+  }
+  NodeSet switches;
+  for (SwitchId id = 1; id <= kSwitchCount; ++id) switches.insert(&fleet_.GetSwitch(id));
+  CutLinks([&](auto* from, auto* to) {
+    return (replicas.contains(from) && switches.contains(to)) ||
+           (switches.contains(from) && replicas.contains(to));
+  });
+  fleet_.RunFor(seconds(9));
+  switches = {host_};
+  EXPECT_TRUE(ServesThroughout(milliseconds(3500)));
+}
+
+// The parameters are the switch count and the duration of the pause, in milliseconds.
+class PauseWithoutAllocatorTest : public testing::TestWithParam<std::tuple<uint32_t, int>> {};
+
+TEST_P(PauseWithoutAllocatorTest, EverySwitchServesIfTheAllocatorsFailAsThePauseEnds) {
+  const auto [switch_count, pause_ms] = GetParam();
+  RunningFleet fleet({.switches_per_cell = switch_count});
+  const std::vector allocations = {fleet.CreateOn(1, 100), fleet.CreateOn(2, 100)};
+  fleet.RunFor(seconds(2));
+  fleet.GetSwitch(1).is_paused = true;
+  fleet.RunFor(milliseconds(pause_ms));
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.KillReplica(id);
+  fleet.GetSwitch(1).is_paused = false;
+  fleet.RunFor(seconds(5));
+  for (const proto::Allocation& allocation : allocations) {
+    EXPECT_TRUE(fleet.Increment(allocation)) << allocation.switch_id();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Pauses, PauseWithoutAllocatorTest,
+                         testing::Combine(testing::Values(2U, 3U, 6U),
+                                          testing::Values(800, 900, 990)));
+
+// The parameter is the time until the allocators lose the other switches, in milliseconds.
+class AllocatorIsolationTest : public PartitionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(AllocatorIsolationTest, ALostEpochStopsAlthoughItsSwitchReachesEveryPeer) {
+  NodeSet switches;
+  for (SwitchId id = 1; id <= kSwitchCount; ++id) switches.insert(&fleet_.GetSwitch(id));
+  CutOff({host_});
+  fleet_.RunFor(milliseconds(GetParam()));
+  CutOff(switches);
+  fleet_.RunFor(seconds(4));
+  const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
+  EXPECT_FALSE(is_lost && fleet_.Increment(allocation_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, AllocatorIsolationTest, testing::Range(800, 1400, 50));
+
+// An expected failure for the known issue B332.
+TEST_F(PartitionTest, ASwitchServesIfTheAllocatorsAndAPeerFailAsItsPauseEnds) {
+  fleet_.GetSwitch(1).is_paused = true;
+  fleet_.RunFor(milliseconds(900));
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  fleet_.KillSwitch(2);
+  fleet_.GetSwitch(1).is_paused = false;
+  fleet_.RunFor(seconds(5));
+  const bool is_served = fleet_.Increment(allocation_).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
 TEST(SmallCellPartitionTest, ACrashJustBeforeAnotherIsDeclaredGetsALossNotice) {

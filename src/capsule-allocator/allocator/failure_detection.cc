@@ -12,6 +12,9 @@ namespace {
 // the timeout has confirmed the exclusion.
 constexpr Duration kExclusionLeadTime =
     kSuspicionTimeout + 2 * kHeartbeatInterval + kProbeRoundMargin;
+// Until then it gets conditional grants, so a pause of kMaxPauseDuration needs no leader to end.
+constexpr Duration kFinalExclusionLeadTime =
+    kSilenceTimeout - kMaxPauseDuration - kHeartbeatInterval;
 // Keeps a Probe within one datagram.
 constexpr size_t kMaxExcludedSwitches = 200;
 
@@ -28,7 +31,7 @@ void SwitchMonitor::StoreNewState(proto::SwitchRecord record) {
   const SwitchId switch_id = record.spec().id();
   record.clear_unaware_switch_ids();
   for (const auto& [other_id, other] : state_.switches()) {
-    // A peer that excludes the switch takes no grant from it, like one that knows it to be down.
+    // A peer that excludes the switch forms no majority with it, like one that knows it is down.
     if (record.state() == proto::SWITCH_STATE_DOWN &&
         IsResponsiveSince(other_id, GetExclusionCounter(switch_id))) {
       continue;
@@ -79,10 +82,15 @@ void SwitchMonitor::UpdateExclusions() {
   std::ranges::sort(ranked_ids, std::greater{});
   excluded_ids_.clear();
   for (const auto& [rank, switch_id] : ranked_ids) {
-    std::optional<uint64_t>& counter = GetContact(switch_id).exclusion_counter;
+    Contact& contact = GetContact(switch_id);
+    std::optional<uint64_t>& counter = contact.exclusion_counter;
+    std::optional<uint64_t>& final_counter = contact.final_exclusion_counter;
+    const bool is_final = rank != UINT64_MAX || contact.is_final_exclusion_due;
+    if (!counter || !is_final) final_counter.reset();
     if (excluded_ids_.size() < kMaxExcludedSwitches) {
       excluded_ids_.push_back(switch_id);
       counter = counter.value_or(probe_counter_);
+      if (is_final) final_counter = final_counter.value_or(probe_counter_);
     } else {
       counter.reset();
     }
@@ -97,7 +105,12 @@ void SwitchMonitor::AddExclusions(SwitchId recipient_id, proto::Probe& probe) {
     const bool is_known_down = session != nullptr && recipient != nullptr &&
                                session->record().state() == proto::SWITCH_STATE_DOWN &&
                                recipient->confirmed_sequence() >= contact.state_sequence;
-    if (contact.exclusion_counter && !is_known_down) probe.add_excluded_switch_ids(switch_id);
+    if (!contact.exclusion_counter || is_known_down) continue;
+    if (contact.final_exclusion_counter) {
+      probe.add_excluded_switch_ids(switch_id);
+    } else {
+      probe.add_suspected_switch_ids(switch_id);
+    }
   }
 }
 
@@ -109,7 +122,8 @@ bool SwitchMonitor::IsResponsiveSince(SwitchId switch_id, uint64_t min_probe_cou
   return IsResponsive(switch_id) && !IsAwaitingAnswer(switch_id, min_probe_counter);
 }
 
-bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const {
+SwitchMonitor::PeerCounts SwitchMonitor::CountPeers(SwitchId switch_id,
+                                                    uint64_t min_probe_counter) const {
   size_t silent_count = 0;
   size_t responsive_count = 0;
   for (const auto& [peer_id, peer] : state_.switches()) {
@@ -122,8 +136,20 @@ bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_coun
       ++silent_count;
     }
   }
+  return {.silent_count = silent_count, .responsive_count = responsive_count};
+}
+
+bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const {
+  const auto [silent_count, responsive_count] = CountPeers(switch_id, min_probe_counter);
   // The crash of a single switch always needs a loss notice.
   return silent_count > 0 && silent_count >= responsive_count;
+}
+
+bool SwitchMonitor::IsExclusionConfirmed(SwitchId switch_id) {
+  if (MayKeepCellLease(switch_id, GetExclusionCounter(switch_id))) return false;
+  const PeerCounts counts =
+      CountPeers(switch_id, GetContact(switch_id).final_exclusion_counter.value_or(UINT64_MAX));
+  return counts.responsive_count > 0 || counts.silent_count == 0;
 }
 
 bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const {
@@ -227,13 +253,18 @@ void SwitchMonitor::DetectFailures() {
     Contact& contact = GetContact(switch_id);
     const bool has_allocations = !state_.allocations().GetSwitchUsage(switch_id).ids.empty();
     if (IsStarved(contact) || (has_allocations && MayKeepCellLease(switch_id, 0))) continue;
-    contact.is_exclusion_due = context_.now - contact.time >= timeout - kExclusionLeadTime;
-    const Duration remaining_timeout = std::max(
-        std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
+    Duration remaining_timeout =
+        std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation;
+    // The timeout ended before the isolation was noticed. Only the exclusion was unconfirmed.
+    if (remaining_timeout <= kSuspicionTimeout) remaining_timeout = Duration::zero();
+    const TimePoint declaration_time =
+        std::max(contact.time + timeout, last_isolated_time_ + remaining_timeout);
+    contact.is_exclusion_due = context_.now + kExclusionLeadTime >= declaration_time;
+    contact.is_final_exclusion_due = context_.now + kFinalExclusionLeadTime >= declaration_time;
     if (!HasTimedOut(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
       continue;
-    if (has_allocations && MayKeepCellLease(switch_id, GetExclusionCounter(switch_id))) {
-      is_exclusion_late |= !contact.exclusion_counter;
+    if (has_allocations && !IsExclusionConfirmed(switch_id)) {
+      is_exclusion_late |= !contact.exclusion_counter || !contact.final_exclusion_counter;
       continue;
     }
     DeclareSilentSwitchDown(record);

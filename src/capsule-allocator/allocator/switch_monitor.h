@@ -85,10 +85,15 @@ class SwitchMonitor {
     uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
-    // Every probe from this round on excludes the switch. See Probe.excluded_switch_ids.
+    // Every probe from this round on excludes the switch, at least as in
+    // Probe.suspected_switch_ids.
     std::optional<uint64_t> exclusion_counter;
+    // With `exclusion_counter`: every probe from this round on has it in Probe.excluded_switch_ids.
+    std::optional<uint64_t> final_exclusion_counter;
     // The switch is up, and the next round is to exclude it.
     bool is_exclusion_due = false;
+    // Valid while `is_exclusion_due` is set.
+    bool is_final_exclusion_due = false;
     // See Probe.
     std::optional<proto::LeaseRequest> granted_request;
   };
@@ -123,12 +128,19 @@ class SwitchMonitor {
   // Acts on `ended_incarnation`, however much of the cell is silent.
   void DetectEndedProcesses();
   void DetectFailures();
-  // The silent switch may be cut off together with enough of the peers that it knows of.
+  struct PeerCounts {
+    size_t silent_count = 0;
+    size_t responsive_count = 0;
+  };
   // A responsive peer is on the leader's side if it has answered round `min_probe_counter`.
+  PeerCounts CountPeers(SwitchId switch_id, uint64_t min_probe_counter) const;
+  // The silent switch may be cut off together with enough of the peers that it knows of.
   bool MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const;
   bool IsResponsiveSince(SwitchId switch_id, uint64_t min_probe_counter) const;
   // The first round whose answer confirms the exclusion of the switch. UINT64_MAX without one.
   uint64_t GetExclusionCounter(SwitchId switch_id);
+  // The silent switch can get neither grants from half of its peers nor conditional ones from all.
+  bool IsExclusionConfirmed(SwitchId switch_id);
   // Chooses `excluded_ids_` for the current round.
   void UpdateExclusions();
   void AddExclusions(SwitchId recipient_id, proto::Probe& probe);

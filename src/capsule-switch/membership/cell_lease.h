@@ -19,7 +19,9 @@ namespace capsule {
 class CellLease {
  public:
   CellLease(SwitchId switch_id, uint64_t incarnation)
-      : holder_(switch_id, incarnation), witness_(switch_id) {
+      : holder_(switch_id, incarnation),
+        unanimous_holder_(switch_id, incarnation, LeaseHolder::Quorum::kAll),
+        witness_(switch_id) {
     // The first list of peers then counts as a grant of the leader that sent it.
     holder_.SetWitnesses({}, {});
   }
@@ -27,6 +29,7 @@ class CellLease {
   // See Membership.cell_peers.
   void SetPeers(TimePoint now, const proto::Membership& membership) {
     holder_.SetWitnesses(now, membership.cell_peers());
+    unanimous_holder_.SetWitnesses(now, membership.cell_peers());
     witness_.SetSubjects(now, membership.cell_subjects().empty() ? membership.cell_peers()
                                                                  : membership.cell_subjects());
   }
@@ -37,6 +40,7 @@ class CellLease {
     if (round < exclusion_round_) return;
     exclusion_round_ = round;
     excluded_ids_.assign(probe.excluded_switch_ids().begin(), probe.excluded_switch_ids().end());
+    suspected_ids_.assign(probe.suspected_switch_ids().begin(), probe.suspected_switch_ids().end());
   }
   // The terms of another cell are unrelated.
   void ResetExclusionRound() { exclusion_round_ = {}; }
@@ -50,10 +54,16 @@ class CellLease {
   std::optional<proto::LeaseGrant> HandleRequest(TimePoint now,
                                                  const proto::LeaseRequest& request) {
     if (IsExcluded(request.switch_id())) return std::nullopt;
-    return witness_.HandleRequest(now, request);
+    std::optional<proto::LeaseGrant> grant = witness_.HandleRequest(now, request);
+    if (grant) grant->set_is_conditional(IsSuspected(request.switch_id()));
+    return grant;
   }
   void HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
-    if (!IsExcluded(grant.witness_id())) holder_.HandleGrant(now, grant);
+    unanimous_holder_.HandleGrant(now, grant);
+    if (!grant.is_conditional() && !IsExcluded(grant.witness_id()) &&
+        !IsSuspected(grant.witness_id())) {
+      holder_.HandleGrant(now, grant);
+    }
   }
   void HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request) {
     holder_.HandleLeaderGrant(now, request);
@@ -80,16 +90,22 @@ class CellLease {
   }
 
   const std::vector<proto::Peer>& peers() const { return holder_.witnesses(); }
-  TimePoint expiry() const { return holder_.expiry(); }
+  TimePoint expiry() const { return std::max(holder_.expiry(), unanimous_holder_.expiry()); }
 
  private:
   bool IsExcluded(SwitchId switch_id) const {
     return std::ranges::count(excluded_ids_, switch_id) > 0;
   }
+  bool IsSuspected(SwitchId switch_id) const {
+    return std::ranges::count(suspected_ids_, switch_id) > 0;
+  }
 
   LeaseHolder holder_;
+  // Also counts conditional grants. See LeaseGrant.is_conditional.
+  LeaseHolder unanimous_holder_;
   Witness witness_;
   std::vector<SwitchId> excluded_ids_;
+  std::vector<SwitchId> suspected_ids_;
   // The term and counter of the probe that listed them.
   std::pair<uint64_t, uint64_t> exclusion_round_;
   TimePoint request_time_ = TimePoint::min();

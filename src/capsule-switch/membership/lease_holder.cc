@@ -72,7 +72,8 @@ void LeaseHolder::ExtendExpiry(TimePoint now) {
   std::vector<TimePoint> newest_first = grant_expiries_;
   std::ranges::sort(newest_first, std::greater{});
   const size_t quorum_size = (newest_first.size() + 1) / 2;
-  expiry_ = std::max(expiry_, newest_first[quorum_size - 1]);
+  expiry_ = std::max(expiry_,
+                     quorum_ == Quorum::kAll ? newest_first.back() : newest_first[quorum_size - 1]);
   CAPSULE_CHECK(expiry_ <= now + kLeaseDuration, "switch {} holds a lease for another {} ns",
                 switch_id_, (expiry_ - now).count());
 }

@@ -18,8 +18,10 @@ namespace capsule {
 // decrease between calls.
 class LeaseHolder {
  public:
-  LeaseHolder(SwitchId switch_id, uint64_t incarnation)
-      : switch_id_(switch_id), incarnation_(incarnation) {}
+  enum class Quorum : uint8_t { kHalf, kAll };
+
+  LeaseHolder(SwitchId switch_id, uint64_t incarnation, Quorum quorum = Quorum::kHalf)
+      : switch_id_(switch_id), incarnation_(incarnation), quorum_(quorum) {}
 
   // Replaces the witness set. The current lease stays valid, but for at most kLeaseDuration after
   // `now`; only the new set can extend it. An empty set means that no lease is needed.
@@ -51,6 +53,7 @@ class LeaseHolder {
 
   const SwitchId switch_id_;
   const uint64_t incarnation_;
+  const Quorum quorum_;
   std::vector<proto::Peer> witnesses_;
   // The end of the newest grant of witnesses_[i].
   std::vector<TimePoint> grant_expiries_;

@@ -63,6 +63,7 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
     cell_lease_.SetExclusions(probe);
     proto::Probe& echo = unanswered_probes_[{sender, probe.term()}] = probe;
     echo.clear_excluded_switch_ids();
+    echo.clear_suspected_switch_ids();
     cell_lease_.HandleLeaderGrant(now_, probe.granted_request());
     return;
   }
