@@ -1,6 +1,9 @@
 // How soon a crash and a silence are announced, and which pauses cost no state.
 #include <vector>
 
+#include <tuple>
+#include <vector>
+
 #include "allocator/fleet_fixture.h"
 
 namespace capsule::allocator {
@@ -151,6 +154,28 @@ TEST(DetectionTimeTest, TheRecordsOfAnotherTenantDoNotDelayTheNotice) {
   ASSERT_TRUE(fleet.RunUntil([&] { return GetWatchedEpoch(fleet, allocation) == 2; }));
   EXPECT_LE((fleet.now() - start_time) / milliseconds(1), 1500);
 }
+
+// The parameters are the switch count and the duration of the pause, in milliseconds.
+class PauseWithoutAllocatorTest : public testing::TestWithParam<std::tuple<uint32_t, int>> {};
+
+TEST_P(PauseWithoutAllocatorTest, EverySwitchServesIfTheAllocatorsFailAsThePauseEnds) {
+  const auto [switch_count, pause_ms] = GetParam();
+  RunningFleet fleet({.switches_per_cell = switch_count});
+  const std::vector allocations = {fleet.CreateOn(1, 100), fleet.CreateOn(2, 100)};
+  fleet.RunFor(seconds(2));
+  fleet.GetSwitch(1).is_paused = true;
+  fleet.RunFor(milliseconds(pause_ms));
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.KillReplica(id);
+  fleet.GetSwitch(1).is_paused = false;
+  fleet.RunFor(seconds(5));
+  for (const proto::Allocation& allocation : allocations) {
+    EXPECT_TRUE(fleet.Increment(allocation)) << allocation.switch_id();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Pauses, PauseWithoutAllocatorTest,
+                         testing::Combine(testing::Values(2U, 3U, 6U),
+                                          testing::Values(800, 900, 990)));
 
 }  // namespace
 }  // namespace capsule::allocator

@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include <set>
-#include <tuple>
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
@@ -199,28 +198,6 @@ TEST_F(PartitionTest, ASwitchServesUntilItsLinkReturnsAfterAnIsolationOfTheAlloc
   switches = {host_};
   EXPECT_TRUE(ServesThroughout(milliseconds(3500)));
 }
-
-// The parameters are the switch count and the duration of the pause, in milliseconds.
-class PauseWithoutAllocatorTest : public testing::TestWithParam<std::tuple<uint32_t, int>> {};
-
-TEST_P(PauseWithoutAllocatorTest, EverySwitchServesIfTheAllocatorsFailAsThePauseEnds) {
-  const auto [switch_count, pause_ms] = GetParam();
-  RunningFleet fleet({.switches_per_cell = switch_count});
-  const std::vector allocations = {fleet.CreateOn(1, 100), fleet.CreateOn(2, 100)};
-  fleet.RunFor(seconds(2));
-  fleet.GetSwitch(1).is_paused = true;
-  fleet.RunFor(milliseconds(pause_ms));
-  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.KillReplica(id);
-  fleet.GetSwitch(1).is_paused = false;
-  fleet.RunFor(seconds(5));
-  for (const proto::Allocation& allocation : allocations) {
-    EXPECT_TRUE(fleet.Increment(allocation)) << allocation.switch_id();
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(Pauses, PauseWithoutAllocatorTest,
-                         testing::Combine(testing::Values(2U, 3U, 6U),
-                                          testing::Values(800, 900, 990)));
 
 // The parameter is the time until the allocators lose the other switches, in milliseconds.
 class AllocatorIsolationTest : public PartitionTest, public testing::WithParamInterface<int> {};
