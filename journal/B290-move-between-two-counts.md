@@ -13,4 +13,5 @@ those. Taking each cell's lower answer of two rounds, as for B237, would miss th
 **Test.** `test_quota_counts_an_allocation_that_moves_between_the_answers_of_two_cells` in `tests/faults/test_quota_between_cells.py`
 fails without the fix.
 
-**Cost.** A second round for a tenant whose allocations have changed cells, and more while they keep doing so.
+**Cost.** A second round for a tenant whose allocations have changed cells, and more while they keep doing so, unless
+[an upper bound fits the quota](B333-drain-starves-quota-count.md).

@@ -1,7 +1,9 @@
 """No move, growth, drain or queued request takes a tenant beyond its quota."""
 
+import itertools
 import time
 
+import pytest
 from harness import (
     SWITCH_WORDS,
     add_filter_rules,
@@ -11,6 +13,7 @@ from harness import (
     start_fleet,
     wait_until,
 )
+from harness.network import run_nft
 
 
 def start_two_cells(*tenant_options):
@@ -147,3 +150,60 @@ def test_create_waits_for_the_quota_that_a_mixed_resize_holds_while_it_moves():
     assert excessive_create.code == "RESOURCE_EXHAUSTED"
     assert resize.wait_for_result().ok
     assert create.wait_for_result().ok
+
+
+parametrize_drained_cells = pytest.mark.parametrize(
+    "cells", [(0, 1), (1, 2)], ids=["home_cell", "other_cells"]
+)
+
+
+def create_during_drains(cells, quota_words, row_counts, max_drain_count=None):
+    """Returns the status codes of concurrent creates of a tenant that has 1,024 words.
+
+    Only one of the two `cells` can answer the front end at a time, and a drain moves those words
+    between them before the other can, so no two rounds of a count agree.
+    """
+    fleet = start_fleet(6, cell_count=3, allocator_count=5)
+    leaders = fleet.wait_for_distinct_leaders()
+    front_end = min(set(fleet.allocators) - set(leaders))
+    tenant = fleet.connect_api(front_end, profile=fleet.create_tenant("acme"))
+    operator = fleet.connect_api(leaders[0])
+    racks = {"allowed_racks": [2 * cell for cell in cells]}
+    allocation_id = tenant.create_allocation(1024, racks=racks).id
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
+
+    def drain_allocation():
+        spec = {"id": operator.get_allocation(allocation_id).switch_id}
+        operator.call("ChangeSwitch", action="ACTION_DRAIN", spec=spec)
+        wait_until(lambda: operator.get_allocation(allocation_id).switch_id != spec["id"])
+        operator.call("ChangeSwitch", action="ACTION_ADD", spec=spec, skip_fill=True)
+
+    def block_answers(cell):
+        addresses = f"{{{fleet.get_ip(front_end)},{fleet.get_ip(leaders[cell])}}}"
+        rule = f"ip saddr {addresses} ip daddr {addresses} tcp dport 7401 drop"
+        run_nft(f"flush chain ip faults rules\nadd rule ip faults rules {rule}\n")
+
+    drain_allocation()
+    add_filter_rules()
+    block_answers(cells[1])
+    specs = [make_spec(row_count, racks={"allowed_racks": [1]}) for row_count in row_counts]
+    calls = [tenant.start_call("CreateAllocation", spec=spec) for spec in specs]
+    for cell in itertools.islice(itertools.cycle(cells), max_drain_count):
+        if poll_until(lambda: all(call.is_done() for call in calls), 0.5):
+            break
+        drain_allocation()
+        block_answers(cell)
+    fleet.heal_partitions()
+    return [call.wait_for_result().code for call in calls]
+
+
+@parametrize_drained_cells
+def test_create_within_the_quota_does_not_wait_for_the_end_of_drains(cells):
+    codes = create_during_drains(cells, 1_000_000, [1024])
+    check_promise(codes == ["OK"], f"a create within the quota got {codes}")
+
+
+@parametrize_drained_cells
+def test_quota_is_exact_during_drains(cells):
+    codes = create_during_drains(cells, 2048, [1025, 1024], max_drain_count=12)
+    check_promise(codes == ["RESOURCE_EXHAUSTED", "OK"], f"the creates got {codes}")

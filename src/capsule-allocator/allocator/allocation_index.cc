@@ -81,6 +81,24 @@ std::vector<RecordPointer> AllocationIndex::ListRecords() const {
   return records;
 }
 
+uint64_t AllocationIndex::CountExportedWords(uint32_t tenant_id, uint64_t export_sequence) const {
+  if (GetTenantUsage(tenant_id).max_export_sequence <= export_sequence) return 0;
+  uint64_t word_count = 0;
+  for (const AllocationId id : forwarded_ids_) {
+    const Record& record = *records_.at(id);
+    if (record.tenant().id() != tenant_id || record.ownership() != Record::OWNERSHIP_EXPORTED ||
+        record.export_sequence() <= export_sequence) {
+      continue;
+    }
+    const uint64_t granted_word_count = record.has_spec()
+                                            ? CountGrantedWords(record.spec().tables())
+                                            : record.exported_word_count();
+    // No allocation is larger than a switch.
+    word_count += granted_word_count > 0 ? granted_word_count : uint64_t{kStageCount} * kStageWords;
+  }
+  return word_count;
+}
+
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {
   return FindOrEmpty(tenants_, tenant_id);
 }

@@ -65,6 +65,9 @@ class AllocationIndex {
                                   const std::string& name) const;
 
   std::vector<RecordPointer> ListRecords() const;
+  // An upper bound on the words of the tenant's allocations that have left the cell since its
+  // `max_export_sequence` was `export_sequence`, and are not in its usage again.
+  uint64_t CountExportedWords(uint32_t tenant_id, uint64_t export_sequence) const;
   const AllocationIdSet& ids() const { return ids_; }
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }

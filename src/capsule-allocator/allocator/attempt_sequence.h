@@ -26,13 +26,16 @@ class AttemptSequence {
   const proto::CellRequest& request() const { return request_; }
 
   // For an answer with a `word_count_position`, after which request() is sent again.
-  void SetWordsInOtherCells(uint64_t word_count, const proto::WordCountPosition& position) {
+  void SetWordsInOtherCells(uint64_t word_count, bool is_upper_bound,
+                            const proto::WordCountPosition& position) {
+    request_.set_is_other_word_count_upper_bound(is_upper_bound);
     request_.set_words_in_other_cells(word_count);
     *request_.mutable_word_count_position() = position;
   }
 
   // For an answer with `needs_cell_word_counts`, likewise.
-  void SetCellWordCounts(std::span<const uint64_t> word_counts) {
+  void SetCellWordCounts(std::span<const uint64_t> word_counts, bool is_upper_bound) {
+    request_.set_are_cell_word_counts_upper_bounds(is_upper_bound);
     request_.mutable_cell_word_counts()->Assign(word_counts.begin(), word_counts.end());
   }
 

@@ -19,7 +19,33 @@ uint64_t CountWordsOutsideCell(const Request& request, uint32_t cell, uint64_t o
   const auto& word_counts = request.cell_word_counts();
   if (std::cmp_greater_equal(cell, word_counts.size())) return 0;
   const uint64_t total = std::reduce(word_counts.begin(), word_counts.end());
+  if (request.are_cell_word_counts_upper_bounds()) return total - std::min(own_word_count, total);
   return total - std::clamp(own_word_count, word_counts[static_cast<int>(cell)], total);
+}
+
+// Whether the create or resize `request` of `record` passes every check of the quota even if no
+// allocation that has left the home cell since `word_count_position` is in `words_in_other_cells`.
+bool FitsWithUpperBound(const CellState& state, const Request& request, const Record& record) {
+  const uint64_t other_word_count =
+      request.words_in_other_cells() +
+      state.allocations().CountExportedWords(record.tenant().id(),
+                                             request.word_count_position().sequence());
+  const Tables& tables = record.spec().tables();
+  if (!request.has_resize())
+    return CheckQuota(state, record.tenant(), other_word_count, {}, tables).ok();
+  const RowCounts& row_counts = request.resize().row_counts();
+  // CheckResize refuses it, whatever the count.
+  if (row_counts.size() != tables.size()) return true;
+  const Tables target = TakeLargerRowCounts(ReplaceRowCounts(tables, row_counts), tables);
+  return CheckQuota(state, record.tenant(), other_word_count, tables, target).ok();
+}
+
+AttemptResult RequestCellWordCounts(bool needs_exact_count) {
+  AttemptResult result;
+  result.word_count_request = MakeResponse(absl::AbortedError("the quota must be checked first"));
+  result.word_count_request->set_needs_cell_word_counts(true);
+  result.word_count_request->set_needs_exact_word_count(needs_exact_count);
+  return result;
 }
 
 }  // namespace
@@ -35,15 +61,20 @@ std::optional<AttemptResult> ChangeHandler::RequestWordCount(const Request& requ
   const proto::WordCountPosition& position = request.word_count_position();
   const uint64_t export_sequence =
       state_.allocations().GetTenantUsage(record.tenant().id()).max_export_sequence;
-  if (std::max(request.tenant_revision(), position.tenant_revision()) >= record.tenant_revision() &&
-      position.sequence() >= export_sequence) {
-    return std::nullopt;
-  }
+  const bool has_current_policy =
+      std::max(request.tenant_revision(), position.tenant_revision()) >= record.tenant_revision();
+  const bool is_current = has_current_policy && position.sequence() >= export_sequence;
+  if (is_current && !request.is_other_word_count_upper_bound()) return std::nullopt;
+  // Without a position, the bound would include every allocation that has ever left the cell.
+  const bool has_upper_bound =
+      is_current || (has_current_policy && request.has_word_count_position());
+  if (has_upper_bound && FitsWithUpperBound(state_, request, record)) return std::nullopt;
   AttemptResult result;
   proto::CellResponse& response = result.word_count_request.emplace(
       MakeResponse(absl::AbortedError("the quota must be checked again")));
   response.mutable_word_count_position()->set_tenant_revision(record.tenant_revision());
   response.mutable_word_count_position()->set_sequence(export_sequence);
+  response.set_needs_exact_word_count(has_upper_bound);
   return result;
 }
 
@@ -54,12 +85,7 @@ bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& reco
 
 AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
   const Request& request = change.request;
-  AttemptResult result;
-  if (request.cell_word_counts().empty()) {
-    result.word_count_request = MakeResponse(absl::AbortedError("the quota must be checked first"));
-    result.word_count_request->set_needs_cell_word_counts(true);
-    return result;
-  }
+  if (request.cell_word_counts().empty()) return RequestCellWordCounts(false);
   Record record = *state_.allocations().Find(change.identity.allocation_id);
   state_.ApplyNewestPolicy(record);
   const Tables tables = record.spec().tables();
@@ -67,13 +93,17 @@ AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
   const uint64_t other_word_count = CountWordsOutsideCell(
       request, context_.options.cell,
       state_.allocations().GetTenantUsage(record.tenant().id()).CountQuotaWords());
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), other_word_count, tables, target));
+  const absl::Status status = CheckQuota(state_, record.tenant(), other_word_count, tables, target);
+  if (!status.ok() && request.are_cell_word_counts_upper_bounds())
+    return RequestCellWordCounts(true);
+  CAPSULE_RETURN_IF_ERROR(status);
   if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
   if (!record.has_primary()) CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
   if (std::exchange(change.has_moved_first, true) && !change.next_offer_time) {
     change.next_offer_time = context_.now + kHomeOfferInterval;
   }
   if (change.next_offer_time && context_.now < *change.next_offer_time) {
+    AttemptResult result;
     result.status = MakeError(absl::StatusCode::kResourceExhausted,
                               "a tenant with a quota grows only in its home cell {}, which has no "
                               "room for allocation {:016x} or cannot receive it now",

@@ -307,6 +307,8 @@ void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message
   forwarding.set_ownership(Record::OWNERSHIP_EXPORTED);
   forwarding.set_version(record.version());
   forwarding.set_export_sequence(record.export_sequence());
+  forwarding.set_exported_word_count(record.has_spec() ? CountGrantedWords(record.spec().tables())
+                                                       : record.exported_word_count());
   forwarding.mutable_revoked()->Swap(record.mutable_revoked());
   if (!is_deleted) forwarding.set_forwarding_cell(record.forwarding_cell());
   forwarding.set_results_complete_since_unix_ms(message.results_complete_since_unix_ms());

@@ -165,6 +165,11 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   response.set_last_allocation_id(state.GetLastAllocationId());
   response.set_tenant_words(usage.CountQuotaWords());
   if (request.has_home_cell()) DescribeCellChanges(index, usage, response);
+  if (std::cmp_less(request.cell(), request.previous_export_sequences_size())) {
+    response.set_exported_word_count(index.CountExportedWords(
+        request.tenant().id(),
+        request.previous_export_sequences(static_cast<int>(request.cell()))));
+  }
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;
   size_t byte_count = 0;

@@ -49,6 +49,8 @@ void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellReq
   waiting.set_words_in_other_cells(request.words_in_other_cells());
   *waiting.mutable_word_count_position() = request.word_count_position();
   *waiting.mutable_cell_word_counts() = request.cell_word_counts();
+  waiting.set_is_other_word_count_upper_bound(request.is_other_word_count_upper_bound());
+  waiting.set_are_cell_word_counts_upper_bounds(request.are_cell_word_counts_upper_bounds());
   Attempt(identity.key);
 }
 

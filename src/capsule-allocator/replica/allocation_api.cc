@@ -112,9 +112,10 @@ Task<absl::Status> AllocationApi::AddQuotaFields(const Caller& caller,
   if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return absl::OkStatus();
   // The tenant cannot grow in those cells. If a drain adds to them, the home cell asks for a new
   // count.
-  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count, co_await CountWordsOutsideHomeCell(
-                                                             router_, request, caller.deadline));
-  request.set_words_in_other_cells(word_count);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const WordCounts counts,
+                              co_await CountWordsByCell(router_, request, caller.deadline));
+  request.set_words_in_other_cells(counts.SumOtherCells(request.home_cell()));
+  request.set_is_other_word_count_upper_bound(counts.is_upper_bound);
   co_return absl::OkStatus();
 }
 

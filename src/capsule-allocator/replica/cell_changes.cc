@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "allocator/context.h"
@@ -23,18 +24,31 @@ bool HaveSameMoves(const proto::CellResponse& first, const proto::CellResponse& 
 
 }  // namespace
 
-ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
-                                                   TimePoint deadline) {
+uint64_t WordCounts::SumOtherCells(uint32_t cell) const {
+  return std::reduce(by_cell.begin(), by_cell.end()) - by_cell[cell];
+}
+
+ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest change,
+                                        TimePoint deadline, bool needs_exact_count) {
   // An empty page still has the count.
   change.mutable_list()->set_after_id(UINT64_MAX);
   // The cells do not answer at one instant, so an allocation that moves meanwhile can be in no
   // count or in two. Answers that show no move at all need no second round.
   std::vector<proto::CellResponse> responses(router.cell_count());
-  for (bool is_stable = false; !is_stable;) {
+  bool is_upper_bound = false;
+  while (!is_upper_bound) {
     CAPSULE_CO_ASSIGN_OR_RETURN(auto later_responses,
                                 co_await router.CollectFromEveryCell(change, deadline));
-    is_stable = std::ranges::equal(responses, later_responses, HaveSameMoves);
+    const bool is_stable = std::ranges::equal(responses, later_responses, HaveSameMoves);
     responses = std::move(later_responses);
+    if (is_stable) break;
+    if (needs_exact_count) continue;
+    // What a cell had between two rounds is in its second answer, or has left it since its first.
+    is_upper_bound = std::ranges::all_of(responses, &proto::CellResponse::has_exported_word_count);
+    change.clear_previous_export_sequences();
+    for (const proto::CellResponse& response : responses) {
+      change.add_previous_export_sequences(response.tenant_export_sequence());
+    }
   }
   std::vector<uint64_t> word_counts(responses.size());
   absl::flat_hash_map<AllocationId, uint64_t> counted_words;
@@ -46,23 +60,13 @@ ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::Ce
   for (size_t distance = 1; distance <= responses.size(); ++distance) {
     const size_t cell = (change.home_cell() + distance) % responses.size();
     word_counts[cell] = responses[cell].tenant_words();
+    if (is_upper_bound) word_counts[cell] += responses[cell].exported_word_count();
     for (const auto& [id, word_count] : responses[cell].moving_word_counts()) {
       word_counts[cell] -= std::min(word_count, counted_words[id]);
       counted_words[id] = std::max(word_count, counted_words[id]);
     }
   }
-  co_return word_counts;
-}
-
-ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
-                                               TimePoint deadline) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto word_counts,
-                              co_await CountWordsByCell(router, change, deadline));
-  uint64_t word_count = 0;
-  for (uint32_t cell = 0; cell < word_counts.size(); ++cell) {
-    if (cell != change.home_cell()) word_count += word_counts[cell];
-  }
-  co_return word_count;
+  co_return WordCounts{std::move(word_counts), is_upper_bound};
 }
 
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
@@ -70,17 +74,16 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
   allocator::AttemptSequence attempts(std::move(request), cell_count);
   while (attempts.request().cell() < router.cell_count()) {
     auto response = ConvertToResponse(co_await router.Call(attempts.request(), deadline));
-    if (response.has_word_count_position()) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(
-          const uint64_t word_count,
-          co_await CountWordsOutsideHomeCell(router, attempts.request(), deadline));
-      attempts.SetWordsInOtherCells(word_count, response.word_count_position());
-      continue;
-    }
-    if (response.needs_cell_word_counts()) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(const auto word_counts,
-                                  co_await CountWordsByCell(router, attempts.request(), deadline));
-      attempts.SetCellWordCounts(word_counts);
+    if (response.has_word_count_position() || response.needs_cell_word_counts()) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(const WordCounts counts,
+                                  co_await CountWordsByCell(router, attempts.request(), deadline,
+                                                            response.needs_exact_word_count()));
+      if (response.needs_cell_word_counts()) {
+        attempts.SetCellWordCounts(counts.by_cell, counts.is_upper_bound);
+      } else {
+        attempts.SetWordsInOtherCells(counts.SumOtherCells(attempts.request().home_cell()),
+                                      counts.is_upper_bound, response.word_count_position());
+      }
       continue;
     }
     auto result = attempts.HandleResponse(std::move(response));

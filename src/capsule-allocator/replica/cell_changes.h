@@ -7,12 +7,20 @@
 
 namespace capsule::replica {
 
+struct WordCounts {
+  uint64_t SumOtherCells(uint32_t cell) const;
+
+  std::vector<uint64_t> by_cell;
+  // An allocation that changed cells during the count may be in it more than once.
+  bool is_upper_bound = false;
+};
+
 // Of the tenant of `change`, which has a `home_cell`. An allocation that is changing cells counts
 // once: in the home cell while that owns it, and otherwise outside it while another cell has it.
-ResultTask<std::vector<uint64_t>> CountWordsByCell(CellRouter& router, proto::CellRequest change,
-                                                   TimePoint deadline);
-ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
-                                               TimePoint deadline);
+// With `needs_exact_count` it reads every cell until no move begins or ends between two rounds.
+// Otherwise it returns an upper bound if one does between the first two.
+ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest change,
+                                        TimePoint deadline, bool needs_exact_count = false);
 
 // `request` is the first attempt. A create or resize may use `cell_count` cells.
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
