@@ -15,7 +15,8 @@ Rejected: each cell's higher answer of two rounds misses an allocation if others
 rounds misses one that moves twice. Counters in memory would not survive a failover.
 
 **Limit.** A request that is beyond the quota, or within the words that move during its count, still waits for two rounds without a
-move. So does every request while a cell is led by release 0.2.0 and two other cells exchange allocations.
+move. So does every request while a cell is led by release 0.2.0 and two other cells exchange allocations. The expected
+failure is `test_create_beyond_the_quota_does_not_wait_for_the_end_of_drains`. A lower bound for refusals has not been tried.
 
 **Test.** `test_create_within_the_quota_does_not_wait_for_the_end_of_drains` in `tests/faults/test_quota_between_cells.py` fails
 without the fix. It puts a move between all rounds; continuous drains alone let the old code through now and then.

@@ -8,6 +8,7 @@ from harness import (
     SWITCH_WORDS,
     add_filter_rules,
     check_promise,
+    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -207,3 +208,10 @@ def test_create_within_the_quota_does_not_wait_for_the_end_of_drains(cells):
 def test_quota_is_exact_during_drains(cells):
     codes = create_during_drains(cells, 2048, [1025, 1024], max_drain_count=12)
     check_promise(codes == ["RESOURCE_EXHAUSTED", "OK"], f"the creates got {codes}")
+
+
+@known_bug("B333")
+def test_create_beyond_the_quota_does_not_wait_for_the_end_of_drains():
+    codes = create_during_drains((1, 2), 2048, [1025])
+    assert codes != ["OK"]
+    check_promise(codes == ["RESOURCE_EXHAUSTED"], f"a create beyond the quota got {codes}")
