@@ -1,6 +1,4 @@
 // How soon a crash and a silence are announced, and which pauses cost no state.
-#include <vector>
-
 #include <tuple>
 #include <vector>
 
