@@ -27,3 +27,6 @@ No other disk is known to have the record's current value. `test_damage_inside_a
 
 **Cost.** Two fsync calls for each pass of checksums, which ends at most once a second. One additive field in the member report.
 The file check of an unverifiable member reads its log twice more.
+
+The reviewer of this fix showed one more case that B264 keeps: a source with a gap in its log is copied although it lacks a record
+that its checksums cover, because the gap may have deleted it. `tests/faults/test_missing_record_with_log_gap.py` is its expected failure.

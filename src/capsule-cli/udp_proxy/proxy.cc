@@ -158,8 +158,11 @@ std::optional<uint32_t> Proxy::PredictBackend(const Lookup& lookup, bool has_tim
   if (has_timed_out) return backend;
   // While a server is down, that accounts for the override mark. Other proxies move its flows by
   // the same hash as this one, and move no flow of a server that has not failed.
+  // The flow of an unusable backend can be hashed to any other.
+  const bool is_usable = std::ranges::any_of(
+      usable_servers_, [&](const auto& entry) { return entry.second.backend == backend; });
   const bool has_recovered = std::ranges::any_of(usable_servers_, [&](const auto& entry) {
-    return entry.second.backend == backend && entry.second.has_recovered;
+    return (!is_usable || entry.second.backend == backend) && entry.second.has_recovered;
   });
   return failed_servers_.empty() || has_recovered ? std::nullopt : backend;
 }

@@ -57,8 +57,10 @@ class AllocationDriver {
     return IsListed() || is_job_running_ || redirect_expiry_.has_value() ||
            former_switches_.IsActive();
   }
-  // Nothing of the allocation remains, and this object may be destroyed.
   bool is_installed() const { return is_installed_; }
+  // It is installed, but must be removed.
+  bool is_revoked() const { return is_revoked_; }
+  // Nothing of the allocation remains, and this object may be destroyed.
   bool IsGone() const { return !is_desired_ && !IsActive(); }
 
   // Present while this switch is the sealed source of a move.

@@ -72,6 +72,8 @@ void SwitchCore::HandleLoad() {
 }
 
 Effects SwitchCore::Poll(TimePoint now) {
+  context_.now = now;
+  ApplyDeferredMembership();
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
   ReportUsage();
@@ -109,7 +111,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   term_ = configure.term();
   sequence_ = configure.sequence();
   if (configure.complete() || configure.has_membership()) {
-    liveness_.SetMembership(context_.now, configure.membership());
+    SetMembership(configure.membership());
     DetectPeerFailures(configure.membership());
   }
 
@@ -128,6 +130,27 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
   }
+  ApplyDeferredMembership();
+}
+
+// A switch without witnesses needs no grant. A fenced one would thus serve its lost epochs until
+// their removals have run, so it keeps its witnesses until then.
+void SwitchCore::SetMembership(proto::Membership membership) {
+  deferred_membership_.reset();
+  if (membership.witnesses().empty() && !witnesses_.empty()) {
+    deferred_membership_ = membership;
+    *membership.mutable_witnesses() = witnesses_;
+  }
+  witnesses_ = membership.witnesses();
+  liveness_.SetMembership(context_.now, membership);
+}
+
+void SwitchCore::ApplyDeferredMembership() {
+  const auto is_revoked = [this](AllocationId id) { return drivers_.at(id).is_revoked(); };
+  if (!deferred_membership_ || std::ranges::any_of(active_ids_, is_revoked)) return;
+  witnesses_.Clear();
+  liveness_.SetMembership(context_.now, *deferred_membership_);
+  deferred_membership_.reset();
 }
 
 void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
