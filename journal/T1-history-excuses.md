@@ -18,3 +18,7 @@
 - A capsule that times out is inconclusive if the machine stalled for half of its timeout. A stall does cause that.
 - Only `bystander_latency` compares the latencies of P4, and CI lists it but passes if it is inconclusive.
   [K21](K21-bystander-latency.md) is open, so that comparison can miss on any busy machine.
+
+The first coverage rule required a checked failover after every fault of the leader. That was wrong for `short_pause`: its
+pause of 200 ms was followed 0.99 s later by a pause of all nodes, and the check needs a quorum for 1 s. The rule now applies
+to faults of at least 1 s.

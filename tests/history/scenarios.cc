@@ -254,17 +254,20 @@ void AddRequiredStatistics(const Workload& workload, std::vector<std::string>& n
 
 void AddRequiredStatistics(const Episode& episode, std::vector<std::string>& names) {
   constexpr uint32_t kMaxHarmlessPauseMs = 900;
-  std::vector<std::string> allocator_targets;
+  // After a shorter fault, the next episode can begin within the failover's time limit.
+  constexpr uint32_t kMinFailoverFaultMs = 1000;
+  std::vector<FaultStep> allocator_steps;
   for (const FaultStep& step : episode) {
     if (step.target.starts_with("allocator:")) {
-      allocator_targets.push_back(step.target);
+      allocator_steps.push_back(step);
     } else if (step.kind == "power_off" || step.kind == "kill") {
       names.emplace_back("required_notices");
     } else if (step.kind == "pause" && step.end_ms - step.start_ms <= kMaxHarmlessPauseMs) {
       names.emplace_back("harmless_pauses");
     }
   }
-  if (allocator_targets.size() == 1 && allocator_targets[0].starts_with("allocator:leader")) {
+  if (allocator_steps.size() == 1 && allocator_steps[0].target.starts_with("allocator:leader") &&
+      allocator_steps[0].end_ms - allocator_steps[0].start_ms >= kMinFailoverFaultMs) {
     names.emplace_back("failovers");
   }
 }
