@@ -1,6 +1,8 @@
-# T2: CI runs 30 of the 49 history scenarios
+# T2: CI ran 30 of the 49 history scenarios
 
 **Found by** the independent review of the checks, by reading.
+
+**Fix.** CI runs all of them. `History.EveryScenarioIsATest` fails if ctest lacks one.
 
 All 49 passed once with seed 1 at 35904df. The other 19 then ran with seed 1, on five cores of a machine whose other cores were
 overloaded. The hypervisor withheld a fifth of the time in one sample.

@@ -17,17 +17,20 @@ capsule_add_test(history_checker_test
           linearizability_test.cc
   DEPENDS capsule_history_checker)
 
-# The scenarios that ctest runs, on the two transports in turn. `run` without arguments runs all of
-# scenarios.cc. A scenario is skipped if the machine refuses its faults, or if every answer was right
-# and the machine's own stalls explain each missed time limit.
+# Every scenario of scenarios.cc, on the two transports in turn. A scenario is skipped if the machine
+# refuses its faults, or if every answer was right and the machine's own stalls explain each missed
+# time limit.
 set(transports auto udp)
-foreach(scenario IN ITEMS
-        switch_kill rack_kill short_pause long_pause hung_packet_thread minority_partition
-        leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
-        full_memory move_faults cells_move_faults cells_random queue
-        tenant_races repeated_commands late_tenant_calls late_commands tenants_wiped_disk
-        lossy_network oversized_calls fanout bystander_latency switch_exit firewall_reject
-        one_way_partition)
+set(scenarios
+    switch_kill rack_kill short_pause long_pause hung_packet_thread minority_partition leader_kill
+    leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill full_memory
+    move_faults cells_move_faults cells_random queue tenant_races repeated_commands
+    late_tenant_calls late_commands tenants_wiped_disk lossy_network oversized_calls fanout
+    bystander_latency switch_exit firewall_reject one_way_partition no_fault rack_and_leader_exit
+    near_limit_pause switch_partition leader_partition late_leader_kill move_exits random
+    drain_faults cells_drain_faults cells_drain_random cells_quota flood cell_kill duplicates
+    tenants_old_disk restart_wiped_disk lossy_leader_pause lossy_one_way_partition)
+foreach(scenario IN LISTS scenarios)
   list(GET transports 0 transport)
   list(REVERSE transports)
   add_test(NAME History.${scenario}
@@ -39,3 +42,7 @@ foreach(scenario IN ITEMS
 endforeach()
 # It resolves 1 ms, which a neighbor on other cores can still disturb.
 set_tests_properties(History.bystander_latency PROPERTIES RUN_SERIAL TRUE)
+add_test(NAME History.EveryScenarioIsATest
+         COMMAND bash -c "diff <($0 --list | sort) <(printf '%s\\n' $@ | sort)"
+                 $<TARGET_FILE:record_history> ${scenarios})
+set_tests_properties(History.EveryScenarioIsATest PROPERTIES LABELS history)
