@@ -18,3 +18,6 @@ One at a time, the slowest failover took 767 ms and the slowest `lost` notice 1,
 
 `availability` is still off in `lossy_network`. `test_every_capsule_is_answered_once_at_4_percent_packet_loss` checks answers
 under packet loss instead.
+
+On 32 cores, three at a time and beside a build, 48 of the 49 passed in 4 minutes. `short_pause` failed a wrong coverage rule, which
+T1's file describes.
