@@ -31,14 +31,8 @@ print(write_count)
 """
 
 
-@pytest.mark.parametrize(
-    ("is_readded", "is_alone"),
-    [(True, True), (False, True), (True, False)],
-    ids=["readded_alone", "registered_alone", "readded_with_peers"],
-)
-def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded, is_alone):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
-    fleet = start_fleet(6, 2)
+def lose_epoch_with_stopped_senders(fleet):
+    """Cuts switch 1 off until epoch 2 has answered. Returns senders that know only epoch 1."""
     api = fleet.connect_api()
     ids = sorted(api.create_allocation().id for _ in range(60))
     for allocation_id in ids:
@@ -59,6 +53,31 @@ def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded,
     client, channel = fleet.connect_client(), capsule.Channel(timeout=5)
     for allocation_id in ids[-2:]:
         assert channel.call(client.open_allocation(allocation_id), INCREMENT).epoch == 2
+    return senders
+
+
+def resume_senders_and_heal(fleet, senders):
+    for sender in senders:
+        sender.send_signal(signal.SIGCONT)
+        print(file=sender.stdin, flush=True)
+    time.sleep(0.5)
+    fleet.heal_partitions()
+
+
+def check_no_acknowledged_writes(senders):
+    write_count = sum(int(sender.stdout.readline()) for sender in senders)
+    check_promise(write_count == 0, f"{write_count} writes of epoch 1 were acknowledged")
+
+
+@pytest.mark.parametrize(
+    ("is_readded", "is_alone"),
+    [(True, True), (False, True), (True, False)],
+    ids=["readded_alone", "registered_alone", "readded_with_peers"],
+)
+def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded, is_alone):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(6, 2)
+    senders = lose_epoch_with_stopped_senders(fleet)
     if is_readded:
         fleet.run_cli("switch", "remove", 1)
     if is_alone:
@@ -66,13 +85,8 @@ def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded,
             for switch_id in (2, 3):
                 fleet.run_cli("switch", command, switch_id)
 
-    for sender in senders:
-        sender.send_signal(signal.SIGCONT)
-        print(file=sender.stdin, flush=True)
-    time.sleep(0.5)
-    fleet.heal_partitions()
+    resume_senders_and_heal(fleet, senders)
     if is_readded:
         fleet.run_cli("switch", "add", 1, "--fleet", fleet.fleet_path, "--no-fill")
 
-    write_count = sum(int(sender.stdout.readline()) for sender in senders)
-    check_promise(write_count == 0, f"{write_count} writes of epoch 1 were acknowledged")
+    check_no_acknowledged_writes(senders)
