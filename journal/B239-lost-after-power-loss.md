@@ -9,16 +9,26 @@ Lost allocations were placed greedily in ID order, although their former assignm
 ## Fix
 
 A new epoch tries its former switch first. The record names that switch, and a new leader waits up to 375 ms for its first
-heartbeat. The placement is still greedy if that switch is down, and for a lost affinity group.
+heartbeat.
+
+If that switch stays down, the first empty switch that gets one of its allocations replaces it. Its other allocations go there, ahead
+of those of other failed switches. Only the leader's memory has that choice.
+
+## Remaining
+
+The placement is still greedy on switches that are not empty, after a failover in the middle of a replacement, and for a lost affinity
+group. No planner covers every case: the new epochs of one failure serve before the next failure is known, and two of them cannot
+exchange switches without room for a second copy of one. Delaying new epochs in case more switches fail would slow every recovery.
 
 ## Test
 
 `test_allocations_that_fitted_return_after_a_power_loss` in `tests/faults/test_refusals_with_free_memory.py` fails without
 the fix. `RelocationTest.ANewLeaderReturnsLostAllocationsToTheirFormerSwitch` fails if only the leader's memory has the switch.
 
-Switches that stay down have the expected failure `test_allocations_of_two_crashed_switches_return_on_two_empty_switches`
-in `tests/faults/test_request_known_issues.py`. A lost affinity group returned whole in each of three trials.
+`RelocationTest.EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFailedOnes` fails without the replacement. So does
+`test_allocations_of_two_crashed_switches_return_on_two_other_switches` in `tests/faults/test_request_known_issues.py`, whose case
+with occupied switches is the expected failure. A lost affinity group returned whole in each of three trials.
 
 ## Cost
 
-One field in the record, and that wait.
+One field in the record, and that wait. The allocations of a failed switch are not spread if an empty switch takes them.

@@ -21,3 +21,6 @@ renews cannot be told from an idle one.
 
 **Still open.** Such a client includes one that is cut off from every allocator. Its capsules reach no node, so nothing can
 record them. `test_lost_allocation_does_not_expire_while_a_client_sends_capsules` is the expected failure, with a control.
+The fleet receives the same messages from that client as from one whose host has lost power, so a rule that keeps the allocation
+of the first keeps that of the second for ever, which is the original bug. An allocation with a switch expires likewise under a client
+that reaches no node.

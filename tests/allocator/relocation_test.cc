@@ -313,5 +313,24 @@ TEST(RelocationTest, ANewLeaderReturnsLostAllocationsToTheirFormerSwitch) {
   }
 }
 
+TEST(RelocationTest, EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFailedOnes) {
+  RunningFleet fleet({.switches_per_cell = 4});
+  for (const SwitchId switch_id : {3, 4})
+    fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id));
+  // In ID order, the first empty switch would get one allocation of each size.
+  const std::vector allocations = {
+      fleet.CreateOn(1, 27'000, kStageCount), fleet.CreateOn(2, 20'000, kStageCount),
+      fleet.CreateOn(2, 20'000, kStageCount), fleet.CreateOn(1, 27'000, kStageCount),
+      fleet.CreateOn(2, 20'000, kStageCount)};
+  for (const SwitchId switch_id : {1, 2}) fleet.KillSupervisedSwitch(switch_id);
+
+  for (const SwitchId switch_id : {3, 4}) {
+    fleet.RunFor(seconds(3));
+    fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, switch_id));
+  }
+
+  for (const proto::Allocation& allocation : allocations) fleet.WaitUntilServing(allocation, 2);
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -1,5 +1,6 @@
 """Expected failures for the README's known issues of quotas and placement."""
 
+import pytest
 from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 
 
@@ -20,21 +21,29 @@ def test_growth_that_loses_its_quota_on_the_way_home_does_not_move_its_allocatio
     check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
 
 
-@known_bug("B239")
-def test_allocations_of_two_crashed_switches_return_on_two_empty_switches():
-    fleet = start_fleet(4)
-    api = fleet.connect_api()
-    for row_count, switch_id in [(27000, 1)] * 2 + [(20000, 2)] * 3:
+def create_on_switches(api, placements):
+    """`placements` has the row count and the switch ID of each allocation."""
+    for row_count, switch_id in placements:
         allocation = api.create_allocation(row_count, 20)
         api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+
+
+def count_new_epochs(api):
+    return sum(entry.epoch > 1 and entry.switch_id != 0 for entry in api.list_allocations())
+
+
+@pytest.mark.parametrize("are_empty", [True, pytest.param(False, marks=known_bug("B239"))])
+def test_allocations_of_two_crashed_switches_return_on_two_other_switches(are_empty):
+    fleet = start_fleet(4)
+    api = fleet.connect_api()
+    create_on_switches(api, [(27000, 1)] * 2 + [(20000, 2)] * 3)
+    if not are_empty:
+        create_on_switches(api, [(1000, 3), (1000, 4)])
 
     fleet.kill("s1", "s2")
     for switch_id in (1, 2):
         options = ["--fleet", fleet.fleet_path, "--id", switch_id, "--report-exit"]
         assert fleet.run_program("capsule-switch", *options).returncode == 0
 
-    def count_placed_allocations():
-        return sum(entry.epoch > 1 and entry.switch_id != 0 for entry in api.list_allocations())
-
-    wait_until(lambda: count_placed_allocations() >= 4)
-    check_promise(poll_until(lambda: count_placed_allocations() == 5, 10), "one stays lost")
+    wait_until(lambda: count_new_epochs(api) >= 4)
+    check_promise(poll_until(lambda: count_new_epochs(api) == 5, 10), "one stays lost")

@@ -23,17 +23,6 @@ bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
 
-// The former switch comes first: when many switches return, that assignment is known to fit.
-absl::StatusOr<placement::Plan> PlanNewEpoch(const CellState& state, const Record& record,
-                                             const placement::Demand& demand) {
-  placement::Demand former = demand;
-  former.switch_id = record.former_switch_id();
-  if (state.IsHealthy(*former.switch_id)) {
-    if (auto plan = placement::PlanCreate(state.memory(), former); plan.ok()) return plan;
-  }
-  return placement::PlanCreate(state.memory(), demand);
-}
-
 bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
   const proto::SwitchRecord* host = state.FindSwitch(record.former_switch_id());
   return !record.has_primary() && host != nullptr && host->state() == proto::SWITCH_STATE_UP &&
@@ -61,6 +50,7 @@ void Relocator::Tick() {
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
   blocked_affinity_groups_.clear();
+  if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
   absl::erase_if(searches_, [&](const auto& entry) {
     const RecordPointer record = state_.allocations().Find(entry.first);
     return !record || !NeedsRelocation(*record);
@@ -69,10 +59,12 @@ void Relocator::Tick() {
 
 void Relocator::PlaceLostAllocations() {
   if (state_.cell().recovering()) return;
-  for (const AllocationId id :
-       TakeNextIds(state_.allocations().unplaced_ids(), lost_cursor_, placement_budget_)) {
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  for (size_t count = unplaced_ids.size();
+       count > 0 && placement_budget_ > 0 && !unplaced_ids.empty(); --count) {
     --placement_budget_;
-    Relocate(id);
+    Relocate(priority_ids_.empty() ? TakeNextIds(unplaced_ids, lost_cursor_, 1).front()
+                                   : priority_ids_.extract(priority_ids_.begin()).value());
   }
 }
 
@@ -186,11 +178,40 @@ absl::Status Relocator::RelocateWithinCell(const Record& record, const placement
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
   CAPSULE_RETURN_IF_ERROR(CheckQuotaOfNewEpoch(state_, record));
-  CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(state_, record, demand));
+  CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
+  RecordReplacement(record, plan.switch_id);
   Record next = record;
   AssignPrimary(state_, next, plan);
   state_.StoreAllocation(std::move(next));
   return absl::OkStatus();
+}
+
+absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
+                                                        const placement::Demand& demand) const {
+  std::vector<SwitchId> preferred_ids = {record.former_switch_id()};
+  if (const auto replacement = replacement_switch_ids_.find(record.former_switch_id());
+      replacement != replacement_switch_ids_.end()) {
+    preferred_ids.push_back(replacement->second);
+  }
+  placement::Demand preferred = demand;
+  for (const SwitchId switch_id : preferred_ids) {
+    if (!state_.IsHealthy(switch_id)) continue;
+    preferred.switch_id = switch_id;
+    if (auto plan = placement::PlanCreate(state_.memory(), preferred); plan.ok()) return plan;
+  }
+  return placement::PlanCreate(state_.memory(), demand);
+}
+
+void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
+  const SwitchId former_id = record.former_switch_id();
+  if (former_id == 0 || !state_.memory().switches().at(switch_id).residents.empty() ||
+      !replacement_switch_ids_.try_emplace(former_id, switch_id).second) {
+    return;
+  }
+  for (const AllocationId id : state_.allocations().unplaced_ids()) {
+    if (id != record.id() && state_.allocations().Find(id)->former_switch_id() == former_id)
+      priority_ids_.insert(id);
+  }
 }
 
 bool Relocator::StartDrainMove(const Record& record, const placement::Demand& demand,

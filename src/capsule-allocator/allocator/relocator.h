@@ -83,6 +83,12 @@ class Relocator {
   void Relocate(AllocationId id);
   // Returns the refusal if no switch of this cell has room.
   absl::Status RelocateWithinCell(const Record& record, const placement::Demand& demand);
+  // Tries the former switch and its replacement first: the allocations of one switch are known to
+  // fit together, while those of several may fit in no other assignment.
+  absl::StatusOr<placement::Plan> PlanNewEpoch(const Record& record,
+                                               const placement::Demand& demand) const;
+  // The lost `record` is about to get `switch_id`.
+  void RecordReplacement(const Record& record, SwitchId switch_id);
   // Returns false unless it has started a move to a switch that no move of the drain has failed to
   // reach.
   bool StartDrainMove(const Record& record, const placement::Demand& demand, const Drain& drain);
@@ -104,6 +110,10 @@ class Relocator {
   CellState& state_;
   RequestLog& requests_;
   AllocationId lost_cursor_ = 0;
+  // By failed switch: the first empty switch that one of its allocations has got.
+  std::map<SwitchId, SwitchId> replacement_switch_ids_;
+  // Its other allocations, which are placed before any that could take their room.
+  AllocationIdSet priority_ids_;
   std::map<SwitchId, Drain> drains_;
   // The draining switch of each allocation that was busy in its turn. It moves before its next
   // change.
