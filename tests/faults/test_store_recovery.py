@@ -1,7 +1,9 @@
 """Backups, restores and recoveries of a fleet that has changed since its backup."""
 
+import time
+
 import pytest
-from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
+from harness import INCREMENT, check_promise, make_request_id, poll_until, start_fleet, wait_until
 from harness.store import (
     copy_disk,
     is_ready,
@@ -186,3 +188,31 @@ def test_recovery_covers_a_cell_that_has_not_noticed_the_rollback():
     check_promise(cells == [0, 1], f"only cells {cells} were recovered")
     fleet.wait_until_ready()
     assert fleet.run_cli("alloc", "create", "--rack", 2)["id"] > earlier_ids[1]
+
+
+@pytest.mark.parametrize("is_custom_id", [False, True], ids=["uuid", "custom"])
+@pytest.mark.parametrize("is_refilled", [False, True], ids=["logged", "refilled"])
+def test_tenant_call_does_not_run_again_after_a_recovery(is_custom_id, is_refilled):
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    request_id = "resume-acme" if is_custom_id else make_request_id()
+    resumption = {"request_id": request_id, "name": "acme", "suspended": False}
+    fleet.connect_api().call("UpdateTenant", **resumption)
+    fleet.connect_api().call("UpdateTenant", name="acme", suspended=True)
+    if is_refilled:
+        # The switches get only the newest record again.
+        restart_switches(fleet, *fleet.switches)
+        fleet.wait_until_ready()
+        time.sleep(5)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    wait_until(lambda: is_ready(fleet, "a1"))
+    api = fleet.connect_api()
+
+    result = api.try_call("UpdateTenant", **resumption)
+
+    check_promise(api.call("GetTenant", name="acme").suspended, "the call has run twice")
+    assert result.code == ("UNKNOWN" if is_refilled else "OK")
+    for new_id in (make_request_id(), "new-custom-id"):
+        api.call("UpdateTenant", **resumption | {"request_id": new_id})

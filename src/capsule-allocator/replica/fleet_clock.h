@@ -16,6 +16,8 @@ class FleetClock {
 
   // Never decreases.
   int64_t GetTimeMs();
+  // Returns the fleet's time, which is at least `time_ms`.
+  int64_t AdvanceTo(int64_t time_ms);
 
   // Start it once the store is initialized.
   Task<void> SynchronizeForever();
@@ -23,9 +25,6 @@ class FleetClock {
   Task<absl::Status> Synchronize();
 
  private:
-  // Returns the fleet's time, which is at least `time_ms`.
-  int64_t AdvanceTo(int64_t time_ms);
-
   store::StoreClient& store_;
   std::mutex mutex_;
   // The fleet's time minus the monotonic clock. Guarded by mutex_.

@@ -65,6 +65,8 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::
   uint32_t max_id = 0;
   for (const auto& [name, copy] : copies) {
     max_id = std::max({max_id, copy.tenant().id(), copy.deleted_tenant_id()});
+    // The store may have lost an advance of the clock, and new calls must follow the replayed ones.
+    clock_.AdvanceTo(GetMaxRequestTimeMs(copy));
   }
   CAPSULE_CO_ASSIGN_OR_RETURN(TenantRecordsByName records,
                               co_await tenants_.PrepareReplay(max_id, caller.deadline));

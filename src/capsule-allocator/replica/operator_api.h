@@ -4,6 +4,7 @@
 #include "allocator_limits/limits.h"
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
+#include "replica/fleet_clock.h"
 #include "replica/switch_directory.h"
 #include "replica/tenant_change_log.h"
 
@@ -17,13 +18,15 @@ proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellRe
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
-              SwitchDirectory& switches, AllocationMirror& mirror, const AllocatorSecrets& secrets)
+              SwitchDirectory& switches, AllocationMirror& mirror, const AllocatorSecrets& secrets,
+              FleetClock& clock)
       : router_(router),
         tenants_(tenants),
         tenant_log_(tenant_log),
         switches_(switches),
         mirror_(mirror),
-        secrets_(secrets) {}
+        secrets_(secrets),
+        clock_(clock) {}
 
   ResultTask<proto::TenantCredential> CreateTenant(Caller caller,
                                                    proto::CreateTenantRequest request);
@@ -63,6 +66,7 @@ class OperatorApi {
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;
+  FleetClock& clock_;
 };
 
 }  // namespace capsule::replica

@@ -133,7 +133,7 @@ void Replica::CreateComponents() {
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, *request_times_,
                           pool_);
-  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_);
+  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
       host_->event_log(), [this] { return !supervisor_ || supervisor_->IsHealthy(); }});

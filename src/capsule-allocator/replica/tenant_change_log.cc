@@ -193,7 +193,14 @@ void TenantChangeLog::HandleLog(const proto::TenantLog& log) {
     if (!AreEqualInConstantTime(mac, ComputeEntryMac(body)) || !entry.ParseFromString(body))
       continue;
     proto::TenantRecord& newest = read->second.records[entry.name()];
+    proto::RequestHistory history = std::move(*newest.mutable_requests());
+    if (entry.record().has_last_request()) {
+      requests::HistoryEntry request = entry.record().last_request();
+      request.set_result(entry.record().SerializeAsString());
+      AddMissingResult(std::move(request), history);
+    }
     if (entry.record().change_unix_us() > newest.change_unix_us()) newest = entry.record();
+    *newest.mutable_requests() = std::move(history);
   }
 }
 

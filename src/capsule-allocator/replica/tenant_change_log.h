@@ -29,7 +29,7 @@ class TenantChangeLog {
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Returns the newest record of each name on the switches, at `node_addresses` or in the fleet
-  // file, that answer in time.
+  // file, that answer in time. Its `requests` has the results that follow from all copies.
   Task<Records> Read(std::set<Address> node_addresses);
 
   // While this replica leads the first confirmed cell, sends the stored records to each holder that

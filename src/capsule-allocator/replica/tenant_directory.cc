@@ -10,6 +10,7 @@
 #include "allocator_limits/limits.h"
 #include "capsule/limits.h"
 #include "replica/tenant_keys.h"
+#include "requests/request_id.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -20,7 +21,6 @@ using Kind = TenantChange::Kind;
 constexpr char kReservationKey[] = "capsule/tenant-ids";
 
 constexpr uint32_t kReservedIdCount = 64;
-constexpr int kRequestHistoryCapacity = 64;
 
 absl::Status ValidateName(const std::string& name) {
   if (name.empty() || name.size() > kMaxNameBytes) {
@@ -74,6 +74,34 @@ absl::Status CheckPrecondition(const TenantChange& change, const proto::TenantRe
     return absl::AbortedError("the tenant got an allocation during the call");
   }
   return change.check_status;
+}
+
+absl::StatusOr<const requests::HistoryEntry*> FindStoredResult(const proto::RequestHistory& history,
+                                                               const TenantChange& change) {
+  requests::HistoryEntry request = change.request;
+  // A custom ID has a new time if a restore has lost its first use.
+  const auto entry =
+      std::ranges::find(history.entries(), request.id_digest(), &requests::HistoryEntry::id_digest);
+  if (change.has_custom_id && entry != history.entries().end())
+    request.set_time_ms(entry->time_ms());
+  return requests::FindEarlierCopy(history, request);
+}
+
+// For a `request` that is not in the record's history.
+bool MayHaveBeenReplayed(const requests::HistoryEntry& request, const proto::TenantRecord& record) {
+  return record.max_replayed_request_time_ms() != 0 &&
+         (request.time_ms() <= record.max_replayed_request_time_ms() ||
+          std::ranges::count(record.custom_id_digests(), request.id_digest()) > 0);
+}
+
+void RecordSuccess(const TenantChange& change, proto::TenantRecord& record) {
+  record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
+  record.set_max_request_time_ms(std::max(record.max_request_time_ms(), change.request.time_ms()));
+  *record.mutable_last_request() = change.request;
+  if (!change.has_custom_id) return;
+  auto& digests = *record.mutable_custom_id_digests();
+  if (digests.size() == kRequestHistoryCapacity) digests.erase(digests.begin());
+  digests.Add(change.request.id_digest());
 }
 
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a
@@ -269,12 +297,13 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
   proto::RequestHistory history = std::move(*record.mutable_requests());
   record.clear_requests();
   CAPSULE_CO_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
-                              requests::FindEarlierCopy(history, change.request));
+                              FindStoredResult(history, change));
   if (earlier != nullptr) {
     CAPSULE_CO_RETURN_IF_ERROR(requests::GetStatus(*earlier));
     CAPSULE_CO_ASSIGN_OR_RETURN(record, ParseRecord<proto::TenantRecord>(key, earlier->result()));
     co_return record;
   }
+  if (MayHaveBeenReplayed(change.request, record)) co_return requests::MakeExpiredRequestError();
 
   const absl::Status status = CheckPrecondition(change, record);
   if (absl::IsAborted(status)) co_return status;
@@ -287,10 +316,7 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
                                                  change.last_allocation_ids.end());
     transaction.puts.push_back(MakeNewVersion());
   }
-  if (status.ok()) {
-    record.set_change_unix_us(
-        std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
-  }
+  if (status.ok()) RecordSuccess(change, record);
 
   requests::HistoryEntry entry = change.request;
   entry.set_result(record.SerializeAsString());

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -53,7 +54,15 @@ struct TenantChange {
   // Waits for no cell: an update that names no field, or a step of an allocation's creation, whose
   // own cell makes it known to the switches.
   bool is_implicit = false;
+  // The ID of `request` is no version 7 UUID.
+  bool has_custom_id = false;
 };
+
+// No call that has changed `record` had a later request time. For the calls that release 0.2.0 has
+// served, the time of the change stands in.
+inline int64_t GetMaxRequestTimeMs(const proto::TenantRecord& record) {
+  return std::max(record.max_request_time_ms(), record.change_unix_us() / 1000);
+}
 
 // Ties the writes of a recovery to the halt that it ends, so that those of a late copy fail.
 struct HaltFence {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replica/request_times.h"
+#include "requests/request_history.h"
 #include "security/crypto.h"
 #include "store/store_client.h"
 
@@ -9,6 +10,7 @@ namespace capsule::replica {
 
 inline constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
 inline constexpr char kVersionKey[] = "capsule/tenant-version";
+inline constexpr int kRequestHistoryCapacity = 64;
 
 inline store::KeyValue MakeNewVersion() {
   return {kVersionKey, EncodeHex(GenerateRandomBytes(16))};
@@ -21,6 +23,13 @@ inline std::string GetTenantName(const std::string& key) {
 // See TenantDirectory::IsDeleted.
 inline bool ProvesDeletion(const proto::TenantRecord& record, uint32_t tenant_id) {
   return tenant_id <= record.deleted_tenant_id() && tenant_id != record.tenant().id();
+}
+
+// Does nothing if `history` has `entry`, or has dropped it.
+inline void AddMissingResult(requests::HistoryEntry entry, proto::RequestHistory& history) {
+  const auto earlier = requests::FindEarlierCopy(history, entry);
+  if (!earlier.ok() || *earlier != nullptr) return;
+  requests::AddToHistory(std::move(entry), kRequestHistoryCapacity, history);
 }
 
 inline void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) {

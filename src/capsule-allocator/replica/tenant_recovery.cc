@@ -123,6 +123,16 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     }
     record.set_revision(std::max(record.revision() + 1, copy.revision()));
     record.set_change_unix_us(copy.change_unix_us());
+    record.set_max_request_time_ms(
+        std::max(GetMaxRequestTimeMs(record), GetMaxRequestTimeMs(copy)));
+    record.set_max_replayed_request_time_ms(record.max_request_time_ms());
+    *record.mutable_custom_id_digests() = copy.custom_id_digests();
+    // A repeated call applies the policy of its result to the tenant ID in it.
+    if (is_id_unused || !copy.has_tenant()) {
+      for (const requests::HistoryEntry& entry : copy.requests().entries()) {
+        AddMissingResult(entry, *record.mutable_requests());
+      }
+    }
     transaction.puts.push_back({key, record.SerializeAsString()});
     CAPSULE_CO_ASSIGN_OR_RETURN(
         const bool is_committed,

@@ -1,0 +1,21 @@
+# B340: a tenant call ran again after a recovery
+
+**Found by** the independent tester of the operator's tools.
+
+**Symptom.** After a backup, a tenant was resumed and then suspended. A restore and recovery kept the suspension. A repeat of the first
+call, with its request ID, then lifted it. A repeated deletion removed a later tenant of the same name.
+
+**Cause.** The recovery replays a tenant's state from the switches, but kept the backup's history of requests.
+
+**Fix.** Each copy names the call that wrote it, and the replay stores the copy as that call's result. A refilled switch has only the newest
+copy. So a record also has the highest request time of its successful calls. After a replay, a call
+up to that time without a stored result gets `UNKNOWN`. The recovery advances the fleet's clock to that time, so new calls are later.
+The time alone misses custom IDs, which get a new time once a restore has lost their first use. So the record also lists their digests.
+
+**First attempt.** The time bound alone answered `UNKNOWN` 4 s after a success, and the tester's script still failed. It now passes.
+
+**Limit.** A record lists 64 digests. A custom ID from after the backup runs again if 64 more have changed the same tenant name since.
+
+**Test.** `test_tenant_call_does_not_run_again_after_a_recovery` in `tests/faults/test_store_recovery.py` failed for both kinds of ID without the fix.
+
+**Cost.** About 40 bytes in each tenant record, and up to 512 more with custom IDs.
