@@ -1,14 +1,21 @@
-# B300: a switch with another data address gets allocations (open)
+# B300: a switch with another data address got allocations
 
 **Found by** the independent tester of the operator's tools.
 
 **Symptom.** A drained switch was restarted with a changed `data_host` and added again by its ID. It was `up` and was filled.
 Every capsule for it timed out, and `verify` was clean. No answer was wrong, and a drain brings the contents back.
 
-**Cause.** The ledger keeps the registered address, and nothing compares it with the one that the switch has bound.
+**Cause.** The ledger keeps the registered address, and nothing compared it with the one that the switch had bound.
 
-**Not tried.** The leader could ignore a switch that reports another address. That would also refuse one that is registered
-under the address of a NAT or proxy. A probe of the registered address needs allocators on the data network.
+**Fix.** Heartbeats carry the bound address, and the ledger keeps the first one after a registration. A switch that reports neither
+that nor the registered address gets no allocations, raises `switch_address_changed`, and makes `switch add ID` fail with both
+addresses. It stays a witness and a voter, and its restart still gives the loss notices.
 
-**Test.** `test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address` in
-`tests/faults/test_fleet_layout_changes.py` is the expected failure.
+**Rejected.** Requiring the registered address would refuse a switch behind a NAT, which works in 0.2.0. Adopting the new address
+would bypass the checks of a registration in the other cells. So the first report is trusted, also when it follows an upgrade
+from 0.2.0, whose switches report no address.
+
+**Test.** `test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address` and the next test in
+`tests/faults/test_fleet_layout_changes.py` failed without the fix. The third one covers the NAT.
+
+**Cost.** About 20 bytes in each heartbeat and switch record.

@@ -7,7 +7,7 @@ slow to return, it acknowledged writes of epoch 1, although epoch 2 served elsew
 granted leases before the Configure that removes its allocations arrived. A recovery did the same with an incarnation that the backup lacked.
 
 **Fix.** Such an incarnation starts as down if its heartbeat shows any Configure. It is admitted once it has confirmed that it is empty.
-Another cell is not affected: the switch follows one only without allocations or during a recovery, and asks its witnesses only after its Configure.
+[B339](B339-fenced-switch-changes-cells.md) extends this to a switch that joins another cell with allocations.
 
 **Test.** `ASwitchThatIsRemovedAndAddedAgainGetsNoLeaseForItsLostEpoch` failed without the fix. With twelve switches it passed even so, because the
 leader chose other witnesses. The tester's script passes.

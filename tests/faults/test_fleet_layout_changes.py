@@ -3,11 +3,11 @@
 import threading
 
 from harness import INCREMENT, check_promise, known_bug, poll_until, run_in_background, start_fleet
+from harness.network import add_nft_rules
 
 import capsule
 
 
-@known_bug("B300")
 def test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address():
     fleet = start_fleet(4)
     fleet.run_cli("switch", "drain", 4)
@@ -26,6 +26,48 @@ def test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address()
         capsule.Channel().call(allocation, INCREMENT)
     except capsule.CapsuleError as error:
         check_promise(False, f"the allocation does not answer: {error}")
+
+
+def test_switch_with_a_new_data_address_is_a_fault_until_it_is_registered_again():
+    fleet = start_fleet(4)
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=3).id
+    fleet.terminate("s4")
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    fleet.write_fleet_file()
+    fleet.start("s4")
+
+    def has_alarm():
+        alarms = fleet.try_cli("status")["health"]["alarms"]
+        return any(alarm["kind"] == "switch_address_changed" for alarm in alarms)
+
+    check_promise(poll_until(has_alarm, 15), "no alarm")
+    assert "127.77.3.4" in str(fleet.try_cli("switch", "add", 4)["error"])
+    assert api.get_state(allocation_id) == "LOST"
+
+    fleet.run_cli("switch", "remove", 4)
+    fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
+    assert poll_until(lambda: api.get_state(allocation_id) == "SERVING" and not has_alarm(), 15)
+    capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
+
+
+def test_switch_that_is_registered_behind_a_nat_serves_after_a_restart():
+    fleet = start_fleet(4)
+    rule = f"ip daddr 127.77.3.4 dnat to {fleet.get_ip('s4')}"
+    add_nft_rules("nat", "type nat hook output priority -100", [rule])
+    fleet.run_cli("switch", "remove", 4)
+    options = ["--data-address", "127.77.3.4:7410", "--node-address", f"{fleet.get_ip('s4')}:7411"]
+    fleet.run_cli("switch", "add", 4, "--rack", 3, *options)
+    fleet.wait_until_ready()
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=3).id
+
+    fleet.terminate("s4")
+    fleet.start("s4")
+
+    assert poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 15)
+    check_promise(poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15), "no switch")
+    capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
 
 
 @known_bug("B301")

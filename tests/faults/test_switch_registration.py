@@ -2,8 +2,8 @@
 
 import time
 
-from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
-from harness.store import list_halt_reasons
+from harness import INCREMENT, check_promise, make_spec, poll_until, start_fleet, wait_until
+from harness.store import list_halt_reasons, restart_allocators_in_turn
 
 import capsule
 
@@ -51,6 +51,26 @@ def test_running_switch_changes_cells():
     send_capsules(client.create_allocation([capsule.Table(8)], allowed_racks=[2]))
     wait_until(lambda: get_capsule_count(fleet) >= 3 * CAPSULE_COUNT)
     assert get_capsule_count(fleet) == 3 * CAPSULE_COUNT
+    fleet.run_cli("verify")
+
+
+def test_switch_that_was_fenced_with_an_allocation_changes_cells():
+    fleet = start_fleet(6, 2)
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=2).id
+    fleet.partition(["s3"])
+    wait_until(lambda: api.get_state(allocation_id) == "LOST")
+    # The answer follows the fencing.
+    api.call("DeleteAllocation", allocation_id=allocation_id)
+    move_switch_to_cell(fleet, 3, 1)
+    # Each allocator's queue of messages for the switch ends with its process.
+    restart_allocators_in_turn(fleet)
+
+    fleet.heal_partitions()
+
+    spec = make_spec(racks={"allowed_racks": [2]})
+    is_created = poll_until(lambda: api.try_call("CreateAllocation", spec=spec).ok, 15)
+    check_promise(is_created, "the switch has not joined its new cell")
     fleet.run_cli("verify")
 
 

@@ -297,6 +297,12 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
                        "first",
                        spec.id());
     }
+    if (!current->unregistered_data_address().empty()) {
+      return MakeError(
+          absl::StatusCode::kFailedPrecondition,
+          "switch {} receives capsules at {} but is registered with {}; remove it first", spec.id(),
+          current->unregistered_data_address(), current->spec().data_address());
+    }
     proto::SwitchRecord record = *current;
     record.clear_draining();
     return record;

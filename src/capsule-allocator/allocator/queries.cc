@@ -201,6 +201,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
   status.set_draining(record.draining());
   status.set_filling(record.filling());
+  status.set_unregistered_data_address(record.unregistered_data_address());
   status.set_incarnation(record.incarnation());
   const AllocationIndex::Usage& usage = state.allocations().GetSwitchUsage(switch_id);
   status.set_requested_words(usage.word_count);

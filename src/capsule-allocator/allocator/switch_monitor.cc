@@ -64,6 +64,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.heartbeat = heartbeat;
   if (state_.IsHalted()) return;
   if (record->state() != proto::SWITCH_STATE_UP) steady_change_count_.reset();
+  RecordDataAddress(*record, heartbeat.bound_data_address());
 
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat);
@@ -79,7 +80,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     next.set_incarnation(heartbeat.incarnation());
     next.clear_witness_sets();
     next.set_supports_cell_lease(heartbeat.has_lease_request());
-    if (heartbeat.sequence() != 0) {
+    if (heartbeat.sequence() != 0 || heartbeat.has_foreign_allocations()) {
       // It has had a Configure that the ledger does not know of, as before a removal or a restore,
       // and may hold lost epochs. Like any switch that is down, it is admitted once it is empty.
       // Without witnesses it needs no lease, but new ones could not fence an earlier generation.
@@ -99,6 +100,23 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   state_.SetHealthy(switch_id,
                     contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats && !is_stalled);
+}
+
+void SwitchMonitor::RecordDataAddress(const proto::SwitchRecord& record,
+                                      const std::string& bound_address) {
+  const std::string& first_address =
+      record.first_bound_data_address().empty() ? bound_address : record.first_bound_data_address();
+  const bool is_registered =
+      bound_address == first_address || bound_address == record.spec().data_address();
+  const std::string unregistered_address = is_registered ? "" : bound_address;
+  if (record.first_bound_data_address() == first_address &&
+      record.unregistered_data_address() == unregistered_address) {
+    return;
+  }
+  proto::SwitchRecord next = record;
+  next.set_first_bound_data_address(first_address);
+  next.set_unregistered_data_address(unregistered_address);
+  state_.StoreSwitch(std::move(next));
 }
 
 void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {

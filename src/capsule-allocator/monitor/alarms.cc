@@ -113,6 +113,21 @@ void CheckLeases(const FleetView& view, Alarms& alarms) {
                   ids.size() > 1 ? "switches" : "switch", JoinNames(ids, kMaxNodeNameCount)));
 }
 
+void CheckDataAddresses(const FleetView& view, Alarms& alarms) {
+  Names names;
+  for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    if (status->unregistered_data_address().empty()) continue;
+    names.push_back(
+        fmt::format("{} ({})", status->spec().id(), status->unregistered_data_address()));
+  }
+  if (names.empty()) return;
+  AddAlarm(
+      alarms, Severity::kFault, "switch_address_changed",
+      fmt::format("no allocation goes to {} {}, whose data address has changed; remove and add "
+                  "each, or restart it with its registered address",
+                  names.size() > 1 ? "switches" : "switch", JoinNames(names, kMaxNodeNameCount)));
+}
+
 // Raises an alarm if `count` is not 0, and names the most affected tenants.
 void CheckAllocations(const FleetView& view, Alarms& alarms, Severity severity, const char* kind,
                       uint32_t AllocationTotals::* count, std::string_view condition) {
@@ -182,6 +197,7 @@ std::vector<proto::Alarm> FindAlarms(const FleetView& view) {
   CheckCells(view, alarms);
   CheckSwitches(view, alarms);
   CheckLeases(view, alarms);
+  CheckDataAddresses(view, alarms);
   CheckAllocations(view, alarms, Severity::kFault, "allocation_lost", &AllocationTotals::lost_count,
                    "lost and not serving");
   CheckAllocations(view, alarms, Severity::kFault, "allocation_unreachable",

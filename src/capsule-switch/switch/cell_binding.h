@@ -16,11 +16,10 @@ class CellBinding {
  public:
   enum class Result { kOwnCell, kOtherCell, kChangedCell };
 
-  Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_allocations) {
+  Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_contents_to_lose) {
     if (!probe.has_cell()) return Result::kOwnCell;
     const bool is_other_cell = IsOtherCell(probe);
-    if (is_other_cell &&
-        (now < probe_time_ + kMaxPauseDuration || (has_allocations && !probe.is_recovering()))) {
+    if (is_other_cell && (now < probe_time_ + kMaxPauseDuration || has_contents_to_lose)) {
       return Result::kOtherCell;
     }
     cell_ = probe.cell();

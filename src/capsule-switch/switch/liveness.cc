@@ -50,8 +50,16 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   return true;
 }
 
+bool Liveness::HasContentsToLose(const proto::Probe& probe) const {
+  if (!has_allocations_ || probe.is_recovering()) return false;
+  if (heartbeat_.has_cell() && heartbeat_.cell() == probe.cell()) return false;
+  // A switch that was fenced and removed has missed the end of its allocations. It has no lease,
+  // and the confirmed ledger of another cell has registered it since.
+  return now_ < GetEarlierExpiry() || !probe.is_fenced() || probe.renewal() == 0;
+}
+
 void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
-  const CellBinding::Result result = binding_.HandleProbe(now_, probe, has_allocations_);
+  const CellBinding::Result result = binding_.HandleProbe(now_, probe, HasContentsToLose(probe));
   if (result == CellBinding::Result::kOtherCell) return;
   if (result == CellBinding::Result::kChangedCell) {
     unanswered_probes_.clear();
@@ -99,6 +107,11 @@ void Liveness::SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations) {
   const std::lock_guard lock(mutex_);
   heartbeat_ = std::move(heartbeat);
   has_allocations_ = has_allocations;
+}
+
+void Liveness::SetDataAddress(Address address) {
+  const std::lock_guard lock(mutex_);
+  data_address_ = address.ToString();
 }
 
 bool Liveness::IsFromOtherCell(const proto::Configure& configure) const {
@@ -162,7 +175,9 @@ bool Liveness::AnswerProbes() {
       answer.clear_cell();
       answer.clear_term();
       answer.clear_sequence();
+      answer.set_has_foreign_allocations(has_allocations_);
     }
+    answer.set_bound_data_address(data_address_);
     answer.set_holds_lease(now_ < GetEarlierExpiry());
     *answer.mutable_lease_request() = cell_lease_.MakeRequest(now_);
     for (const SwitchId peer_id : unanswered_requests_.ListUnreachablePeers(now_)) {

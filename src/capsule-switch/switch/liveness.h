@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -39,6 +40,9 @@ class Liveness {
   // The answer to later probes. It lacks only the probe and what concerns leases.
   void SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations = false);
 
+  // See Heartbeat.bound_data_address.
+  void SetDataAddress(Address address);
+
   // See CellBinding.
   bool IsFromOtherCell(const proto::Configure& configure) const;
 
@@ -64,6 +68,8 @@ class Liveness {
   void RequestLease(bool may_defer);
   void RequestCellLease();
   void SendRequest(const proto::Peer& peer, proto::LeaseRequest request, bool is_deferred = false);
+  // Following the cell of `probe` would discard contents that another cell may still own.
+  bool HasContentsToLose(const proto::Probe& probe) const;
   void HandleProbe(Address sender, const proto::Probe& probe);
   void HandleLeaseRequest(Address sender, const proto::NodeMessage& message);
   void HandleLeaseGrant(const proto::LeaseGrant& grant);
@@ -86,6 +92,7 @@ class Liveness {
   TimePoint next_peer_retry_time_;
   CellBinding binding_;
   proto::Heartbeat heartbeat_;
+  std::string data_address_;
   bool has_allocations_ = false;
   // The latest for each sender and term.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
