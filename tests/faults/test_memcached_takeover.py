@@ -11,7 +11,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     run_shell,
     start_fleet,
@@ -95,22 +94,26 @@ def test_write_of_a_paused_front_end_is_noticed_at_once_an_hour_later():
     wait_until(lambda: is_hit(reader, "key"))
 
 
-@known_bug("B335", is_deterministic=False)
-def test_clean_restart_caches_after_an_earlier_outage():
+def has_hits():
+    client = Connection()
+    client.set_value("key", "value")
+    return poll_until(lambda: is_hit(client, "key"), 20)
+
+
+def start_front_end_and_cut_off_origin():
     # The outage must outlast the retransmissions of the closed lock connection.
     run_shell("echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
     fleet = start_fleet(1, allocator_count=1)
     start_memcached_with_fake_clock()
     front_end = start_front_end(fleet)
-
-    def has_hits():
-        client = Connection()
-        client.set_value("key", "value")
-        return poll_until(lambda: is_hit(client, "key"), 20)
-
     assert has_hits()
     add_filter_rules(f"tcp dport {ORIGIN_PORT} drop")
     time.sleep(20)
+    return fleet, front_end
+
+
+def test_clean_restart_caches_after_an_earlier_outage():
+    fleet, front_end = start_front_end_and_cut_off_origin()
     clear_filter_rules()
     time.sleep(8)
     assert has_hits()
@@ -123,3 +126,27 @@ def test_clean_restart_caches_after_an_earlier_outage():
 
     check_promise(has_hits(), "no hit within 20 s of the restart")
     idle_connection.close()
+
+
+def test_successor_caches_after_a_kill_that_the_origin_has_not_seen():
+    """As after a power loss and reboot of the front end's host."""
+    fleet, front_end = start_front_end_and_cut_off_origin()
+    front_end.kill()
+    front_end.wait()
+    clear_filter_rules()
+
+    start_front_end(fleet)
+
+    check_promise(has_hits(), "no hit within 20 s of the restart")
+
+
+def test_no_successor_caches_while_a_paused_front_end_without_a_lock_is_connected():
+    fleet, front_end = start_front_end_and_cut_off_origin()
+    front_end.send_signal(signal.SIGSTOP)
+    clear_filter_rules()
+    for _ in range(2):
+        successor = start_front_end(fleet, port=SECOND_PORT)
+        has_hit = poll_until(lambda: is_hit(Connection(SECOND_PORT), "key"), 8, 0.1)
+        check_promise(not has_hit, "the successor caches although a write can still arrive")
+        successor.terminate()
+        successor.wait()

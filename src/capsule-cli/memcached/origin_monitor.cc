@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "cli_limits/limits.h"
 
@@ -82,6 +84,7 @@ absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
     }
   }
   FindPossibleWriters(connections);
+  ResetHalfOpenSuspects(connections);
   return addresses;
 }
 
@@ -95,6 +98,28 @@ void OriginMonitor::FindPossibleWriters(const Connections& connections) {
     const std::string host_prefix = mark_address.substr(0, mark_address.rfind(':') + 1);
     for (auto& [address, suspect] : suspects_) {
       suspect.may_hold_write |= address.starts_with(host_prefix) && address != mark_address;
+    }
+  }
+}
+
+void OriginMonitor::ResetHalfOpenSuspects(const Connections& connections) {
+  if (check_time_ < next_reset_time_) return;
+  next_reset_time_ = check_time_ + kSuspectResetInterval;
+  const auto has_mark = [&](const std::string& address) {
+    return connections.at(address).HasMark();
+  };
+  const bool has_possible_writer = std::ranges::any_of(suspects_, [&](const auto& entry) {
+    return entry.second.may_hold_write && !has_mark(entry.first);
+  });
+  const uint32_t local_ip = stream_->GetLocalAddress().ip;
+  for (auto& [address, suspect] : suspects_) {
+    // The mark of another front end tells the next successor about the possible writers.
+    if (has_possible_writer && has_mark(address) && !own_mark_addresses_.contains(address))
+      continue;
+    const absl::StatusOr<Address> source = Address::Parse(address.substr(address.find(':') + 1));
+    if (source.ok() && source->ip == local_ip && suspect.reset_count < kMaxSuspectResetCount &&
+        ResetHalfOpenConnection(*source, origin_address_)) {
+      ++suspect.reset_count;
     }
   }
 }
@@ -136,7 +161,7 @@ absl::Status OriginMonitor::CheckSuspects() {
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
   const TimePoint now = Clock::now();
   const Duration interval = now - previous_check_time_;
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   absl::erase_if(suspects_, [&](auto& entry) {
     auto& [address, suspect] = entry;
     const auto listed = connections.find(address);
@@ -152,6 +177,8 @@ absl::Status OriginMonitor::CheckSuspects() {
     suspect.active_time += interval;
     return has_ended || suspect.active_time > kMaxSuspectActiveTime;
   });
+  lock.unlock();
+  ResetHalfOpenSuspects(connections);
   return absl::OkStatus();
 }
 

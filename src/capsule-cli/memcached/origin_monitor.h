@@ -73,10 +73,14 @@ class OriginMonitor {
     // It may deliver a write of a front end that did not release the lock. No time bounds that,
     // because the process or its host may be paused.
     bool may_hold_write = false;
+    uint32_t reset_count = 0;
   };
 
   // Sets may_hold_write for each suspect from a host that has left an expired mark.
   void FindPossibleWriters(const Connections& connections);
+  // Ends the suspects that this host has closed during an outage or lost in a reboot. The origin
+  // would list them until its TCP keepalive, and a successor would take them for possible writers.
+  void ResetHalfOpenSuspects(const Connections& connections);
 
   // Each of these receives the replies to requests that have been sent.
   absl::StatusOr<Stats> ReadStats();
@@ -96,6 +100,7 @@ class OriginMonitor {
   TimePoint check_time_;
   TimePoint previous_check_time_;
   TimePoint next_settings_time_;
+  TimePoint next_reset_time_;
   // The delayed flushes that preceded the current check.
   uint32_t checked_flush_count_ = 0;
   // Of the last pending flush, on the origin's clock.

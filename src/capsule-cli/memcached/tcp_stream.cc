@@ -26,6 +26,17 @@ void ClearBuffer(std::string& buffer) {
   if (buffer.capacity() > kMaxIdleBufferBytes) buffer.shrink_to_fit();
 }
 
+bool ResetHalfOpenConnection(Address local_address, Address peer) {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  const sockaddr_in source = local_address.ToSockaddr();
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)) != 0) {
+    return false;
+  }
+  const sockaddr_in target = peer.ToSockaddr();
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)) == 0 ||
+         errno == EINPROGRESS;
+}
+
 TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
   if (!socket_.is_open()) return;
   SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);

@@ -16,6 +16,11 @@ namespace capsule::memcached {
 // Empties `buffer`, and releases its memory if a large item grew it.
 void ClearBuffer(std::string& buffer);
 
+// Makes `peer` end its connection with `local_address` if this host has no socket for it any more.
+// The peer answers a SYN with an ACK, which this host answers with a reset.
+// Does not block. Returns false, and sends nothing, if `local_address` is in use.
+bool ResetHalfOpenConnection(Address local_address, Address peer);
+
 // Not thread-safe. Views into the input are valid until the next call that receives.
 class TcpStream {
  public:
