@@ -12,8 +12,15 @@ Records are kept in a map. Beyond 3 million of them, a further key stops the fil
 **Test.** `test_plain_get_keeps_the_cas_value_of_a_stale_item` in `tests/faults/test_memcached_replies.py`. Its four cases failed
 without the fix. The tester's script exits with 0.
 
-**Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write. A malformed `set` with
-`noreply` has no reply that shows its failure, so the token is then taken and returned, as after a restart.
+**Second fix.** A malformed `set` with `noreply` has no reply that shows its failure, so it ended the record. No command with `noreply`
+does now. The case `malformed_set` of `test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply` fails without that.
 
-**Still open.** In those two cases a plain get changes the cas value. Both are expected failures in
-`test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply`, with a control.
+**Cost.** Up to 70 MiB. A stale key stays uncached until a meta get of it, or a write without `noreply`, overlaps no other write.
+
+**Still open.** After a restart of the front end, the first fill of a stale item changes its cas value. The case `restart` of that test is
+the expected failure.
+
+**Why that stays.** memcached shows that an item is stale only in the reply that takes its token, so a successor would have to avoid `mg` for every
+key that it has not seen written. The only other command with one item's lifetime is `me`, and 1.6.18 prints `exp=-1` both for an item that never
+expires and for one with a second left. Only a second `me`, 3 s later, tells them apart. That was not built: after each restart it would
+delay every fill of an item without an expiry, to save one failed `cas` for each stale item.

@@ -41,8 +41,7 @@ def test_lost_allocation_does_not_expire_while_a_client_sends_capsules(is_cut_of
 
 
 @pytest.mark.parametrize(
-    "trigger",
-    [None, *(pytest.param(name, marks=known_bug("B204")) for name in ["restart", "malformed_set"])],
+    "trigger", [None, "malformed_set", pytest.param("restart", marks=known_bug("B204"))]
 )
 def test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply(trigger):
     start_memcached()

@@ -85,7 +85,9 @@ Command MakeItemCommand(const Tokens& tokens) {
       .kind = CommandKind::kRelay, .reply_count = tokens.GetReplyCount(), .keys = tokens.items[1]};
   if (IsOneOf(tokens.items[0], {"md", "ms"}) && tokens.HasFlag('I')) {
     command.recache_effect = RecacheEffect::kOffersToken;
-  } else if (IsOneOf(tokens.items[0], {"set", "replace", "delete", "mg", "md", "ms"})) {
+  } else if (IsOneOf(tokens.items[0], {"set", "replace", "delete", "mg", "md", "ms"}) &&
+             !tokens.HasNoreply()) {
+    // With "noreply", nothing would show that the command has failed.
     command.recache_effect = RecacheEffect::kRemovesToken;
   }
   return command;
