@@ -11,10 +11,15 @@ the switch served the value for up to 24 hours.
 the origin reads the first key that it has written with a ttl, and notes whether that reaches the default `GetTtl`. If so, the write
 returns an error, that origin never fills the key, and it applies no further write with a ttl.
 
+**Second fix.** That one write stayed in the store, where a later origin cached it. The platform's ABI does show whether a method is
+overridden: the origin compares the store's virtual table entry for `GetTtl` with the default one, and applies nothing if they are equal.
+`CacheTest.WriteWithATtlIsNotAppliedToAStoreWithoutGetTtl` fails without that.
+
 **Rejected.** Probing before the write: a correct override may call the default for keys that do not expire. Keeping the
 deadlines in the origin: they would be lost with it.
 
-**Limits.** In C++, the one write that returned the error is in the store, and a later origin can cache it beyond its ttl.
+**Limits.** An override that reports no expiry for a key that has one, as a wrapper of such a store does, looks correct before the write. The one write
+that returned the error is then in the store, and a later origin can cache it beyond its ttl.
 `CacheTest.LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported` is the expected failure.
 
 **Test.** The test of a ttl in `tests/faults/test_cache_serve.py` fails without the fix. `CacheTest.WriteWithATtlFailsIfTheStoreDoesNotReportIt`

@@ -120,6 +120,28 @@ TEST_P(CacheTest, WriteWithATtlFailsIfTheStoreDoesNotReportIt) {
   for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("first", "v"));
 }
 
+TEST_P(CacheTest, WriteWithATtlIsNotAppliedToAStoreWithoutGetTtl) {
+  struct Store : CacheStore {
+    absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
+      return items.Read(key);
+    }
+    absl::Status Write(std::string_view key, std::optional<std::string_view> value) override {
+      return items.Write(key, value);
+    }
+    absl::Status WriteWithTtl(std::string_view key, std::string_view value,
+                              std::chrono::milliseconds ttl) override {
+      return items.WriteWithTtl(key, value, ttl);
+    }
+
+    MemoryStore items;
+  };
+  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<Store>()));
+  ASSERT_OK(cache_.Put(*channel_, "k", "old"));
+  EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "new", seconds(1000))),
+              testing::HasSubstr("overrides GetTtl"));
+  ReadUntilHit("k", "old");
+}
+
 // Expected failure for B312.
 TEST_P(CacheTest, LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported) {
   struct FencedStore : PartialTtlStore {

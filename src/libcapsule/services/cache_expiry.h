@@ -11,14 +11,15 @@
 namespace capsule::services {
 
 // The switch would serve a value beyond its ttl if the store overrides WriteWithTtl but not GetTtl.
-// An override may call the default for keys that do not expire, so only a written key shows
-// whether it exists. Not thread-safe.
+// An override may call the default for keys that do not expire, or for all if it wraps such a
+// store. Only a written key shows which. Not thread-safe.
 class StoreExpiry {
  public:
   // `store` must outlive this object.
   explicit StoreExpiry(CacheStore& store) : store_(store) {}
 
-  // Fails if the store has no GetTtl. Only the first such write is applied.
+  // Fails if the store has no GetTtl, and applies nothing. If its GetTtl calls the default for the
+  // written key, only the first such write is applied.
   absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                             std::chrono::milliseconds ttl);
   // 0 for the key of that write.
