@@ -13,7 +13,10 @@ delay is at most 4 s. Growth moves pins only to added rows, so the scan continue
 **Test.** `ScanEndsAfterMissedVersionsThatChangedNoPool` and `ScanFindsEveryPinWhileTheTablesGrow` of
 `LoadBalancerTest`.
 
-**Cost and limits.** A shrink still restarts the scan. A switch that falls silent delays the scans of the process's
-other balancers by a timeout.
-`test_new_flows_bypass_after_repeated_shrinks` in `tests/faults/test_service_known_issues.py` is an expected failure for
-the shrinks. It passes with growth in their place.
+**Second fix.** A shrink still restarted the scan, because it moves pins to rows that have been read. The scan now goes through the hashes in
+bit-reversed order, in which every row is one interval at any row count. Each reply shows which interval it covered, so no resize
+needs a restart. A pin that was read before a shrink may have been evicted: its flow waits until the next scan, and other flows bypass.
+`test_new_flows_bypass_after_repeated_shrinks` in `tests/faults/test_service_known_issues.py` fails without it.
+`ScanFindsEverySurvivingPinWhileTheTablesShrinkAndGrow` checks that no pin is missed.
+
+**Cost and limits.** A switch that falls silent delays the scans of the process's other balancers by a timeout.

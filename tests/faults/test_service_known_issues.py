@@ -1,4 +1,4 @@
-"""Expected failures for the open cases of endpoint backpressure and of the balancer's bypass."""
+"""The open case of endpoint backpressure, and the balancer's bypass during shrinks."""
 
 import time
 
@@ -44,7 +44,6 @@ def test_slow_endpoint_slows_down_a_program_that_may_also_reply():
     check_promise(timeout_count == 0, f"{timeout_count} of 2000 forwards timed out")
 
 
-@known_bug("B242", is_deterministic=False)
 def test_new_flows_bypass_after_repeated_shrinks(monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet, word_count = start_fleet(1), 500_000

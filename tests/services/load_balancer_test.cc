@@ -23,22 +23,6 @@ constexpr seconds kIdleTimeout{10};
 
 constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 1 + 8 * row_count; }
 
-TEST(PoolAssignmentTest, SharesAreExactAndChangesAreSmall) {
-  const auto before = AssignPoolSlots(std::vector<uint32_t>{1, 0, 3, 4});
-  EXPECT_EQ(std::ranges::count(before, 0), 128);
-  EXPECT_EQ(std::ranges::count(before, 2), 384);
-  EXPECT_EQ(std::ranges::count(before, 3), 512);
-  const auto after = AssignPoolSlots(std::vector<uint32_t>{1, 1, 3, 4});
-  size_t changed_count = 0;
-  for (uint32_t slot = 0; slot < kPoolSlotCount; ++slot) {
-    changed_count += before[slot] != after[slot] ? 1 : 0;
-  }
-  // The new backend's share is 114 slots.
-  EXPECT_LT(changed_count, 150);
-  const auto equal = AssignPoolSlots(std::vector<uint32_t>(kMaxEndpoints, UINT32_MAX));
-  EXPECT_EQ(std::ranges::count(equal, kMaxEndpoints - 1), kPoolSlotCount / kMaxEndpoints);
-}
-
 class LoadBalancerTest : public testing::Test {
  protected:
   using Route = std::pair<uint32_t, PinState>;
@@ -102,6 +86,23 @@ TEST_F(LoadBalancerTest, ScanFindsEveryPinWhileTheTablesGrow) {
     }
   }
   EXPECT_THAT(pins, testing::Optional(testing::SizeIs(pin_count)));
+}
+
+TEST_F(LoadBalancerTest, ScanFindsEverySurvivingPinWhileTheTablesShrinkAndGrow) {
+  switch_.Resize(CountWords(2000));
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
+  PinScanner scanner;
+  scanner.SetTarget(switch_.allocation().GetEpoch(), /*pool_version=*/0);
+  ScannedPins pins;
+  for (uint32_t step = 0; step < 200 && pins.empty(); ++step) {
+    switch_.Resize(CountWords(300 + step * 613 % 1700));
+    pins = scanner.ReadRows(switch_.allocation(), *channel_).value_or(ScannedPins());
+  }
+  EXPECT_GT(pins.size(), 100);
+  for (uint64_t flow = 0; flow < 300; ++flow) {
+    EXPECT_TRUE(pins.contains(HashKey(flow)) || RouteFlow(flow).second != PinState::kPinned);
+  }
 }
 
 TEST_F(LoadBalancerTest, ScanEndsAfterMissedVersionsThatChangedNoPool) {

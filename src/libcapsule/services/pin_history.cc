@@ -31,7 +31,7 @@ void PinHistory::ApplyLayout(const AllocationInfo& info) {
   InvalidatePins(allocation_hash_);
   for (auto& [flow_hash, pin] : scanned_pins_) pin.earliest_expiry_time = {};
   needs_scan_ |= !scanned_pins_.empty();
-  ++scan_number_;
+  shrink_end_time_ = Clock::now();
 }
 
 void PinHistory::ApplyPool(const AllocationInfo& info) {
@@ -121,7 +121,12 @@ void PinHistory::ApplyScan(const ScannedPins& pins) {
   for (const auto& [flow_hash, pin] : pins) {
     const PinKey key = {allocation_hash_, epoch_, flow_hash};
     if (FindPin(key, kMaxIdleTimeout) != pin.backend) RecordPin(key, std::nullopt);
-    if (!candidates_[flow_hash >> kPoolSlotShift][pin.backend]) scanned_pins_[flow_hash] = pin;
+    if (candidates_[flow_hash >> kPoolSlotShift][pin.backend]) continue;
+    ScannedPin& stored_pin = scanned_pins_[flow_hash] = pin;
+    if (pin.read_time < shrink_end_time_) {
+      stored_pin.earliest_expiry_time = {};
+      needs_scan_ = true;
+    }
   }
 }
 

@@ -21,6 +21,8 @@ struct ScannedPin {
   uint32_t backend = 0;
   // Afterwards the pin may have been renewed, or have expired.
   TimePoint earliest_expiry_time;
+  // Not after the switch has read the pin.
+  TimePoint read_time;
 };
 // By flow hash.
 using ScannedPins = absl::flat_hash_map<Word, ScannedPin>;
@@ -82,6 +84,8 @@ class PinHistory {
   std::vector<TableSpec> tables_;
   // No pin is known to be alive meanwhile.
   bool may_be_shrinking_ = false;
+  // A pin that a scan has read before this time may have been evicted.
+  TimePoint shrink_end_time_;
   // An epoch that has not had a switch has no pin.
   bool has_switch_ = false;
   bool has_override_mark_ = false;

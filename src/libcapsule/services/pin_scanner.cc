@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <map>
+
 #include "client_limits/limits.h"
 #include "services/load_balancer_layout.h"
 #include "services/tables.h"
@@ -10,28 +13,41 @@ namespace capsule::services {
 namespace {
 
 constexpr Duration kOverduePoolRetryDelay = 16 * kPinScanStartDelay;
+constexpr uint64_t kEndPosition = uint64_t{1} << 32;
 
 enum RowWord : uint8_t { kGeneration, kTime, kFirstWay, kSecondWay = 6, kRowWordCount = 10 };
 enum WayWord : uint8_t { kRowCount, kFlowHash, kDeadline, kBackend };
 
 const Program& GetReadRowProgram() {
   return GetSharedProgram(fmt::format(R"({}
-    .argument index
+    .argument hash
     .result   generation, now, first[4], second[4]
       time now
       rows first.0, first_flow
       rows second.0, second_claim
+      row  index, first_flow, hash
+      row  second_index, second_claim, hash
       read generation, pool[{}]
-      jge  index, first.0, read_second
       read first.1, first_flow[index], 3
-    read_second:
-      jge  index, second.0, done
-      read second.2, second_deadline[index]
-      read second.1, second_flow[index]
-      read second.3, second_backend[index]
-    done:
+      read second.2, second_deadline[second_index]
+      read second.1, second_flow[second_index]
+      read second.3, second_backend[second_index]
       reply)",
                                       kLoadBalancerDeclarations, kPoolSlotCount));
+}
+
+Word GetPositionHash(uint64_t position) {
+  Word hash = 0;
+  for (int bit = 0; bit < 32; ++bit) hash = hash << 1 | (position >> bit & 1);
+  return hash;
+}
+
+// The first position after the row that holds `position`.
+uint64_t GetRowEndPosition(uint64_t position, uint32_t row_count) {
+  const uint32_t unsplit_count = std::bit_floor(row_count);
+  const bool is_split = GetPositionHash(position) % unsplit_count < row_count - unsplit_count;
+  const uint64_t position_count = kEndPosition / unsplit_count / (is_split ? 2 : 1);
+  return (position / position_count + 1) * position_count;
 }
 
 }  // namespace
@@ -51,19 +67,24 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   const TimePoint send_time = Clock::now();
   // A whole batch can exceed the burst of a low packet rate.
   const uint32_t batch_size = retry_delay_ > Duration() ? 1 : kPinScanBatchSize;
-  const Word end_row = std::min(progress_.next_row + batch_size, progress_.row_count);
-  Word row = progress_.next_row;
-  while (row < end_row &&
-         channel.Submit(allocation, program, {.arguments = {&row, 1}, .idempotent = true})) {
-    ++row;
+  uint64_t position = progress_.next_position;
+  for (uint32_t count = 0; count < batch_size && position < kEndPosition; ++count) {
+    const Word hash = GetPositionHash(position);
+    const Request request = {.arguments = {&hash, 1}, .tag = position, .idempotent = true};
+    if (!channel.Submit(allocation, program, request)) break;
+    position = GetRowEndPosition(position, progress_.row_count);
   }
+  // By the position of each reply.
+  std::map<uint64_t, uint64_t> end_positions;
   lacks_pool_ = false;
   bool has_failed = false;
   bool is_throttled = false;
   while (channel.GetPendingCount() > 0) {
     for (const Completion& completion : channel.Poll(std::chrono::seconds(1))) {
       is_throttled |= completion.outcome == Outcome::kThrottled;
-      has_failed = has_failed || !RecordReply(completion, send_time);
+      const std::optional<uint64_t> end_position = RecordReply(completion, send_time);
+      has_failed |= !end_position;
+      if (end_position) end_positions[completion.tag] = *end_position;
     }
   }
   if (is_throttled) {
@@ -72,9 +93,12 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   retry_delay_ = has_failed ? std::clamp(2 * retry_delay_, kPinScanStartDelay, kMaxPinScanInterval)
                             : Duration();
   next_read_time_ = Clock::now() + std::max(retry_delay_, throttling_delay_);
-  if (has_failed) return std::nullopt;
-  progress_.next_row = row;
-  if (row < progress_.row_count) return std::nullopt;
+  // A row that has been split since the previous reply leaves a gap.
+  for (const auto& [start_position, end_position] : end_positions) {
+    if (start_position > progress_.next_position) break;
+    progress_.next_position = std::max(progress_.next_position, end_position);
+  }
+  if (progress_.next_position < kEndPosition) return std::nullopt;
   throttling_delay_ /= 2;
   return std::exchange(progress_, {}).pins;
 }
@@ -83,42 +107,27 @@ bool PinScanner::IsPoolOverdue() const {
   return lacks_pool_ && retry_delay_ >= kOverduePoolRetryDelay;
 }
 
-bool PinScanner::CanContinueWith(const std::array<Word, 3>& layout) const {
-  if (progress_.next_row == 0 || layout == progress_.layout) return true;
-  const auto [version, first_count, second_count] = progress_.layout;
-  // Growth moves pins only to the added rows. A skipped version may have been a shrink.
-  const bool has_grown =
-      layout[0] - version <= 1 && layout[1] >= first_count && layout[2] >= second_count;
-  const Word end_row = std::min(progress_.next_row + kPinScanBatchSize, progress_.row_count);
-  return has_grown && end_row <= std::min(first_count, second_count);
-}
-
-bool PinScanner::RecordReply(const Completion& completion, TimePoint send_time) {
+std::optional<uint64_t> PinScanner::RecordReply(const Completion& completion, TimePoint send_time) {
   const std::span<const Word> words = completion.results;
   if (completion.outcome != Outcome::kReplied || completion.epoch != epoch_ ||
       words.size() != kRowWordCount) {
-    return false;
+    return std::nullopt;
   }
   // Until the update is complete, an earlier pool can pin a flow in a row that has been read.
   lacks_pool_ = words[kGeneration] < GetPoolGeneration(pool_version_);
-  if (lacks_pool_) return false;
-  const std::array<Word, 3> layout = {completion.version, words[kFirstWay], words[kSecondWay]};
-  if (!CanContinueWith(layout)) {
-    progress_ = {};
-    return false;
-  }
-  progress_.layout = layout;
+  if (lacks_pool_) return std::nullopt;
+  progress_.row_count =
+      std::clamp<Word>(std::max(words[kFirstWay], words[kSecondWay]), 1, UINT32_MAX);
   for (const auto way : {words.subspan(kFirstWay), words.subspan(kSecondWay)}) {
-    progress_.row_count = std::max<uint32_t>(progress_.row_count, way[kRowCount]);
     if (way[kBackend] == 0 || way[kBackend] > kMaxEndpoints || way[kDeadline] < words[kTime]) {
       continue;
     }
     const std::chrono::microseconds lifetime(std::min<Word>(
         way[kDeadline] - words[kTime], kMaxIdleTimeout / std::chrono::microseconds(1)));
     progress_.pins[way[kFlowHash]] = {static_cast<uint32_t>(way[kBackend] - 1),
-                                      send_time + ShortenByClockDrift(lifetime)};
+                                      send_time + ShortenByClockDrift(lifetime), send_time};
   }
-  return true;
+  return GetRowEndPosition(completion.tag, progress_.row_count);
 }
 
 }  // namespace capsule::services

@@ -1,5 +1,8 @@
 // Reads the live pins of a load balancer from its switch, with one capsule for each row. A snapshot
 // would pause the allocation.
+//
+// The scan's position is a 32-bit hash with its bits reversed. Under linear hashing each row is an
+// interval of positions at any row count, so no resize moves a pin behind the scan.
 #pragma once
 
 #include "capsule/channel.h"
@@ -22,19 +25,14 @@ class PinScanner {
 
  private:
   struct Progress {
-    // The layout version and the row counts of both ways.
-    std::array<Word, 3> layout{};
-    uint32_t next_row = 0;
-    // The first reply gives the real count.
+    uint64_t next_position = 0;
+    // Of the larger way, in the latest reply.
     uint32_t row_count = 1;
     ScannedPins pins;
   };
 
-  // Returns false if the row must be read again.
-  bool RecordReply(const Completion& completion, TimePoint send_time);
-
-  // Whether no pin can have moved to a row that has been read.
-  bool CanContinueWith(const std::array<Word, 3>& layout) const;
+  // Returns the position after the rows of `completion`, or nothing if they must be read again.
+  std::optional<uint64_t> RecordReply(const Completion& completion, TimePoint send_time);
 
   bool lacks_pool_ = false;
   uint32_t epoch_ = 0;
