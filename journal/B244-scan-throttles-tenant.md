@@ -1,14 +1,18 @@
-# B244: pin scans throttle the tenant's other capsules (open)
+# B244: pin scans throttled the tenant's other capsules
 
 **Found by.** The independent reviewer of the fixes to the services.
 
 **Symptom.** When 16 processes opened a balancer at a limit of 10,000 capsules a second, some capsules for another
 allocation were throttled.
 
-**Cause.** A process knows neither the tenant's limit nor the number of other scans, and slows down only once the bucket
-is empty.
+**Cause.** A process knows neither the tenant's limit nor the number of other scans, and slowed down only once the bucket
+was empty.
 
-**Fix.** None yet. A lower constant rate only raises the number of processes that it takes, and delays every bypass. The
-switch would have to refuse scans before other capsules.
+**Fix.** A scan's capsules have a byte set in their header, and the switch throttles those once the bucket is half empty. The byte was reserved,
+and a switch of 0.2.0 ignores it. It would have refused a new flag.
 
-**Test.** `test_pin_scans_do_not_throttle_other_capsules_of_the_tenant` is an expected failure.
+**Rejected.** A lower constant rate only raises the number of processes that it takes, and delays every bypass.
+
+**Test.** `test_pin_scans_do_not_throttle_other_capsules_of_the_tenant` in `tests/faults/test_service_pacing.py` fails without the fix.
+
+**Cost.** During scans the tenant's other capsules may have a burst of only 50 ms. A scan makes no progress while they use the whole rate.

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import INCREMENT, check_promise, known_bug, start_fleet, start_python
+from harness import INCREMENT, check_promise, start_fleet, start_python
 
 import capsule
 
@@ -47,7 +47,6 @@ def test_one_fast_reply_does_not_serialize_a_batch():
     check_promise(duration_s < 15, f"the batch took {duration_s:.1f} s")
 
 
-@known_bug("B244", is_deterministic=False)
 def test_pin_scans_do_not_throttle_other_capsules_of_the_tenant():
     fleet = start_fleet(1)
     profile = fleet.create_tenant("limited", "--max-rate", 10_000)

@@ -47,6 +47,7 @@ class CompactTime {
 struct SlotExtension {
   std::string payload;
   std::array<Word, kMaxArgumentWords> arguments;
+  bool is_background = false;
   uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
   std::optional<uint64_t> bypass_revision;

@@ -49,7 +49,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   }
   if (request.arguments.size() <= slot.arguments.size() && request.payload.empty() &&
       request.bypass_endpoint_index == 0 && request.bypass_words.empty() &&
-      !request.bypass_revision) {
+      !request.bypass_revision && !request.is_background) {
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
     if (!request.arguments.empty()) {
       slot.arguments[0] = request.arguments.front();
@@ -142,6 +142,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   slot.arguments[0] = extensions_.Acquire();
   client::SlotExtension& extension = extensions_[slot.arguments[0]];
   CopyWords(request.arguments, extension.arguments.data());
+  extension.is_background = request.is_background;
   extension.bypass_endpoint_index = request.bypass_endpoint_index;
   extension.bypass_words.assign(request.bypass_words.begin(), request.bypass_words.end());
   extension.bypass_revision = request.bypass_revision;

@@ -70,7 +70,8 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   uint64_t position = progress_.next_position;
   for (uint32_t count = 0; count < batch_size && position < kEndPosition; ++count) {
     const Word hash = GetPositionHash(position);
-    const Request request = {.arguments = {&hash, 1}, .tag = position, .idempotent = true};
+    const Request request = {
+        .arguments = {&hash, 1}, .tag = position, .idempotent = true, .is_background = true};
     if (!channel.Submit(allocation, program, request)) break;
     position = GetRowEndPosition(position, progress_.row_count);
   }
