@@ -9,7 +9,7 @@ lost epoch, when it was added again to a cell without other switches, or when `c
 the lease became unlimited before the removal jobs had run.
 
 **Fix.** The switch keeps its former witnesses until no revoked allocation is installed. The rest of the membership applies at
-once, because its reports confirm which subjects it no longer grants to.
+once, because its reports confirm which subjects it no longer grants to. [B346](B346-restore-revives-cell-lease.md) replaced this with a limit on the lease.
 
 **Test.** `readded_alone` in `tests/faults/test_readded_only_switch.py` and the restored case of `test_recovery_lease.py` fail
 without the fix. They are the reviewer's own cases.

@@ -4,71 +4,10 @@
 #include <set>
 #include <vector>
 
-#include "allocator/fleet_fixture.h"
-#include "allocator/witness_manager.h"
+#include "allocator/partition_fixture.h"
 
 namespace capsule::allocator {
 namespace {
-
-using NodeSet = std::set<const TestFleet::Node*>;
-
-class PartitionTest : public testing::Test {
- protected:
-  static constexpr uint32_t kSwitchCount = 12;
-
-  explicit PartitionTest(uint32_t switch_count = kSwitchCount)
-      : fleet_({.switches_per_cell = switch_count}) {}
-
-  void SetUp() override { fleet_.RunFor(seconds(2)); }
-
-  // The first `count` witnesses of switch 1.
-  NodeSet ListWitnesses(size_t count) {
-    std::vector<WitnessCandidate> candidates;
-    for (SwitchId id = 1; id <= fleet_.switch_count(); ++id) candidates.push_back({id, id - 1});
-    NodeSet nodes;
-    for (const SwitchId id : ChooseWitnesses(candidates.front(), candidates)) {
-      if (nodes.size() < count) nodes.insert(&fleet_.GetSwitch(id));
-    }
-    return nodes;
-  }
-
-  // Switch 1, three of its witnesses, and further switches up to `switch_count`.
-  NodeSet ListSide(size_t switch_count) {
-    NodeSet nodes = ListWitnesses(3);
-    for (SwitchId id = 1; nodes.size() < switch_count; ++id) nodes.insert(&fleet_.GetSwitch(id));
-    return nodes;
-  }
-
-  template <typename Predicate>
-  void CutLinks(const Predicate& is_cut) {
-    fleet_.draw_link_delays = [is_cut](const auto& sender, const auto& recipient) {
-      return std::vector<Duration>(is_cut(&sender, &recipient) ? 0 : 1);
-    };
-  }
-
-  void CutOff(const NodeSet& side) {
-    CutLinks([side](auto* from, auto* to) { return side.contains(from) != side.contains(to); });
-  }
-
-  testing::AssertionResult ServesThroughout(Duration duration) {
-    const TimePoint start_time = fleet_.now();
-    const bool has_refused =
-        fleet_.RunUntil([&] { return !fleet_.Increment(allocation_); }, duration);
-    return testing::AssertionResult(!has_refused)
-           << "after " << (fleet_.now() - start_time) / milliseconds(1) << " ms";
-  }
-
-  void ExpectLossWithoutLateAnswer() {
-    fleet_.RunFor(kLeaseDuration);
-    EXPECT_FALSE(
-        fleet_.RunUntil([&] { return fleet_.Increment(allocation_).has_value(); }, seconds(8)));
-    EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 2);
-  }
-
-  RunningFleet fleet_;
-  const proto::Allocation allocation_ = fleet_.CreateOn(1, 100);
-  const TestFleet::Node* const host_ = &fleet_.GetSwitch(1);
-};
 
 TEST_F(PartitionTest, ALostEpochStopsAlthoughMostOfItsWitnessesAreOnItsSide) {
   CutOff(ListSide(4));

@@ -1,5 +1,5 @@
 // Recoveries of several cells from a store that lacks moves and switches.
-#include "allocator/fleet_fixture.h"
+#include "allocator/partition_fixture.h"
 
 namespace capsule::allocator {
 namespace {
@@ -14,10 +14,14 @@ proto::CellRequest MakeMoveToCellOne(const proto::Allocation& allocation) {
   return move;
 }
 
-// As the front end does, it halts every cell before it recovers the first.
-void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
+void RestoreStore(RunningFleet& fleet, const MemoryStore& backup) {
   fleet.store = backup;
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+}
+
+// As the front end does, it halts every cell before it recovers the first.
+void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
+  RestoreStore(fleet, backup);
   for (const bool halt_only : {true, false}) {
     for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
       proto::CellRequest request = halt_only ? MakeOperatorRequest() : MakeRecover();
@@ -151,6 +155,48 @@ TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfACrashLoop) {
   }
   RestoreAndRecover(fleet, backup);
   EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), allocation.epoch());
+}
+
+// Switch 1 is cut off with most of its witnesses, so only the cell lease stops its lost epoch.
+class RestoreDuringPartitionTest : public PartitionTest {
+ protected:
+  bool AnswersAfterPartition() {
+    fleet_.draw_link_delays = nullptr;
+    return fleet_.RunUntil([&] { return fleet_.Increment(allocation_).has_value(); }, seconds(3));
+  }
+};
+
+TEST_F(RestoreDuringPartitionTest, AHaltedCellRevivesNoLease) {
+  const MemoryStore backup = fleet_.store;
+  CutOff(ListSide(4));
+  ExpectLossWithoutLateAnswer();
+  RestoreStore(fleet_, backup);
+  ASSERT_NE(fleet_.GetCellStatus().halt_reason(), "");
+  EXPECT_FALSE(AnswersAfterPartition());
+}
+
+TEST_F(RestoreDuringPartitionTest, ARecoveryRevivesNoLeaseBeforeTheRemovals) {
+  CutOff(ListSide(4));
+  ExpectLossWithoutLateAnswer();
+  fleet_.max_slices_per_step = 0;
+  fleet_.draw_link_delays = nullptr;
+  RestoreAndRecover(fleet_, MemoryStore(fleet_.store));
+  EXPECT_FALSE(AnswersAfterPartition());
+  fleet_.max_slices_per_step = UINT32_MAX;
+  ExpectFenceBeforeNewEpoch(fleet_, allocation_);
+}
+
+TEST(RecoveryTest, AHaltedCellPausesNoSwitchThatItsLedgerHasAsDown) {
+  RunningFleet fleet;
+  fleet.KillSupervisedSwitch(1);
+  fleet.RunFor(seconds(1));
+  const MemoryStore backup = fleet.store;
+  fleet.RestartSwitch(1);
+  fleet.WaitUntilSwitchesAreUp();
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  RestoreStore(fleet, backup);
+  EXPECT_FALSE(fleet.RunUntil([&] { return !fleet.Increment(allocation); }, seconds(5)));
+  EXPECT_NE(fleet.GetCellStatus().halt_reason(), "");
 }
 
 }  // namespace

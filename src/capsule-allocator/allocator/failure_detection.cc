@@ -70,8 +70,11 @@ void SwitchMonitor::UpdateExclusions() {
   // Those that are up first, and then the newest declarations.
   std::vector<std::pair<uint64_t, SwitchId>> ranked_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
+    // A halted cell's ledger may lack the return of the switch.
+    const bool has_returned = state_.IsHalted() && GetContact(switch_id).heartbeat.holds_lease();
     // A recovery declares every switch down, and waits for each to confirm that.
-    if (record.state() == proto::SWITCH_STATE_DOWN && !state_.cell().recovering()) {
+    if (record.state() == proto::SWITCH_STATE_DOWN && !has_returned &&
+        !state_.cell().recovering()) {
       ranked_ids.emplace_back(record.generation(), switch_id);
     } else if (GetContact(switch_id).is_exclusion_due && !state_.IsHalted()) {
       ranked_ids.emplace_back(UINT64_MAX, switch_id);

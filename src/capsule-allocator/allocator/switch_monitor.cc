@@ -281,6 +281,9 @@ bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter)
 }
 
 void SwitchMonitor::GrantCellLease(Contact& contact) const {
+  // A halted cell's ledger may lack the loss of the switch's contents, so an expired lease stays
+  // so.
+  if (state_.IsHalted() && !contact.heartbeat.holds_lease()) return;
   // A leader without a quorum commits nothing, and its successor may declare the switch down.
   if (contact.heartbeat.has_lease_request() && contact.time <= ledger_.last_commit_time()) {
     contact.granted_request = contact.heartbeat.lease_request();

@@ -143,6 +143,11 @@ TimePoint Liveness::GetLeaseDeadline() const {
   return GetEarlierExpiry();
 }
 
+void Liveness::SetMaxLeaseDeadline(TimePoint deadline) {
+  const std::lock_guard lock(mutex_);
+  max_lease_deadline_ = deadline;
+}
+
 Duration Liveness::GetRevokedGrantAge() const {
   const std::lock_guard lock(mutex_);
   return witness_.GetRevokedGrantAge(now_);

@@ -55,6 +55,8 @@ class Liveness {
 
   // Capsules may be answered before this time only.
   TimePoint GetLeaseDeadline() const;
+  // No grant or membership extends the lease beyond `deadline`, until the next call.
+  void SetMaxLeaseDeadline(TimePoint deadline);
 
   // See Witness::GetRevokedGrantAge.
   Duration GetRevokedGrantAge() const;
@@ -74,7 +76,9 @@ class Liveness {
   void HandleLeaseRequest(Address sender, const proto::NodeMessage& message);
   void HandleLeaseGrant(const proto::LeaseGrant& grant);
   TimePoint GetDueTime() const;
-  TimePoint GetEarlierExpiry() const { return std::min(holder_.expiry(), cell_lease_.expiry()); }
+  TimePoint GetEarlierExpiry() const {
+    return std::min({holder_.expiry(), cell_lease_.expiry(), max_lease_deadline_});
+  }
   // These four concern the witnesses' lease.
   TimePoint GetRenewalTime() const;
   bool HoldsLease() const { return now_ < holder_.expiry(); }
@@ -88,6 +92,7 @@ class Liveness {
   LeaseHolder holder_;
   Witness witness_;
   CellLease cell_lease_;
+  TimePoint max_lease_deadline_ = TimePoint::max();
   UnansweredRequests unanswered_requests_;
   TimePoint next_peer_retry_time_;
   CellBinding binding_;

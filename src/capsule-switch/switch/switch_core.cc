@@ -73,7 +73,7 @@ void SwitchCore::HandleLoad() {
 
 Effects SwitchCore::Poll(TimePoint now) {
   context_.now = now;
-  ApplyDeferredMembership();
+  EndLeaseLimitAfterRemovals();
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
   ReportUsage();
@@ -130,27 +130,24 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
   }
-  ApplyDeferredMembership();
+  EndLeaseLimitAfterRemovals();
 }
 
-// A switch without witnesses needs no grant. A fenced one would thus serve its lost epochs until
-// their removals have run, so it keeps its witnesses until then.
-void SwitchCore::SetMembership(proto::Membership membership) {
-  deferred_membership_.reset();
-  if (membership.witnesses().empty() && !witnesses_.empty()) {
-    deferred_membership_ = membership;
-    *membership.mutable_witnesses() = witnesses_;
+// A smaller membership needs fewer grants, and an empty one none. A switch would thus serve its
+// lost epochs until their removals have run, so its lease is not extended until then.
+void SwitchCore::SetMembership(const proto::Membership& membership) {
+  if (!context_.HoldsLease() || membership.witnesses().empty()) {
+    is_lease_limited_ = true;
+    liveness_.SetMaxLeaseDeadline(context_.lease_deadline);
   }
-  witnesses_ = membership.witnesses();
   liveness_.SetMembership(context_.now, membership);
 }
 
-void SwitchCore::ApplyDeferredMembership() {
+void SwitchCore::EndLeaseLimitAfterRemovals() {
   const auto is_revoked = [this](AllocationId id) { return drivers_.at(id).is_revoked(); };
-  if (!deferred_membership_ || std::ranges::any_of(active_ids_, is_revoked)) return;
-  witnesses_.Clear();
-  liveness_.SetMembership(context_.now, *deferred_membership_);
-  deferred_membership_.reset();
+  if (!is_lease_limited_ || std::ranges::any_of(active_ids_, is_revoked)) return;
+  is_lease_limited_ = false;
+  liveness_.SetMaxLeaseDeadline(TimePoint::max());
 }
 
 void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {

@@ -51,8 +51,8 @@ class SwitchCore {
  private:
   void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
-  void SetMembership(proto::Membership membership);
-  void ApplyDeferredMembership();
+  void SetMembership(const proto::Membership& membership);
+  void EndLeaseLimitAfterRemovals();
   void DetectPeerFailures(const proto::Membership& membership);
   void FollowCell(uint32_t cell);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
@@ -79,10 +79,8 @@ class SwitchCore {
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
   std::optional<Address> leader_;
-  // Those that liveness_ has.
-  google::protobuf::RepeatedPtrField<proto::Peer> witnesses_;
-  // One without witnesses, which waits for the removal of every revoked allocation.
-  std::optional<proto::Membership> deferred_membership_;
+  // The lease is not extended until every revoked allocation has been removed.
+  bool is_lease_limited_ = false;
   // The IDs and incarnations of Membership.cell_peers.
   std::set<std::pair<SwitchId, uint64_t>> cell_peers_;
   // Of the cells that the switch has left. Each cell bills only its own capsules.
