@@ -20,7 +20,7 @@ ordinary events: [B326](B326-failed-server-without-allocators.md) and [B327](B32
 
 **Still open.** In a silence, a proxy can miss another's override:
 
-- after 2.5 s of the silence, or at once while it sees a server down and has not seen the flow's server recover;
+- after 2.5 s of the silence;
 - if the other could not store the mark, or runs 0.2.0, or is a library sender that restores its pin after a bypass;
 - for one update after an open flow is pinned in a new epoch, because that flow cannot wait for the mark.
 

@@ -13,3 +13,5 @@ over the usable servers.
 **Test.** `tests/faults/test_proxy_two_failures.py`, the reviewer's case, fails without the fix.
 
 **Cost.** Those flows wait for up to 2.5 s of a silence.
+
+[B349](B349-rehash-after-second-change.md) replaced this rule.

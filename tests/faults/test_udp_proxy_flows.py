@@ -31,8 +31,9 @@ def start_servers():
 def start_isolatable_proxy(balancer, *options):
     """Starts the second proxy with a group ID that a filter rule can select."""
     os.setgid(4242)
-    balancer.start_proxy(*options, port=SECOND_PORT)
+    proxy = balancer.start_proxy(*options, port=SECOND_PORT)
     os.setgid(0)
+    return proxy
 
 
 def isolate_proxy(balancer, keeps_switch):

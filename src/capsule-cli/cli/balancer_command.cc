@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli_limits/limits.h"
 #include "services/stored_pool.h"
+#include "services/tables.h"
 #include "udp_proxy/proxy.h"
 
 namespace capsule::cli {
@@ -45,17 +46,16 @@ absl::StatusOr<services::Backend> ParseServer(std::string_view text) {
   return services::Backend{.address = address, .weight = static_cast<uint32_t>(weight)};
 }
 
-void PrintServers(const LoadBalancer& balancer, Context& context) {
+void PrintServers(const AllocationInfo& info, Context& context) {
   Json servers = Json::array();
   std::vector<std::vector<std::string>> rows = {{"INDEX", "SERVER", "WEIGHT", "STATE"}};
-  for (const auto& [index, address, weight] : balancer.ListBackends()) {
+  for (const auto& [index, address, weight] : services::ListStoredBackends(info.spec)) {
     const std::string state = weight > 0 ? "active" : "draining";
     servers.push_back(
         {{"index", index}, {"address", address.ToString()}, {"weight", weight}, {"state", state}});
     rows.push_back({std::to_string(index), address.ToString(), std::to_string(weight), state});
   }
-  context.PrintResult({{"allocation_id", FormatAllocationId(balancer.GetAllocation().GetId())},
-                       {"servers", servers}},
+  context.PrintResult({{"allocation_id", FormatAllocationId(info.id)}, {"servers", servers}},
                       FormatColumns(rows));
 }
 
@@ -80,8 +80,8 @@ absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context
   }
   CAPSULE_ASSIGN_OR_RETURN(const Allocation allocation,
                            client->CreateAllocation(spec, arguments.allocation.call));
-  CAPSULE_ASSIGN_OR_RETURN(const LoadBalancer balancer, LoadBalancer::Open(allocation));
-  PrintServers(balancer, context);
+  CAPSULE_RETURN_IF_ERROR(LoadBalancer::Open(allocation).status());
+  PrintServers(allocation.GetInfo(), context);
   return absl::OkStatus();
 }
 
@@ -185,10 +185,15 @@ void AddBalancerCommands(CLI::App& app, Context& context) {
     if (change) command.add_option("SERVER", arguments->server, "IPv4:port")->required();
     SetAllocationAction(command, context, arguments->allocation,
                         [=, &context](Client& client, const AllocationInfo& info) -> absl::Status {
-                          CAPSULE_ASSIGN_OR_RETURN(const LoadBalancer balancer,
-                                                   LoadBalancer::Open(client.OpenAllocation(info)));
-                          if (change) CAPSULE_RETURN_IF_ERROR(change(balancer, arguments->server));
-                          PrintServers(balancer, context);
+                          const Allocation allocation = client.OpenAllocation(info);
+                          if (change) {
+                            CAPSULE_ASSIGN_OR_RETURN(const LoadBalancer balancer,
+                                                     LoadBalancer::Open(allocation));
+                            CAPSULE_RETURN_IF_ERROR(change(balancer, arguments->server));
+                          } else if (!services::AreLoadBalancerTables(info.spec.tables)) {
+                            return services::MakeWrongTablesError(allocation, "LoadBalancer");
+                          }
+                          PrintServers(allocation.GetInfo(), context);
                           return absl::OkStatus();
                         });
   };

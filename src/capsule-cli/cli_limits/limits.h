@@ -60,6 +60,9 @@ inline constexpr std::chrono::seconds kUnknownPinTimeout{3};
 // does an open flow whose server is unusable. Below kUnknownPinTimeout, so that no datagram is
 // dropped.
 inline constexpr std::chrono::milliseconds kOverriddenPinTimeout{2500};
+// After a longer pause or partition of a proxy, another may have moved its flows off a server that
+// has since recovered.
+inline constexpr std::chrono::seconds kMaxUnobservedTime{1};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};

@@ -64,6 +64,7 @@ Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<C
       periodic_timer_(context) {}
 
 void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
+  CheckForPause(Clock::now());
   Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
@@ -115,6 +116,11 @@ bool Proxy::FinishLookup(Lookup lookup) {
 bool Proxy::MustWait(Lookup& lookup) {
   const Allocation& allocation = balancer_.GetAllocation();
   ReadPool();
+  const Flow* const flow = flows_.FindFlow(lookup.client);
+  if (flow != nullptr && usable_servers_.contains(flow->server.peer) &&
+      usable_servers_.at(flow->server.peer).backend == lookup.backend) {
+    return false;
+  }
   // The switch may have named a server that this proxy has yet to learn of, even by a known index.
   if (lookup.backend &&
       (lookup.pool_word >= services::GetPoolGeneration(metadata_version_ + 1) ||
@@ -124,7 +130,6 @@ bool Proxy::MustWait(Lookup& lookup) {
   }
   const bool is_confirmed = lookup.backend || allocation.ConfirmRecord(lookup.start_time);
   ReadPool();
-  const Flow* const flow = flows_.FindFlow(lookup.client);
   const uint64_t flow_id = GetFlowId(lookup.client);
   const bool has_timed_out =
       !lookup.was_throttled &&
@@ -135,8 +140,12 @@ bool Proxy::MustWait(Lookup& lookup) {
     return !is_confirmed ||
            balancer_.FindBypassBackend(flow_id) != usable_servers_.at(flow->server.peer).backend;
   }
-  if (!lookup.backend && is_confirmed)
-    lookup.bypass_backend = PredictBackend(lookup, has_timed_out);
+  if (!lookup.backend && is_confirmed) {
+    lookup.bypass_backend = balancer_.FindBypassBackend(flow_id);
+    if (!lookup.bypass_backend && has_timed_out) {
+      lookup.bypass_backend = balancer_.PredictBackend(flow_id, /*ignores_overrides=*/true);
+    }
+  }
   const std::optional<uint32_t> backend = lookup.backend ? lookup.backend : lookup.bypass_backend;
   if (!backend) {
     const bool may_follow_hash =
@@ -149,22 +158,6 @@ bool Proxy::MustWait(Lookup& lookup) {
   const bool follows_pool = !is_in_pool && services::GetHashedBackend(*slots_, flow_id) ==
                                                services::GetHashedBackend(pool_slots_, flow_id);
   return !follows_pool && !override_marker_.RequestOverride(Clock::now());
-}
-
-std::optional<uint32_t> Proxy::PredictBackend(const Lookup& lookup, bool has_timed_out) const {
-  const uint64_t flow_id = GetFlowId(lookup.client);
-  if (const auto backend = balancer_.FindBypassBackend(flow_id)) return backend;
-  const auto backend = balancer_.PredictBackend(flow_id, /*ignores_overrides=*/true);
-  if (has_timed_out) return backend;
-  // While a server is down, that accounts for the override mark. Other proxies move its flows by
-  // the same hash as this one, and move no flow of a server that has not failed.
-  // The flow of an unusable backend can be hashed to any other.
-  const bool is_usable = std::ranges::any_of(
-      usable_servers_, [&](const auto& entry) { return entry.second.backend == backend; });
-  const bool has_recovered = std::ranges::any_of(usable_servers_, [&](const auto& entry) {
-    return (!is_usable || entry.second.backend == backend) && entry.second.has_recovered;
-  });
-  return failed_servers_.empty() || has_recovered ? std::nullopt : backend;
 }
 
 Flow* Proxy::AddFlow(const Lookup& lookup) {
@@ -187,6 +180,9 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
   flow->pin_epoch =
       usable_servers_.at(flow->server.peer).backend == lookup.backend ? lookup.epoch : 0;
   flow->pinned_datagram_time = lookup.start_time;
+  if (!lookup.backend && unpinned_clients_.size() < kMaxFlowCount) {
+    unpinned_clients_.push_back(lookup.client);
+  }
   return flow;
 }
 
@@ -206,10 +202,13 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
     return;
   }
   // Another proxy may have moved the flow. Only its next datagram shows which proxy has it now.
-  if (flow.pin_epoch != balancer_.GetAllocation().GetEpoch() && !HasStableServer(flow)) return;
+  if (flow.pin_epoch != 0 && flow.pin_epoch != balancer_.GetAllocation().GetEpoch() &&
+      !HasStableServer(flow)) {
+    return;
+  }
   const auto server = usable_servers_.find(flow.server.peer);
   if (server == usable_servers_.end() || renewals_.size() >= kMaxPendingRenewalCount ||
-      !balancer_.IsSwitchReady()) {
+      now - last_switch_ready_time_ > kMaxUnobservedTime || !balancer_.IsSwitchReady()) {
     return;
   }
   const uint64_t flow_id = GetFlowId(flow.client);
@@ -233,15 +232,55 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
     renewal_resume_time_ = Clock::now() + kLookupTimeout / 2;
   }
   Flow* const flow = flows_.FindFlow(renewal.client);
-  if (!completion.IsOk() || flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
+  if (flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
+  if (flow->pin_epoch == 0 &&
+      (completion.outcome == Outcome::kTimeout || completion.outcome == Outcome::kUnavailable)) {
+    unpinned_clients_.push_back(renewal.client);
+  }
+  if (!completion.IsOk()) return;
   const auto server = usable_servers_.find(flow->server.peer);
-  const bool is_new = !completion.results.empty() &&
-                      completion.results.back() == static_cast<Word>(services::PinState::kNew);
+  const size_t state_index = completion.results.size() == services::kLookupResultCount ? 2 : 1;
+  const bool is_new =
+      completion.results.size() > state_index &&
+      completion.results[state_index] == static_cast<Word>(services::PinState::kNew);
   if ((std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) &&
       server != usable_servers_.end()) {
     RecordNewPin(renewal.client, server->second.backend);
   }
   flow->pinned_datagram_time = renewal.last_datagram_time;
+}
+
+void Proxy::PinUnpinnedFlows(TimePoint now) {
+  while (!unpinned_clients_.empty() && renewals_.size() < kMaxPendingRenewalCount &&
+         now >= renewal_resume_time_ && balancer_.IsSwitchReady()) {
+    Flow* const flow = flows_.FindFlow(unpinned_clients_.back());
+    unpinned_clients_.pop_back();
+    if (flow == nullptr || flow->pin_epoch != 0 ||
+        now >= flow->last_datagram_time + options_.flows.idle_timeout) {
+      continue;
+    }
+    flow->next_renewal_time = {};
+    RenewPin(*flow, now);
+  }
+}
+
+void Proxy::CheckForPause(TimePoint now) {
+  if (now - std::exchange(last_run_time_, now) > kMaxUnobservedTime) InvalidateLookups(now);
+}
+
+void Proxy::CheckForPartition(TimePoint now) {
+  const uint32_t epoch = balancer_.GetAllocation().GetEpoch();
+  const TimePoint ready_time = std::exchange(last_switch_ready_time_, now);
+  // A new epoch shows that the fault was the switch's, and its pins must be restored.
+  if (std::exchange(last_ready_epoch_, epoch) == epoch && now - ready_time > kMaxUnobservedTime) {
+    InvalidateLookups(ready_time);
+  }
+}
+
+void Proxy::InvalidateLookups(TimePoint time) {
+  for (auto& [address, server] : usable_servers_) {
+    server.usable_since = std::max(server.usable_since, time);
+  }
 }
 
 void Proxy::RecordNewPin(const Path& client, uint32_t backend) {
@@ -307,14 +346,16 @@ void Proxy::ScheduleChannelPoll() {
 
 void Proxy::RunPeriodicTasks() {
   const TimePoint now = Clock::now();
+  CheckForPause(now);
   if (const Allocation& allocation = balancer_.GetAllocation(); allocation.IsLost()) {
     const std::optional<Notice> notice = allocation.GetNotice();
     options_.log("the switch lost its pins; open flows keep their server");
     if (notice) allocation.AdoptEpoch(notice->epoch);
   }
   // Restores the pool of a new epoch before the first new flow needs it.
-  if (balancer_.IsSwitchReady()) last_switch_ready_time_ = now;
+  if (balancer_.IsSwitchReady()) CheckForPartition(now);
   ReadPool();
+  PinUnpinnedFlows(now);
   // A lookup that may time out then finds the record confirmed.
   for (const auto& [tag, lookup] : lookups_) {
     if (now >= lookup.start_time + kLookupTimeout / 2) {
@@ -358,6 +399,8 @@ void Proxy::ReadPool() {
   const uint64_t revision = balancer_.GetAllocation().GetRevision();
   if (std::exchange(revision_, revision) == revision) return;
   const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
+  // The skipped versions may have removed a server and added it again.
+  if (spec.metadata_version > metadata_version_ + 1) InvalidateLookups(Clock::now());
   metadata_version_ = spec.metadata_version;
   std::vector<Backend> backends = balancer_.ListBackends();
   if (const auto pool = services::ParseStoredPool(spec.metadata)) {
@@ -383,20 +426,13 @@ void Proxy::SelectUsableServers() {
     return backend.weight > 0 && health_.IsUp(backend.address);
   });
   const auto earlier_servers = std::exchange(usable_servers_, {});
-  const auto earlier_failed_servers = std::exchange(failed_servers_, {});
   std::array<uint32_t, kMaxEndpoints> weights{};
   for (const Backend& backend : backends_) {
-    if (!ignores_health && !health_.IsUp(backend.address)) {
-      failed_servers_.insert(backend.address);
-      continue;
-    }
+    if (!ignores_health && !health_.IsUp(backend.address)) continue;
     const auto earlier = earlier_servers.find(backend.address);
-    Server server = earlier != earlier_servers.end()
-                        ? earlier->second
-                        : Server{.usable_since = Clock::now(),
-                                 .has_recovered = earlier_failed_servers.contains(backend.address)};
-    server.backend = backend.index;
-    usable_servers_[backend.address] = server;
+    usable_servers_[backend.address] = {backend.index, earlier != earlier_servers.end()
+                                                           ? earlier->second.usable_since
+                                                           : Clock::now()};
     weights[backend.index] = backend.weight;
   }
   slots_.reset();

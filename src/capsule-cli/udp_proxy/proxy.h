@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
@@ -58,9 +57,8 @@ class Proxy {
   };
   struct Server {
     uint32_t backend = 0;
+    // Before this time it may have been down or removed.
     TimePoint usable_since;
-    // It was down earlier, so flows that hash to it may be pinned to other servers.
-    bool has_recovered = false;
   };
 
   Proxy(asio::io_context& context, services::LoadBalancer balancer,
@@ -75,8 +73,6 @@ class Proxy {
   // Whether AddFlow would have to guess the flow's pin, or override it without the knowledge of
   // other proxies. Sets `lookup.bypass_backend`, for an AddFlow that follows at once.
   bool MustWait(Lookup& lookup);
-  // The switch's choice for an unanswered `lookup`, or nothing if the flow should wait for it.
-  std::optional<uint32_t> PredictBackend(const Lookup& lookup, bool has_timed_out) const;
   // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.
@@ -84,6 +80,12 @@ class Proxy {
   // Makes the switch's pin follow the server and the idle timeout of `flow`, if that is due.
   void RenewPin(Flow& flow, TimePoint now);
   void FinishRenewal(const Renewal& renewal, const Completion& completion);
+  void PinUnpinnedFlows(TimePoint now);
+  // After a pause or a partition of this proxy, a server may have been unusable without its notice.
+  void CheckForPause(TimePoint now);
+  void CheckForPartition(TimePoint now);
+  // Makes HasStableServer false for the flows whose lookup precedes `time`.
+  void InvalidateLookups(TimePoint time);
   // Whether the server of `flow` has been usable ever since the flow's lookup. If not, another
   // proxy may have moved the flow.
   bool HasStableServer(const Flow& flow) const;
@@ -112,7 +114,9 @@ class Proxy {
   TimePoint next_check_time_;
   OverrideMarker override_marker_{balancer_.GetAllocation()};
   TimePoint next_report_time_;
+  TimePoint last_run_time_ = Clock::now();
   TimePoint last_switch_ready_time_ = Clock::now();
+  uint32_t last_ready_epoch_ = 0;
 
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
@@ -121,7 +125,6 @@ class Proxy {
   // As in the switch, regardless of health.
   services::PoolSlots pool_slots_{};
   absl::flat_hash_map<Address, Server> usable_servers_;
-  absl::flat_hash_set<Address> failed_servers_;
   // Of the usable servers. Absent if none has a weight.
   std::optional<services::PoolSlots> slots_;
 
@@ -132,6 +135,8 @@ class Proxy {
   size_t queued_bytes_ = 0;
   // By tag.
   absl::flat_hash_map<uint64_t, Renewal> renewals_;
+  // The flows that were opened without the switch.
+  std::vector<Path> unpinned_clients_;
   // Until then pins are renewed only when they must be, because the switch has throttled one.
   TimePoint throttling_end_time_;
   // Until then lookups have the tenant's packet rate to themselves.

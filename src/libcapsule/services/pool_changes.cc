@@ -123,7 +123,11 @@ absl::Status LoadBalancer::RemoveBackend(Address address) const {
 }
 
 std::vector<Backend> LoadBalancer::ListBackends() const {
-  const Backends backends(allocation_.GetInfo().spec);
+  return ListStoredBackends(allocation_.GetInfo().spec);
+}
+
+std::vector<Backend> ListStoredBackends(const AllocationSpec& spec) {
+  const Backends backends(spec);
   std::vector<Backend> list;
   for (uint32_t index = 0; index < backends.endpoints.size(); ++index) {
     const absl::StatusOr<Address> address = Address::Parse(backends.endpoints[index]);

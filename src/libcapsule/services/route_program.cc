@@ -156,11 +156,12 @@ const Program& GetPinProgram() {
 }
 
 const Program& GetPinIfAbsentProgram() {
-  static const Program& program = GetRouteProgram({.lifetime_us = "lifetime_us",
-                                                   .arguments = "flow, new_backend, lifetime_us",
-                                                   .results = "flow_copy, backend, state",
-                                                   .prologue = "mov flow_copy, flow",
-                                                   .choose = "add choice, new_backend, 1"});
+  static const Program& program =
+      GetRouteProgram({.lifetime_us = "lifetime_us",
+                       .arguments = "flow, new_backend, lifetime_us",
+                       .results = "flow_copy, backend, state, pool_word",
+                       .prologue = "mov flow_copy, flow",
+                       .choose = "read pool_word, pool[slot]\nadd choice, new_backend, 1"});
   return program;
 }
 

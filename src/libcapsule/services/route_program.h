@@ -23,7 +23,7 @@ const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
 // Replaces the flow's backend. The further arguments are the new backend and the pin's lifetime in
 // microseconds.
 const Program& GetPinProgram();
-// Has the arguments of GetPinProgram, and replies as a backend would. Keeps an existing pin.
+// Has the arguments of GetPinProgram, and the results of GetLookupProgram. Keeps an existing pin.
 const Program& GetPinIfAbsentProgram();
 
 // GetForwardProgram, but a flow without a pin gets `backend`. That does not apply if the switch has

@@ -18,6 +18,9 @@ absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool);
 // Returns nothing unless `metadata` holds a valid pool.
 std::optional<Pool> ParseStoredPool(std::string_view metadata);
 
+// LoadBalancer::ListBackends, without the writes to the switch that LoadBalancer::Open makes.
+std::vector<Backend> ListStoredBackends(const AllocationSpec& spec);
+
 // A proxy pins a flow to another backend than the pool selects only while the metadata ends with
 // this override mark. ParseStoredPool ignores it, also in version 0.2.0, and EncodePool drops it.
 inline constexpr char kOverrideMark = ',';

@@ -1,0 +1,16 @@
+# B351: opening a balancer stops a proxy that reaches no allocator (partly open)
+
+**Found by** the independent reviewer of the connectors. B321's fix caused it.
+
+**Symptom.** A proxy reached no allocator, and another set the override mark. After `balancer show`, the first answered no new flow.
+
+**Cause.** The mark raises `metadata_version`, and `LoadBalancer::Open` writes the pool with that version as its generation. The isolated proxy
+cannot tell that from a change of the servers, and waits.
+
+**Fix.** `balancer show` reads only the record.
+
+**Still open.** The start of another proxy still writes the generation. It cannot skip that: equal slots do not show that no index was reused
+in the versions that it has not seen, and a pool word has no room for that in a form that 0.2.0 orders correctly. Not waiting would bring B321 back.
+
+**Test.** The case `show` of `test_command_does_not_stop_a_proxy_without_allocators` in `tests/faults/test_udp_proxy_agreement.py` fails without
+the fix. The case `serve` is the expected failure.

@@ -1,0 +1,146 @@
+"""Two proxies agree on pinned flows after changes that one of them has not seen."""
+
+import signal
+import time
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    run_in_background,
+    run_shell,
+    wait_until,
+)
+from harness.udp_proxy import PROXY_PORT, UdpServer, create_balancer, create_clients, query_servers
+from test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
+from test_udp_proxy_flows import (
+    SECOND_PORT,
+    check_second_proxy_agrees,
+    isolate_proxy,
+    start_isolatable_proxy,
+    start_servers,
+)
+
+
+@pytest.fixture(autouse=True)
+def use_udp_transport(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+
+
+def start_silence():
+    add_filter_rules(SILENCE_RULE)
+    return run_in_background(lambda: (time.sleep(0.6), clear_filter_rules()))
+
+
+def wait_for_servers(names, address=("127.0.0.1", PROXY_PORT)):
+    wait_until(lambda: set(query_servers(create_clients(30), address, 0.5)) == set(names))
+
+
+@pytest.mark.parametrize("change", ["add", "drain"])
+def test_flows_of_a_failed_server_keep_their_pin_after_a_change_of_the_pool(change):
+    servers = start_servers()
+    balancer = create_balancer(servers[:2] if change == "add" else servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    # The first scans end.
+    time.sleep(5)
+    servers[0].stop()
+    wait_for_servers("B" if change == "add" else "BC")
+    clients = create_clients(100)
+    names = query_servers(clients, timeout_s=10)
+    assert None not in names
+
+    balancer.change_server(change, servers[2])
+    start_silence()
+    check_second_proxy_agrees(clients, names)
+
+
+@pytest.mark.parametrize("event", ["restart", "removal"])
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_returning_proxy_follows_the_flows_that_have_left_a_server(fault, event):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    # The partition does not cover the servers, so health checks would show the restart.
+    proxy = start_isolatable_proxy(balancer, "--idle-timeout", 300, "--health-interval", 300)
+    clients = create_clients(60)
+    assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == set("ABC")
+    if fault == "pause":
+        proxy.send_signal(signal.SIGSTOP)
+        time.sleep(2)
+    else:
+        isolate_proxy(balancer, keeps_switch=event == "removal")
+
+    servers[0].stop() if event == "restart" else balancer.change_server("remove", servers[0])
+    wait_for_servers("BC")
+    names = query_servers(clients, timeout_s=10)
+    assert set(names) == set("BC")
+    servers[0].start() if event == "restart" else balancer.change_server("add", servers[0])
+    wait_for_servers("ABC")
+    proxy.send_signal(signal.SIGCONT)
+    run_shell("nft flush ruleset")
+    # The proxy reconnects to the allocator.
+    time.sleep(8)
+
+    check_second_proxy_agrees(clients, names)
+
+
+def test_outdated_proxy_does_not_move_an_open_flow_to_a_removed_server():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    start_isolatable_proxy(balancer, *PROXY_OPTIONS)
+    clients = create_clients(120)
+    names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    clients = [client for client, name in zip(clients, names, strict=True) if name == "B"]
+    isolate_proxy(balancer, keeps_switch=True)
+    balancer.change_server("remove", servers[0])
+    balancer.change_server("add", UdpServer("D", 7004))
+    servers[1].stop()
+    wait_for_servers("CD")
+    assert set(query_servers(clients, timeout_s=10)) == set("CD")
+    # The second proxy sees the failure and the recovery too.
+    time.sleep(1)
+    servers[1].start()
+    time.sleep(2)
+
+    names = query_servers(clients, SECOND_ADDRESS)
+    check_promise("A" not in names, f"{names.count('A')} flows moved to the removed server")
+
+
+def test_flow_that_opened_in_a_silence_is_pinned_when_the_switch_answers():
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    balancer.start_proxy(*PROXY_OPTIONS, "--max-ports", 4096)
+    balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    # The first scans end.
+    time.sleep(5)
+    clients = create_clients(90)
+    silence = start_silence()
+    names = query_servers(clients, timeout_s=10)
+    silence.result()
+    time.sleep(0.8)
+
+    balancer.change_server("add", servers[2])
+    check_second_proxy_agrees(clients, names)
+
+
+@pytest.mark.parametrize("command", ["show", pytest.param("serve", marks=known_bug("B351"))])
+def test_command_does_not_stop_a_proxy_without_allocators(command):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    start_isolatable_proxy(balancer, *PROXY_OPTIONS)
+    isolate_proxy(balancer, keeps_switch=True)
+    servers[0].stop()
+    wait_for_servers("BC")
+    wait_for_servers("BC", SECOND_ADDRESS)
+
+    if command == "show":
+        balancer.change_server("show")
+    else:
+        balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT + 1)
+    names = query_servers(create_clients(30), SECOND_ADDRESS, timeout_s=5)
+    check_promise(None not in names, f"{names.count(None)} of 30 new flows got no answer")
