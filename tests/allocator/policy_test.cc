@@ -128,5 +128,38 @@ TEST(PolicyTest, ASuspensionReachesAnAllocationBetweenCells) {
   EXPECT_EQ(fleet.Increment(allocation, 4), std::nullopt);
 }
 
+proto::CellRequest MakeHomeCellCreate(uint32_t home_generation) {
+  proto::CellRequest request = MakeCreate(100);
+  request.mutable_tenant()->set_quota_words(10'000);
+  request.set_tenant_revision(1);
+  request.set_home_cell(0);
+  request.set_home_generation(home_generation);
+  request.set_may_release_home_cell(true);
+  return request;
+}
+
+TEST(HomeCellTest, AReleasedGenerationGetsNoMemoryAfterAFailoverAndANewSwitch) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 1));
+  ASSERT_TRUE(fleet.Run(MakeHomeCellCreate(0)).has_released_home_cell());
+
+  fleet.RestartReplica(fleet.FindLeader().value_or(0));
+  proto::CellRequest addition = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 1);
+  *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
+  fleet.RunChange(addition);
+  fleet.WaitUntilSwitchesAreUp();
+
+  EXPECT_TRUE(fleet.Run(MakeHomeCellCreate(0)).has_released_home_cell());
+  fleet.RunChange(MakeHomeCellCreate(2));
+}
+
+TEST(HomeCellTest, NoCellIsReleasedWhileAnOldReplicaMayLeadIt) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2, .has_old_replica = true});
+  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 1));
+
+  EXPECT_THAT(fleet.Run(MakeHomeCellCreate(0)),
+              FailsWith(StatusCode::kResourceExhausted, "upgrade and start every allocator"));
+}
+
 }  // namespace
 }  // namespace capsule::allocator

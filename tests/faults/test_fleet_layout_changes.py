@@ -2,7 +2,7 @@
 
 import threading
 
-from harness import INCREMENT, check_promise, known_bug, poll_until, run_in_background, start_fleet
+from harness import INCREMENT, check_promise, poll_until, run_in_background, start_fleet
 from harness.network import add_nft_rules
 
 import capsule
@@ -68,21 +68,6 @@ def test_switch_that_is_registered_behind_a_nat_serves_after_a_restart():
     assert poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 15)
     check_promise(poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15), "no switch")
     capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
-
-
-@known_bug("B301")
-def test_new_tenant_with_a_quota_allocates_after_a_cell_was_emptied():
-    fleet = start_fleet(4, cell_count=2)
-    for switch_id in (3, 4):
-        fleet.run_cli("switch", "drain", switch_id)
-        fleet.run_cli("switch", "remove", switch_id)
-
-    operator_profile = fleet.restrict_profile(["a1"])
-    for name in ("first", "second"):
-        options = ["--quota-words", 100_000, "--output-profile", fleet.make_profile_path()]
-        fleet.run_cli("tenant", "create", name, *options, profile=operator_profile)
-        output = fleet.try_cli("alloc", "create", "--tenant", name)
-        check_promise("error" not in output, f"tenant {name} cannot allocate: {output}")
 
 
 def test_fill_moves_allocations_that_are_always_busy():

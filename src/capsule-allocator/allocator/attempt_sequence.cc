@@ -8,7 +8,7 @@ namespace {
 
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
-// queue.
+// queue. A create that continues in a transferred home cell uses kQueueAttempt there.
 constexpr uint32_t kQueueAttempt = 1;
 constexpr uint32_t kFirstResizeCellAttempt = 2;
 constexpr uint32_t kResizeCellCount = 2;
@@ -31,12 +31,17 @@ AttemptSequence::AttemptSequence(proto::CellRequest request, uint32_t cell_count
     : request_(std::move(request)),
       queue_timeout_ms_(request_.has_create() ? request_.create().queue_timeout_ms()
                                               : request_.resize().queue_timeout_ms()) {
-  if (cell_count == 1 || (!request_.has_create() && !request_.has_resize())) return;
+  if (cell_count == 1 && request_.has_create() && request_.has_home_cell() &&
+      request_.home_cell() != request_.cell()) {
+    route_.set_queue_cell(request_.home_cell());
+  } else if (cell_count == 1 || (!request_.has_create() && !request_.has_resize())) {
+    return;
+  }
   route_.set_first_cell(request_.cell());
   route_.set_cell_count(cell_count);
   route_.set_other_cell_count(request_.has_create() ? cell_count - 1
                                                     : std::min(cell_count - 1, kResizeCellCount));
-  route_.set_has_queue_attempt(queue_timeout_ms_ > 0);
+  route_.set_has_queue_attempt(queue_timeout_ms_ > 0 || route_.has_queue_cell());
   *request_.mutable_route() = route_;
   request_.set_has_fallback(true);
   SetQueueTimeout(request_, 0);
@@ -74,7 +79,8 @@ void AttemptSequence::PrepareNextAttempt() {
   request_.clear_route();
   request_.set_has_fallback(
       !is_queued && (refusal_count_ < route_.other_cell_count() || route_.has_queue_attempt()));
-  if (request_.has_create()) request_.set_cell(cell);
+  if (request_.has_create())
+    request_.set_cell(route_.has_queue_cell() ? route_.queue_cell() : cell);
   if (is_queued) {
     request_.set_attempt(kQueueAttempt);
     request_.clear_destination_cell();

@@ -19,7 +19,8 @@ bool AllowsFallback(int32_t status_code, bool is_create);
 
 class AttemptSequence {
  public:
-  // `request` is the first attempt. A create or resize may use `cell_count` cells.
+  // `request` is the first attempt. A create or resize may use `cell_count` cells. If that is 1, a
+  // create that starts outside its `home_cell` continues only there.
   explicit AttemptSequence(proto::CellRequest request, uint32_t cell_count = 1);
 
   // The attempt to send.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocator/home_cell.h"
 #include "allocator/lifecycle.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
@@ -79,6 +80,13 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
+  if (auto result = RequestNextHomeCell(request, record)) return *std::move(result);
+  const char* confinement = request.has_home_cell() ? FindCellConfinement(record) : nullptr;
+  if (confinement != nullptr && request.home_cell() != context_.options.cell) {
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "only the home cell {} can create the allocation: {}", request.home_cell(),
+                     confinement);
+  }
   if (auto result = RequestWordCount(request, record)) return *std::move(result);
   CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record),
                                      {}, record.spec().tables()));
@@ -87,7 +95,10 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
   record.set_token(context_.GenerateToken());
-  return Place(change, std::move(record));
+  AttemptResult result = Place(change, std::move(record));
+  if (result.is_out_of_memory && confinement != nullptr && state_.switches().size() == 0)
+    result.status = DescribeEmptyHomeCell(context_, state_, request.tenant());
+  return result;
 }
 
 absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
@@ -111,6 +122,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
 bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
   if (!change.request.has_resize() || LeavesCell(change.request)) return false;
   if (!state_.policies().AuthorizeChange(change.request).ok()) return false;
+  if (state_.policies().HasReleasedHomeCell(change.request)) return false;
   const auto current = FindAllocation(state_, change.request, change.identity.allocation_id);
   if (!current.ok() || !IsOwned(**current) || IsBusy(**current) || !(*current)->has_primary())
     return false;
@@ -127,6 +139,7 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
 }
 
 AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
+  if (auto result = RequestNextHomeCell(change.request, record)) return *std::move(result);
   if (auto result = RequestWordCount(change.request, record)) return *std::move(result);
   absl::StatusOr<Tables> checked = CheckResize(change.request, record);
   if (absl::IsResourceExhausted(checked.status()) && IsOutsideHomeCell(change.request, record))
@@ -291,7 +304,8 @@ AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record rec
                                          const Tables& tables) {
   const Request& request = change.request;
   const bool moves_home = request.has_move() && request.has_home_cell() &&
-                          request.home_cell() == request.destination_cell();
+                          request.home_cell() == request.destination_cell() &&
+                          !IsInRackGroup(record.spec());
   const char* refusal_reason = moves_home ? nullptr : FindCellConfinement(record);
   if (refusal_reason == nullptr && HasMoreRows(record.spec().tables(), tables)) {
     refusal_reason = "the same request shrinks a table; shrink it first";

@@ -49,6 +49,8 @@ struct AttemptResult {
   std::optional<TimePoint> retry_time;
   // Attempt again with the counts that this response asks the front end for.
   std::optional<proto::CellResponse> word_count_request;
+  // The answer, which is not stored. See home_cell.h.
+  std::optional<proto::CellResponse> home_cell_release;
 };
 
 // Such a request waits in the admission queue, for its own timeout.
@@ -95,6 +97,10 @@ class ChangeHandler {
   // since they were counted.
   std::optional<AttemptResult> RequestWordCount(const proto::CellRequest& request,
                                                 const Record& record) const;
+  // For a create or resize. Absent unless `record` needs the home cell, and this cell has released
+  // that role.
+  std::optional<AttemptResult> RequestNextHomeCell(const proto::CellRequest& request,
+                                                   const Record& record);
   // The tenant has a quota that another cell enforces.
   bool IsOutsideHomeCell(const proto::CellRequest& request, const Record& record) const;
   AttemptResult MoveHome(PendingChange& change);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator/change_handler.h"
+#include "allocator/home_cell.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -76,6 +77,14 @@ std::optional<AttemptResult> ChangeHandler::RequestWordCount(const Request& requ
   response.mutable_word_count_position()->set_sequence(export_sequence);
   response.set_needs_exact_word_count(has_upper_bound);
   return result;
+}
+
+std::optional<AttemptResult> ChangeHandler::RequestNextHomeCell(const Request& request,
+                                                                const Record& record) {
+  if (FindCellConfinement(record) == nullptr) return std::nullopt;
+  AttemptResult result;
+  result.home_cell_release = CheckHomeCell(context_, state_, request);
+  return result.home_cell_release ? std::optional(std::move(result)) : std::nullopt;
 }
 
 bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& record) const {

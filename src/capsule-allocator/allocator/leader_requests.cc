@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/home_cell.h"
 #include "allocator/leader.h"
 #include "allocator/queries.h"
 #include "allocator_limits/limits.h"
@@ -61,7 +62,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return MakeResponse(
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
-  if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
+  if (request.has_list()) {
+    if (auto release = CheckHomeCell(context_, state_, request)) return release;
+    return ListAllocations(state_, request, ledger_.head().sequence());
+  }
   if (request.authorizes_memory_command()) {
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);

@@ -52,6 +52,20 @@ void PolicyTable::Erase(uint32_t tenant_id) {
   ledger_.Append(std::move(mutation));
 }
 
+void PolicyTable::ReleaseHomeCell(const proto::CellRequest& request) {
+  Observe(request);
+  Entry& entry = entries_.at(request.tenant().id());
+  entry.policy.set_min_home_generation(request.home_generation() + 1);
+  entry.stored_revision = 0;
+  Store(request.tenant().id());
+}
+
+bool PolicyTable::HasReleasedHomeCell(const proto::CellRequest& request) const {
+  const auto entry = entries_.find(request.tenant().id());
+  return entry != entries_.end() &&
+         request.home_generation() < entry->second.policy.min_home_generation();
+}
+
 const proto::TenantPolicy* PolicyTable::FindNewerPolicy(uint32_t tenant_id,
                                                         uint64_t revision) const {
   const auto entry = entries_.find(tenant_id);

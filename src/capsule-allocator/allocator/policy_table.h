@@ -25,6 +25,10 @@ class PolicyTable {
   // For a deleted tenant.
   void Erase(uint32_t tenant_id);
 
+  // For the tenant and home generation of `request`. See home_cell.h.
+  void ReleaseHomeCell(const proto::CellRequest& request);
+  bool HasReleasedHomeCell(const proto::CellRequest& request) const;
+
   // Whether a switch of this cell may serve `record`, and there is a newer policy than its own.
   bool IsOutdated(const Record& record) const;
   void ApplyNewest(Record& record) const;

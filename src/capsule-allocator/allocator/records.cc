@@ -53,11 +53,14 @@ bool HasFleetWideQuota(const proto::Tenant& tenant) {
   return tenant.quota_words() > 0 && !tenant.is_quota_per_cell();
 }
 
+bool IsInRackGroup(const proto::AllocationSpec& spec) {
+  return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
+}
+
 const char* FindCellConfinement(const Record& record) {
+  if (IsInRackGroup(record.spec())) return "it is in a rack group, which one cell enforces";
   if (HasFleetWideQuota(record.tenant())) return "its tenant has a quota, which one cell enforces";
-  const proto::RackConstraints& racks = record.spec().racks();
-  if (racks.affinity_group().empty() && racks.anti_affinity_group().empty()) return nullptr;
-  return "it is in a rack group, which one cell enforces";
+  return nullptr;
 }
 
 bool AwaitsPlacement(const Record& record) {

@@ -14,11 +14,6 @@ namespace {
 // Each is one offer to every other cell.
 enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor, kOfferDespiteQuota };
 
-bool IsInRackGroup(const Record& record) {
-  const proto::RackConstraints& racks = record.spec().racks();
-  return !racks.affinity_group().empty() || !racks.anti_affinity_group().empty();
-}
-
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
@@ -304,7 +299,7 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
     eviction = placement::PlanEviction(state_.memory(), demand, true);
   }
   if (!eviction) {
-    if (IsInRackGroup(record)) return MoveGroupMembers(record);
+    if (IsInRackGroup(record.spec())) return MoveGroupMembers(record);
     if (round > Round::kOfferDespiteQuota || !HasFleetWideQuota(record.tenant())) return false;
     skip_to_round(Round::kOfferDespiteQuota);
     StartExport(record, true, search);
@@ -370,7 +365,7 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   if (!record.spec().racks().affinity_group().empty())
     reason += "; it must share the rack of its affinity group";
   if (context_.options.cell_count > 1) {
-    reason += IsInRackGroup(record)
+    reason += IsInRackGroup(record.spec())
                   ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
                   : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
   }

@@ -202,8 +202,9 @@ void Scheduler::Attempt(const std::string& key) {
   if (result.word_count_request && entry.is_queued) {
     requests_.RespondToCopies(key, *result.word_count_request);
     UnblockAllocation(id, key);
-  } else if (result.word_count_request) {
-    requests_.Abandon(key, *result.word_count_request);
+  } else if (const auto& response =
+                 result.word_count_request ? result.word_count_request : result.home_cell_release) {
+    requests_.Abandon(key, *response);
     Remove(key, absl::OkStatus());
   } else if (result.blocker_id) {
     AddWaiter(key, entry, *result.blocker_id);

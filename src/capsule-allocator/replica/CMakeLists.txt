@@ -6,7 +6,7 @@ capsule_add_library(capsule_cell_host
 
 capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc control_server.cc
-          cell_changes.cc credentials.cc default_tenant.cc
+          cell_changes.cc credentials.cc default_tenant.cc home_cell_transfer.cc
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
           fleet_observer.cc switch_directory.cc tenant_change_log.cc tenant_directory.cc

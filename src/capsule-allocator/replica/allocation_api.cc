@@ -8,6 +8,7 @@
 #include "replica/call_slots.h"
 #include "replica/cell_changes.h"
 #include "replica/default_tenant.h"
+#include "replica/home_cell_transfer.h"
 
 namespace capsule::replica {
 namespace {
@@ -54,11 +55,6 @@ bool NamesDefaultTenant(const Caller& caller, const std::string& tenant_name) {
   return caller.is_operator && (tenant_name.empty() || tenant_name == kDefaultTenantName);
 }
 
-// One cell enforces a group, so its allocations stay in the tenant's home cell.
-bool HasGroup(const proto::AllocationSpec& spec) {
-  return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
-}
-
 }  // namespace
 
 Task<absl::Status> AllocationApi::SelectTenant(Caller& caller, std::string tenant_name) {
@@ -97,7 +93,7 @@ absl::StatusOr<proto::CellRequest> AllocationApi::MakeAllocationRequest(const Ca
 }
 
 uint32_t AllocationApi::GetHomeCell(const Caller& caller) const {
-  return caller.tenant->home_cell() % router_.cell_count();
+  return GetCurrentHomeCell(*caller.tenant) % router_.cell_count();
 }
 
 bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
@@ -109,6 +105,8 @@ Task<absl::Status> AllocationApi::AddQuotaFields(const Caller& caller,
                                                  proto::CellRequest& request) {
   if (router_.cell_count() == 1 || !caller.tenant) co_return absl::OkStatus();
   request.set_home_cell(GetHomeCell(caller));
+  request.set_home_generation(caller.tenant->home_generation());
+  request.set_may_release_home_cell(!caller.has_transferred_home_cell);
   if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return absl::OkStatus();
   // The tenant cannot grow in those cells. If a drain adds to them, the home cell asks for a new
   // count.
@@ -131,10 +129,26 @@ ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
 
 ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAllocationRequest request,
                                                              Caller caller) {
-  const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
+  return SendWithCurrentHomeCell(
+      router_, tenants_, std::move(caller),
+      std::bind_front(&AllocationApi::TryCreate, this, std::move(request)));
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::TryCreate(proto::CreateAllocationRequest request,
+                                                         Caller caller) {
+  const bool is_in_rack_group = allocator::IsInRackGroup(request.spec());
+  const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || is_in_rack_group;
   proto::CellRequest first = MakeCellRequest(caller);
-  first.set_cell(GetHomeCell(caller));
+  first.set_cell(caller.tenant->home_cell() % router_.cell_count());
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
+  if (is_in_rack_group && first.home_cell() != first.cell()) {
+    // The first cell stores the route for good, so a release by the home cell must precede that.
+    proto::CellRequest probe = first;
+    probe.set_cell(first.home_cell());
+    probe.mutable_list()->set_after_id(UINT64_MAX);
+    const auto response = co_await router_.Call(probe, caller.deadline);
+    CAPSULE_CO_RETURN_IF_ERROR(response.status());
+  }
   *first.mutable_create() = std::move(request);
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
                                 is_confined_to_home_cell ? 1 : router_.cell_count());
@@ -143,6 +157,14 @@ ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAlloca
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
                                                       proto::ResizeAllocationRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
+  auto resize =
+      SendWithCurrentHomeCell(router_, tenants_, std::move(caller),
+                              std::bind_front(&AllocationApi::TryResize, this, std::move(request)));
+  co_return co_await std::move(resize);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::TryResize(proto::ResizeAllocationRequest request,
+                                                         Caller caller) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
   *first.mutable_resize() = request;
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));

@@ -81,6 +81,9 @@ class AllocationApi {
 
   ResultTask<proto::ChangeResult> CreateInCells(proto::CreateAllocationRequest request,
                                                 Caller caller);
+  // These two use the home cell in `caller.tenant`.
+  ResultTask<proto::ChangeResult> TryCreate(proto::CreateAllocationRequest request, Caller caller);
+  ResultTask<proto::ChangeResult> TryResize(proto::ResizeAllocationRequest request, Caller caller);
 
   CellRouter& router_;
   TenantDirectory& tenants_;

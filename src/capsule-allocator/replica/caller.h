@@ -15,7 +15,13 @@ struct Caller {
   int64_t request_time_ms = 0;
   // The credential has been rotated. Such a caller may only watch by token.
   bool is_revoked = false;
+  // The call has followed one transfer of the tenant's home cell, and starts no other.
+  bool has_transferred_home_cell = false;
 };
+
+inline uint32_t GetCurrentHomeCell(const proto::TenantRecord& record) {
+  return record.home_generation() == 0 ? record.home_cell() : record.transferred_home_cell();
+}
 
 // For the calls that a replica makes to its own control API.
 inline Caller MakeOperatorCaller() {

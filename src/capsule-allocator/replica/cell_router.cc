@@ -15,7 +15,7 @@ constexpr char kRefusalPayloadUrl[] = "capsule/stored-refusal";
 
 absl::Status MakeStatus(const proto::CellRequest& request, const proto::CellResponse& response) {
   if (request.has_create() || request.has_resize() || request.has_move() || request.has_update() ||
-      request.has_remove() || request.has_change_switch()) {
+      request.has_remove() || request.has_change_switch() || response.has_released_home_cell()) {
     return MakeStoredRefusal(response);
   }
   return {static_cast<absl::StatusCode>(response.status_code()), response.status_message()};

@@ -105,6 +105,11 @@ class TenantDirectory {
   // Call it before acknowledging a create. NOT_FOUND if the tenant's deletion did not count it.
   Task<absl::Status> AbortDeletion(const proto::Allocation& allocation, TimePoint deadline);
 
+  // Call it once the home cell in `released` has released the tenant. Makes `cell` the next one,
+  // unless another call has chosen that or the tenant is gone. Returns the stored record.
+  ResultTask<proto::TenantRecord> TransferHomeCell(TenantRecordPointer released, uint32_t cell,
+                                                   TimePoint deadline);
+
   // The lease of the cache also covers the number of cells, which a starting replica may raise.
   // Returns once every replica knows the store's number.
   Task<void> AnnounceCellCount();
