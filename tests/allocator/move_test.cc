@@ -1,6 +1,7 @@
 // Moves, within a cell and between cells, with a fault at every step.
 #include <tuple>
 
+#include "allocator/attempt_sequence.h"
 #include "allocator/fleet_fixture.h"
 #include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
@@ -372,6 +373,38 @@ TEST(MoveTest, AMoveWhoseDestinationFailsBeforeTheAnswerIsAborted) {
       [&] { return fleet.watched_allocations.at(allocation.id()).switch_id() == 2; }));
   fleet.RestartSwitch(2);
   EXPECT_THAT(fleet.Wait(move), FailsWith(StatusCode::kAborted, "lost its contents"));
+}
+
+// Returns the switch of a create that needs a whole cell, while a move holds cells 0 and 1. The
+// move fails, unless `resumes_move` lets it continue after 1 s.
+SwitchId CreateDuringBlockedMove(uint32_t cell_count, bool resumes_move, Duration max_duration) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = cell_count});
+  proto::CellRequest move = MakeMove(fleet.Create(40'000, kStageCount), 2);
+  move.set_destination_cell(1);
+  const TimePoint resume_time = resumes_move ? fleet.now() + seconds(1) : TimePoint::max();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !message.has_transfer() || fleet.now() >= resume_time;
+  };
+  const auto move_call = fleet.Submit(move);
+  fleet.RunFor(milliseconds(200));
+
+  const TimePoint deadline = fleet.now() + max_duration;
+  AttemptSequence attempts(MakeCreate(40'000, kStageCount), cell_count);
+  std::optional<proto::CellResponse> result;
+  while (!result) result = attempts.HandleResponse(fleet.Run(attempts.request()));
+
+  EXPECT_LT(fleet.now(), deadline);
+  EXPECT_EQ(GetStatus(fleet.Wait(move_call)).ok(), resumes_move);
+  return result->change().allocation().switch_id();
+}
+
+TEST(BlockedMoveTest, ACreateTakesAThirdCellWithoutWaiting) {
+  EXPECT_EQ(CreateDuringBlockedMove(3, false, milliseconds(500)), 3);
+}
+
+TEST(BlockedMoveTest, ACreateTakesWhicheverCellTheMoveVacates) {
+  EXPECT_EQ(CreateDuringBlockedMove(2, true, seconds(7)), 1);
+  EXPECT_EQ(CreateDuringBlockedMove(2, false, seconds(7)), 2);
 }
 
 }  // namespace

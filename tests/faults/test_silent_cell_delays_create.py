@@ -2,10 +2,9 @@
 
 import time
 
-from harness import check_promise, known_bug, make_spec, start_fleet
+from harness import check_promise, make_spec, start_fleet
 
 
-@known_bug("B338", is_deterministic=False)
 def test_create_is_not_delayed_by_a_blocked_move_to_another_cell():
     fleet = start_fleet(3, cell_count=3)
     api = fleet.connect_api()

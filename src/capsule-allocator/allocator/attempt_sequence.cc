@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kQueueAttempt = 1;
 constexpr uint32_t kFirstResizeCellAttempt = 2;
 constexpr uint32_t kResizeCellCount = 2;
+// The second round of a create. A cancellation covers this number for the sake of growths.
+constexpr uint32_t kSecondRoundAttempt = kFirstResizeCellAttempt;
 
 void SetQueueTimeout(proto::CellRequest& request, uint32_t timeout_ms) {
   if (request.has_create()) request.mutable_create()->set_queue_timeout_ms(timeout_ms);
@@ -52,6 +54,7 @@ std::optional<proto::CellResponse> AttemptSequence::HandleResponse(proto::CellRe
       request_.attempt() == kQueueAttempt) {
     return response;
   }
+  needs_second_round_ |= response.has_skipped_move_wait();
   if (refusal_count_ == 0) {
     if (!response.has_fallback()) return response;
     if (response.has_route()) {
@@ -65,20 +68,24 @@ std::optional<proto::CellResponse> AttemptSequence::HandleResponse(proto::CellRe
     }
     first_refusal_ = std::move(response);
   }
-  if (++refusal_count_ > route_.other_cell_count() && !route_.has_queue_attempt()) {
+  if (++refusal_count_ >= CountUnqueuedAttempts() && !route_.has_queue_attempt()) {
     return first_refusal_;
   }
   PrepareNextAttempt();
   return std::nullopt;
 }
 
+uint32_t AttemptSequence::CountUnqueuedAttempts() const {
+  return (1 + route_.other_cell_count()) * (needs_second_round_ ? 2 : 1);
+}
+
 void AttemptSequence::PrepareNextAttempt() {
-  const bool is_queued = refusal_count_ > route_.other_cell_count();
+  const bool is_queued = refusal_count_ >= CountUnqueuedAttempts();
   const uint32_t cell =
       (route_.first_cell() + (is_queued ? 0 : refusal_count_)) % route_.cell_count();
   request_.clear_route();
   request_.set_has_fallback(
-      !is_queued && (refusal_count_ < route_.other_cell_count() || route_.has_queue_attempt()));
+      !is_queued && (refusal_count_ + 1 < CountUnqueuedAttempts() || route_.has_queue_attempt()));
   if (request_.has_create())
     request_.set_cell(route_.has_queue_cell() ? route_.queue_cell() : cell);
   if (is_queued) {
@@ -88,6 +95,8 @@ void AttemptSequence::PrepareNextAttempt() {
   } else if (request_.has_resize()) {
     request_.set_attempt(kFirstResizeCellAttempt + refusal_count_ - 1);
     request_.set_destination_cell(cell);
+  } else if (refusal_count_ > route_.other_cell_count()) {
+    request_.set_attempt(kSecondRoundAttempt);
   }
 }
 

@@ -3,6 +3,9 @@
 // A create or growth can take several attempts, each with its own stored result. The cell that
 // refuses the first attempt stores the route of the others with that refusal. Every copy of the
 // request follows the stored route, whatever its own queue timeout, quota or cell count.
+//
+// If a stored refusal of a create has `has_skipped_move_wait`, a second round asks every cell
+// again, because the move frees memory in another cell if it fails.
 #pragma once
 
 #include <absl/status/status.h>
@@ -44,6 +47,7 @@ class AttemptSequence {
   std::optional<proto::CellResponse> HandleResponse(proto::CellResponse response);
 
  private:
+  uint32_t CountUnqueuedAttempts() const;
   void PrepareNextAttempt();
 
   proto::CellRequest request_;
@@ -51,6 +55,7 @@ class AttemptSequence {
   proto::RequestRoute route_;
   proto::CellResponse first_refusal_;
   uint32_t refusal_count_ = 0;
+  bool needs_second_round_ = false;
 };
 
 // A request ID does not say where the request is, so each attempt is cancelled in every cell.

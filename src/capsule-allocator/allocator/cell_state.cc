@@ -178,7 +178,9 @@ size_t CellState::ReleaseBlocks(const Record& record) {
 }
 
 size_t CellState::GrantBlocks(const Record& record) {
-  const bool is_exporting = IsOwned(record) && record.move().has_peer_cell();
+  // An export, or an import that its source cell has cancelled.
+  const bool leaves_cell =
+      record.move().has_peer_cell() && (IsOwned(record) || record.move().cancel_at_destination());
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
@@ -189,7 +191,7 @@ size_t CellState::GrantBlocks(const Record& record) {
     placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
                                  .retired_blocks = {retired.begin(), retired.end()},
                                  .movable = residency == &record.primary() && !IsBusy(record),
-                                 .is_leaving = residency != &target || is_exporting,
+                                 .is_leaving = residency != &target || leaves_cell,
                                  .may_leave_cell = FindCellConfinement(record) == nullptr,
                                  .racks = GetAutomaticMoveRacks(record, residency->rack()),
                                  .packets_per_s = residency == &target ? GetPacketRate(record) : 0};

@@ -22,7 +22,15 @@ constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
 
 // A move holds more memory than the allocation does before or after it.
 bool HoldsTwoCopies(const Record& record) {
-  return record.has_primary() && (record.has_move() || !record.revoked().empty());
+  return record.ownership() == Record::OWNERSHIP_IMPORTING ||
+         (record.has_primary() && (record.has_move() || !record.revoked().empty()));
+}
+
+// Whether `request` tries the other cells before it waits long for a move. It then returns in a
+// second round, which a front end of release 0.2.0 would omit.
+bool SkipsMoveWait(const Context& context, const Request& request) {
+  return request.has_create() && request.has_fallback() && request.attempt() == 0 &&
+         context.options.allows_two_step_resize();
 }
 
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
@@ -337,6 +345,7 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
     return *std::move(wait);
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
+  result.has_skipped_move_wait = change.skips_move_wait;
   return result;
 }
 
@@ -352,10 +361,16 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
                         : FindMemberInTwoRacks(state_, record);
   if (!blocker_id) return std::nullopt;
   AttemptResult result = WaitFor(*blocker_id);
-  // A reservation hides blocks that are free, so it must not cause a refusal however long it lasts.
-  if (memory.reservations().contains(*blocker_id)) return result;
-  if (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)) &&
-      !std::exchange(change.has_waited_for_move, true)) {
+  const bool is_reserved = memory.reservations().contains(*blocker_id);
+  const bool needs_move_wait =
+      is_reserved ||
+      (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)));
+  if (needs_move_wait && SkipsMoveWait(context_, change.request)) {
+    change.skips_move_wait = true;
+  } else if (is_reserved) {
+    // A reservation hides free blocks, so it must not cause a refusal however long it lasts.
+    return result;
+  } else if (needs_move_wait && !std::exchange(change.has_waited_for_move, true)) {
     change.release_deadline = context_.now + kPendingMoveTimeout;
   }
   result.retry_time = std::min(*change.release_deadline, context_.now + kPendingMoveCheckInterval);

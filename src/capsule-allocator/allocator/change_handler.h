@@ -21,6 +21,8 @@ struct PendingChange {
   std::optional<TimePoint> release_deadline = std::nullopt;
   // `release_deadline` has been extended for a move, which happens once.
   bool has_waited_for_move = false;
+  // It has not been extended, because the request tries the other cells first.
+  bool skips_move_wait = false;
   // The home cell has not taken the allocation of a growth. If that is queued, it tries again then.
   std::optional<TimePoint> next_offer_time = std::nullopt;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
@@ -43,6 +45,8 @@ struct AttemptResult {
   absl::Status status;
   // `status` is a refusal that freed memory could turn into a grant.
   bool is_out_of_memory = false;
+  // With `status`. See CellResponse.
+  bool has_skipped_move_wait = false;
   // Attempt again once this allocation is idle.
   std::optional<AllocationId> blocker_id;
   // Or at this time, if that is earlier.

@@ -164,12 +164,16 @@ void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mu
 }
 
 void RequestLog::Fail(const std::string& key, const absl::Status& status) {
-  if (absl::IsUnavailable(status)) {
-    Abandon(key, MakeResponse(status));
+  Fail(key, MakeResponse(status));
+}
+
+void RequestLog::Fail(const std::string& key, proto::CellResponse refusal) {
+  if (refusal.status_code() == static_cast<int32_t>(absl::StatusCode::kUnavailable)) {
+    Abandon(key, refusal);
     return;
   }
   Mutation mutation;
-  Finish(key, MakeResponse(status), mutation);
+  Finish(key, std::move(refusal), mutation);
   ledger_.Append(std::move(mutation));
 }
 

@@ -74,6 +74,7 @@ class RequestLog {
 
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
+  void Fail(const std::string& key, proto::CellResponse refusal);
 
   // Makes `error` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
   // may have run and its result been dropped.

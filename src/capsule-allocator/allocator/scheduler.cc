@@ -212,6 +212,11 @@ void Scheduler::Attempt(const std::string& key) {
     entry.shortage = GetMessage(result.status);
     Enqueue(key, entry);
     UnblockAllocation(id, key);
+  } else if (result.has_skipped_move_wait) {
+    proto::CellResponse refusal = MakeResponse(result.status);
+    refusal.set_has_skipped_move_wait(true);
+    requests_.Fail(key, std::move(refusal));
+    Remove(key, absl::OkStatus());
   } else {
     Remove(key, result.status);
   }
