@@ -14,8 +14,8 @@ the create, because it releases its blocks up to 100 ms after the source cell ha
 **Rejected designs.** Only skipping the wait would bring back B310's refusals. Returning to the first cell alone would miss the memory
 that a failed move frees in its destination cell.
 
-**Test.** `tests/faults/test_silent_cell_delays_create.py` and `BlockedMoveTest.ACreateTakesAThirdCellWithoutWaiting` fail without the
-fix. `BlockedMoveTest.ACreateTakesWhicheverCellTheMoveVacates` covers the second round.
+**Test.** `tests/faults/test_silent_cell_delays_create.py` fails without the fix. `BlockedMoveTest` also covers the second round,
+after a move that succeeds and one that fails.
 
 **Cost.** One additive field, and a second stored refusal in each cell for such a create. While an allocator may run release 0.2.0,
 whose front end knows no second round, the create waits as before. A growth still waits in its own cell first.

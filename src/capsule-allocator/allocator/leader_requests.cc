@@ -42,6 +42,13 @@ bool IsAllowedBeforeConfirmation(const Request& request) {
          request.has_announce_switch() || IsForcedRemoval(request);
 }
 
+// A list with a `home_cell` precedes a create or resize.
+proto::CellResponse AnswerList(const Context& context, CellState& state, const Request& request,
+                               uint64_t sequence) {
+  if (auto release = CheckHomeCell(context, state, request)) return *std::move(release);
+  return ListAllocations(state, request, sequence);
+}
+
 }  // namespace
 
 std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Request request) {
@@ -62,10 +69,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return MakeResponse(
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
-  if (request.has_list()) {
-    if (auto release = CheckHomeCell(context_, state_, request)) return release;
-    return ListAllocations(state_, request, ledger_.head().sequence());
-  }
+  if (request.has_list()) return AnswerList(context_, state_, request, ledger_.head().sequence());
   if (request.authorizes_memory_command()) {
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);
