@@ -314,15 +314,28 @@ TEST_P(CacheTakeoverTest, WritesWaitWhileTheChannelOfTheOriginIsFull) {
   EXPECT_EQ(store_->GetVersion("k"), kWriteCount);
 }
 
-TEST(ValueDigestsTest, ForgottenKeyMayDiffer) {
-  const auto make_key = [](size_t index) { return CacheKey::Encode(std::to_string(index), 2, 0); };
+TEST(ValueDigestsTest, OnlyAnAcknowledgedInvalidationEvictsADigest) {
+  const auto make_key = [](size_t index) { return CacheKey{.hash = index}; };
   ValueDigests digests;
-  for (size_t index = 0; index <= ValueDigests::kMaxDigestCount; ++index) {
-    digests.Insert(make_key(index), "old");
+  for (size_t index = 0; index < ValueDigests::kMaxDigestCount; ++index)
+    ASSERT_TRUE(digests.Insert(make_key(index), "old"));
+  for (const auto& [is_acknowledged, is_refilled] :
+       {std::pair(false, false), std::pair(true, true), std::pair(true, false)}) {
+    CacheKey evicted_key;
+    size_t eviction_index = 0;
+    digests.StartEviction([&](const CacheKey& key, size_t index) {
+      evicted_key = key;
+      eviction_index = index;
+      return true;
+    });
+    if (is_refilled) digests.Insert(evicted_key, "old");
+    digests.FinishEviction(eviction_index, is_acknowledged);
+
+    const bool is_evicted = is_acknowledged && !is_refilled;
+    EXPECT_EQ(digests.MayDiffer(evicted_key, "new"), !is_evicted);
+    EXPECT_FALSE(digests.MayDiffer(evicted_key, "old"));
+    EXPECT_EQ(digests.Insert(make_key(ValueDigests::kMaxDigestCount), "old"), is_evicted);
   }
-  EXPECT_TRUE(digests.MayDiffer(make_key(0), "new"));
-  EXPECT_TRUE(digests.MayDiffer(make_key(ValueDigests::kMaxDigestCount), "new"));
-  EXPECT_FALSE(digests.MayDiffer(make_key(ValueDigests::kMaxDigestCount), "old"));
 }
 
 TEST_P(CacheTakeoverTest, WritesSucceedAfterDeadOriginsHaveTakenEverySlot) {

@@ -3,8 +3,10 @@
 #include <absl/functional/function_ref.h>
 #include <ifaddrs.h>
 #include <netinet/in.h>
+#include <sys/stat.h>
 
 #include <array>
+#include <fstream>
 #include <future>
 #include <numeric>
 #include <random>
@@ -31,6 +33,8 @@ constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotI
 // The updates with which an origin records its takeover at the allocators.
 constexpr uint32_t kTakeoverUpdateCount = 2;
 
+constexpr int kHostTagShift = 48;
+
 bool IsRegistration(Word slot_word) { return (slot_word & kFingerprintMask) != 0; }
 
 bool IsFirstEndpoint(const Allocation& allocation, Address address) {
@@ -49,6 +53,17 @@ bool IsInterfaceIp(uint32_t ip) {
   }
   freeifaddrs(interfaces);
   return is_found;
+}
+
+// A nonzero hash of the network namespace, in which only one socket at a time has an address.
+// Random if that is unknown.
+Word ComputeHostTag() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  struct stat status{};
+  const bool is_known = !boot_id.empty() && stat("/proc/thread-self/ns/net", &status) == 0;
+  return 1 + (is_known ? ComputeDigest(boot_id, status.st_ino)[0] : std::random_device()()) %
+                 UINT16_MAX;
 }
 
 struct UpdateResult {
@@ -78,7 +93,7 @@ UpdateResult RaiseMetadataVersion(const Allocation& allocation, TimePoint deadli
 }
 
 // The switch's record of a takeover is lost with its epoch, and the endpoints need not have
-// changed. An origin without a lease does not resume after two updates; see TrackFirstEndpoint.
+// changed. An origin renews no lease at the allocator after two updates; see TrackFirstEndpoint.
 // Returns false if the handle has no Client.
 absl::StatusOr<bool> RecordTakeoverAtAllocator(const Allocation& allocation,
                                                const std::shared_ptr<OwnVersions>& own_versions) {
@@ -109,7 +124,7 @@ class TakeoverRun {
     result_.local_address = endpoint_address;
     if (const auto address = FindRegisteredAddress(allocation.GetInfo().spec, endpoint_address)) {
       result_.registered_address = *address;
-      packed_address_ = Word{address->ip} << 16 | address->port;
+      packed_address_ = ComputeHostTag() << kHostTagShift | Word{address->ip} << 16 | address->port;
     }
   }
 
@@ -117,8 +132,8 @@ class TakeoverRun {
     CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
     if (predecessor == 0 && result_.epoch == 1) {
       // A clear empties the table too, so the first origin leaves a record for its successors.
-      CAPSULE_RETURN_IF_ERROR(
-          RecordTakeoverAtAllocator(allocation_, result_.own_versions).status());
+      CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
+                               RecordTakeoverAtAllocator(allocation_, result_.own_versions));
       const uint64_t version = allocation_.GetInfo().spec.metadata_version;
       is_first_origin_ =
           result_.own_versions->CountForeignVersions(0, version) < kTakeoverUpdateCount;
@@ -126,9 +141,12 @@ class TakeoverRun {
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      // An origin ignores the updates that it sees under its lease.
       if ((words_[kHolderIndex] & kReleasedBit) == 0) {
         CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
+      } else if (!IsAnyOriginRecorded()) {
+        // A handover needs no allocator, and `is_recorded` covers a failure.
+        has_recorded_takeover_ =
+            RecordTakeoverAtAllocator(allocation_, result_.own_versions).value_or(false);
       }
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
@@ -137,6 +155,8 @@ class TakeoverRun {
     CAPSULE_RETURN_IF_ERROR(PublishGeneration(lacks_slots));
     if (lacks_slots) CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/false));
     result_.lease_start_time = Clock::now();
+    result_.metadata_version = allocation_.GetInfo().spec.metadata_version;
+    result_.is_recorded = IsAnyOriginRecorded();
     CAPSULE_RETURN_IF_ERROR(CheckOwnership());
 
     const uint32_t free_count = kCacheControlWordCount - kFirstSlotIndex - CountRegistrations();
@@ -150,10 +170,16 @@ class TakeoverRun {
   }
 
  private:
-  absl::Status RequireTakeoverRecord() const {
-    CAPSULE_ASSIGN_OR_RETURN(const bool is_recorded,
+  bool IsAnyOriginRecorded() const {
+    return has_recorded_takeover_ || result_.epoch > 1 ||
+           allocation_.GetInfo().spec.metadata_version >= kTakeoverUpdateCount;
+  }
+
+  absl::Status RequireTakeoverRecord() {
+    if (has_recorded_takeover_) return absl::OkStatus();
+    CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
                              RecordTakeoverAtAllocator(allocation_, result_.own_versions));
-    if (is_recorded) return absl::OkStatus();
+    if (has_recorded_takeover_) return absl::OkStatus();
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {} may have an earlier origin that has not handed over, and a "
                      "handle without an open Client cannot fence it at the allocators; serve a "
@@ -265,14 +291,18 @@ class TakeoverRun {
          std::this_thread::sleep_for(kCacheControlRetryDelay)) {
       CAPSULE_RETURN_IF_ERROR(
           UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
-      const Word holder = words_[kHolderIndex];
-      const bool is_vacant = (holder & kReleasedBit) != 0;
-      // No new read reaches a holder whose address this origin has.
-      if (is_vacant || (packed_address_ != 0 && GetHolderAddress() == result_.registered_address)) {
+      if ((words_[kHolderIndex] & kReleasedBit) != 0) return absl::OkStatus();
+      const bool has_same_address =
+          packed_address_ != 0 && GetHolderAddress() == result_.registered_address;
+      const Word host_tag = (words_[kAddressIndex] ^ words_[kHolderIndex]) >> kHostTagShift;
+      // On one host, the holder has closed its socket. Another host can get the address back.
+      if (has_same_address && (host_tag == 0 || host_tag == packed_address_ >> kHostTagShift))
         return absl::OkStatus();
-      }
-      // Endpoint 0 can renew its lease at the allocator, so the wait begins when that has changed.
-      if (IsFirstEndpoint(allocation_, GetHolderAddress())) {
+      // Endpoint 0 can renew its lease at the allocator, so the wait begins when that has changed,
+      // or else with the record of the takeover.
+      if (has_same_address || words_[kAddressIndex] == 0)
+        CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
+      if (!has_same_address && IsFirstEndpoint(allocation_, GetHolderAddress())) {
         if (Clock::now() >= refusal_time) break;
         end_time = TimePoint::max();
       } else {
@@ -307,6 +337,7 @@ class TakeoverRun {
   // 0 unless the origin is endpoint 0.
   Word packed_address_ = 0;
   bool is_first_origin_ = false;
+  bool has_recorded_takeover_ = false;
   // What the switch is expected to hold.
   std::array<Word, kCacheControlWordCount> words_{};
   Takeover result_;

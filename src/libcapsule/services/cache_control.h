@@ -25,7 +25,7 @@ enum ControlIndex : uint8_t {
   kOwnerIndex,
   // The generation that may hold the origin lease, with kReleasedBit once it has given that up.
   kHolderIndex,
-  // The holder's generation XOR its endpoint address.
+  // The holder's generation XOR [its host tag, its IP, its port]. Release 0.2.0 has the tag 0.
   kAddressIndex,
   // kAllWritesRegistered, or the generation of an origin that found registrations missing, plus 1
   // if a store write of its own has failed.
@@ -86,6 +86,11 @@ struct Takeover {
   std::vector<ControlWord> inherited_slots{};
   // There may be other such writes, of any key.
   bool has_unregistered_writes = false;
+  // No successor's update is included in it.
+  uint64_t metadata_version = 0;
+  // The allocation's record shows that it has had an origin. Otherwise a successor that follows a
+  // clear knows of no write in progress, so every write must invalidate again before its reply.
+  bool is_recorded = false;
   std::shared_ptr<OwnVersions> own_versions = std::make_shared<OwnVersions>();
 };
 

@@ -17,6 +17,8 @@ namespace {
 
 // The low bits of an invalidation's tag are the index of its operation. Fills have this one.
 constexpr uint64_t kFillTag = CacheOrigin::kTagMask;
+constexpr uint64_t kFirstEvictionTag = kFillTag - ValueDigests::kMaxEvictionCount;
+static_assert(kFirstEvictionTag > CacheOwnership::kLastTag);
 // After a store write that ended without the lease.
 constexpr uint8_t kMaxInvalidationCount = 32;
 // Maintenance needs no timer while this many reads arrive in each of its intervals.
@@ -54,7 +56,9 @@ class alignas(64) CacheOrigin::Impl {
     const uint64_t index = completion.tag & kTagMask;
     if (index == kFillTag) return;
     absl::Status status;
-    if (index >= CacheOwnership::kFirstTag) {
+    if (index >= kFirstEvictionTag) {
+      value_digests_.FinishEviction(index - kFirstEvictionTag, completion.IsOk());
+    } else if (index >= CacheOwnership::kFirstTag) {
       status = ownership_.HandleCompletion(completion, channel);
     } else {
       HandleInvalidation(index, completion, endpoint, channel);
@@ -191,10 +195,16 @@ class alignas(64) CacheOrigin::Impl {
                Word time_us, std::optional<std::string_view> value) {
     const std::chrono::microseconds lifetime = std::clamp(expiry_.GetTtl(key_text), {}, max_age_);
     if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
+    if (ownership_.NeedsValueDigest(key.hash)) {
+      value_digests_.StartEviction([&](const CacheKey& evicted_key, size_t index) {
+        return programs_.MakeInvalidation(evicted_key)
+            .Submit(channel, ownership_.allocation(), tag_prefix_ | (kFirstEvictionTag + index));
+      });
+      if (!value_digests_.Insert(key, value)) return &CacheOriginCounters::takeover_reads;
+    }
     const Word deadline = ownership_.generation() + time_us + lifetime.count();
     const uint32_t placement =
         planned_revision_ ? row_planner_.PlaceItem(key.hash, value.value_or("").size()) : 0;
-    if (ownership_.NeedsValueDigest(key.hash)) value_digests_.Insert(key, value);
     if (!programs_.SubmitFill(channel, ownership_.allocation(), key, lease, deadline, value,
                               placement, tag_prefix_ | kFillTag)) {
       return &CacheOriginCounters::failed_reads;
@@ -300,7 +310,7 @@ class alignas(64) CacheOrigin::Impl {
     const TimePoint now = Clock::now();
     Maintain(now, channel);
     if (operation.is_read) return FinishRead(index, words, endpoint, channel);
-    if (!ownership_.HoldsLease(now)) {
+    if (!ownership_.HoldsLease(now) || !ownership_.is_recorded()) {
       ownership_.RecordLateWrite();
       return ConfirmLateWrite(index, Completion{}, endpoint, channel);
     }
@@ -316,8 +326,6 @@ class alignas(64) CacheOrigin::Impl {
   Counter FillAfterInvalidation(Channel& channel, const Operation& operation,
                                 std::span<const Word> words,
                                 std::optional<std::string_view> value) {
-    if (ownership_.NeedsValueDigest(operation.key.hash))
-      value_digests_.Insert(operation.key, value);
     if (!FitsShape(value)) return &CacheOriginCounters::oversized_reads;
     if (const Counter counter = FindSkipReason(operation.key, words[kMissState])) return counter;
     return Fill(channel, operation.key, operation.key_text, words[kMissState], words[kMissTime],

@@ -17,7 +17,7 @@ enum Tag : uint16_t {
   kResignationTag,
   kRepeatedResignationTag,
   kFailureMarkTag,
-  kIgnoredTag,
+  kIgnoredTag = CacheOwnership::kLastTag,
 };
 
 // Further failed writes add the wildcard.
@@ -49,9 +49,8 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
       tag_prefix_(tag_prefix),
       takeover_(std::move(takeover)) {
   lease_->Renew(takeover_.lease_start_time);
-  const AllocationSpec spec = allocation_.GetInfo().spec;
-  first_endpoint_ = GetFirstEndpoint(spec);
-  first_endpoint_version_ = spec.metadata_version;
+  first_endpoint_ = GetFirstEndpoint(allocation_.GetInfo().spec);
+  first_endpoint_version_ = seen_version_ = takeover_.metadata_version;
   for (const ControlWord& word : std::exchange(takeover_.own_slots, {})) {
     free_slot_indexes_.push_back(slots_.size());
     slots_.push_back({word.index, word.value});
@@ -155,12 +154,14 @@ bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch,
     return false;
   }
   Slot& slot = slots_[slot_index];
-  if (epoch == epoch_ && (found == slot.expected || found == slot.proposed)) {
+  const bool is_swapped = found == slot.expected || found == slot.proposed;
+  // A clear also resets a slot that a successor has changed.
+  if (epoch == epoch_ && is_swapped && (slot.expected != 0 || HoldsLease(Clock::now()))) {
     slot.is_confirmed = true;
     lease_->Renew(slot.proposal_time);
     return true;
   }
-  slot.found = found;
+  slot.found = is_swapped ? slot.proposed : found;
   ReleaseSlot(slot_index);
   StartOwnerCheck(channel);
   return false;
@@ -188,8 +189,8 @@ bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
     if (must_resign_again_) Resign(channel);
     return false;
   }
-  StartOwnerCheck(channel);
   RenewLeaseAtAllocator(now);
+  StartOwnerCheck(channel);
   if (allocation_.GetEpoch() != epoch_) return true;
   if (!HasUnpublishedFailure()) ClearFreeSlots(now, channel);
   PollInheritedSlots(now, channel);
@@ -228,7 +229,7 @@ bool CacheOwnership::TrackFirstEndpoint(const AllocationSpec& spec, TimePoint no
     first_endpoint_ = endpoint;
   }
   if (endpoint != first_endpoint_) return false;
-  if (HoldsLease(now)) first_endpoint_version_ = spec.metadata_version;
+  seen_version_ = spec.metadata_version;
   return takeover_.own_versions->CountForeignVersions(first_endpoint_version_,
                                                       spec.metadata_version) <= 1;
 }
@@ -252,20 +253,17 @@ void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
     record_read_time_ = now;
   }
   const bool is_needed =
-      needs_lease ||
-      forwarding_epoch_ > std::max(restorable_epoch_, lease_->confirmed_epoch.load());
+      needs_lease || (forwarding_epoch_ != 0 && !MayRestoreTable(forwarding_epoch_, now));
   if (!is_first_endpoint || !is_needed || lease_->is_call_pending.exchange(true)) return;
   allocator_call_time_ = now;
   // An update that changes only the version proves that `info` is current.
   allocation_.RequestUpdate(
       {.metadata = info.spec.metadata, .expected_metadata_version = info.spec.metadata_version},
-      [lease = lease_, epoch = info.epoch, is_registered, now,
-       own_versions = takeover_.own_versions,
+      [lease = lease_, is_registered, now, own_versions = takeover_.own_versions,
        version = info.spec.metadata_version + 1](const absl::Status& status) {
         if (status.ok()) own_versions->AddVersion(version);
         if (status.ok() && is_registered) lease->Renew(now);
-        // A handle without a Client has only the record that its caller has given it.
-        if (status.ok() || absl::IsFailedPrecondition(status)) lease->confirmed_epoch = epoch;
+        if (status.ok()) lease->confirmation_end_time = now + kOriginLeaseDuration;
         lease->is_call_pending = false;
       });
 }
@@ -292,21 +290,26 @@ void CacheOwnership::StartOwnerCheck(Channel& channel) {
   }
   check_time_ = Clock::now();
   checked_slot_count_ = failed_slot_indexes_.size();
-  check_restores_ = allocation_.GetEpoch() == restorable_epoch_;
+  checked_version_ = seen_version_;
+  check_restores_ = allocation_.GetEpoch() == restorable_epoch_ &&
+                    MayRestoreTable(restorable_epoch_, check_time_);
   is_check_pending_ =
       SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag, channel);
+}
+
+// Under the lease, no successor can have finished a takeover before the table was emptied. Without
+// it, none has received a request if this origin has been endpoint 0 throughout.
+bool CacheOwnership::MayRestoreTable(uint32_t epoch, TimePoint now) const {
+  return HoldsLease(now) ||
+         (forwarding_epoch_ >= epoch && now < lease_->confirmation_end_time.load());
 }
 
 absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch, Channel& channel) {
   const TimePoint now = Clock::now();
   if (now >= allocator_call_time_ + CacheOrigin::kMaintenanceInterval) RenewLeaseAtAllocator(now);
   const bool is_call_pending = lease_->is_call_pending;
-  // Under the lease, no successor can have finished a takeover in an earlier epoch. Without it,
-  // none has received a request if this origin has been endpoint 0 throughout.
-  if (HoldsLease(now) || std::min(forwarding_epoch_, lease_->confirmed_epoch.load()) >= epoch) {
-    restorable_epoch_ = std::max(restorable_epoch_, epoch);
-  }
-  if (restorable_epoch_ == epoch) {
+  if (epoch >= restorable_epoch_ && MayRestoreTable(epoch, now)) {
+    restorable_epoch_ = epoch;
     StartOwnerCheck(channel);
     return absl::OkStatus();
   }
@@ -326,6 +329,9 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
     return MakeReplacedError();
   }
   lease_->Renew(check_time_);
+  // A successor claims the table before it records its takeover.
+  first_endpoint_version_ = checked_version_;
+  if (epoch >= forwarding_epoch_) forwarding_epoch_ = 0;
   if (failure_state_ == FailureState::kWritten) failure_state_ = FailureState::kPublished;
   for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
     Slot& slot = slots_[slot_index];

@@ -17,8 +17,9 @@ absl::Status MakeReplacedError();
 // Not thread-safe. No method blocks.
 class CacheOwnership {
  public:
-  // The low bits of the tags of its capsules are at least this.
+  // The low bits of the tags of its capsules are in this range.
   static constexpr uint64_t kFirstTag = 0xff00;
+  static constexpr uint64_t kLastTag = 0xff9f;
 
   CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix);
 
@@ -26,6 +27,8 @@ class CacheOwnership {
   Word generation() const { return generation_; }
   // Final.
   bool is_replaced() const { return is_replaced_; }
+  // See Takeover.
+  bool is_recorded() const { return takeover_.is_recorded; }
   bool HoldsLease(TimePoint now) const { return !is_replaced_ && now < lease_->end_time.load(); }
 
   // Records that a forward carried the generation `found` in `epoch`. Returns whether that makes it
@@ -88,8 +91,9 @@ class CacheOwnership {
 
     std::atomic<TimePoint> end_time;
     std::atomic<bool> is_call_pending = false;
-    // In this epoch, the allocator has shown that endpoint 0 has not changed.
-    std::atomic<uint32_t> confirmed_epoch = 0;
+    // The allocator has shown that endpoint 0 has not changed. A successor that starts afterwards
+    // on an empty table does not serve before this time.
+    std::atomic<TimePoint> confirmation_end_time;
   };
 
   // How far the control table shows that a store write has failed.
@@ -119,6 +123,7 @@ class CacheOwnership {
   bool SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel);
   // Does nothing while a check or a restoration is in progress.
   void StartOwnerCheck(Channel& channel);
+  bool MayRestoreTable(uint32_t epoch, TimePoint now) const;
   absl::Status HandleEmptyTable(uint32_t epoch, Channel& channel);
   absl::Status FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel);
   void StartRestoration(uint32_t epoch, Channel& channel);
@@ -132,7 +137,8 @@ class CacheOwnership {
     return failure_state_ == FailureState::kUnwritten || failure_state_ == FailureState::kWritten;
   }
   void HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel);
-  // Whether `spec` proves that endpoint 0 has not changed since this origin last held the lease.
+  // Whether `spec` proves that endpoint 0 has not changed, and that no successor has recorded a
+  // takeover, since the switch last showed this origin as the owner.
   bool TrackFirstEndpoint(const AllocationSpec& spec, TimePoint now);
   void RenewLeaseAtAllocator(TimePoint now);
   void UpdateHasEarlierWrites();
@@ -150,9 +156,10 @@ class CacheOwnership {
   FailureState failure_state_ = FailureState::kNone;
   // The epoch whose table is this origin's. 0 during a restoration.
   uint32_t epoch_;
-  // The latest epoch whose empty table this origin is entitled to.
+  // The latest epoch whose empty table this origin has found while it was entitled to it.
   uint32_t restorable_epoch_ = 0;
-  // The latest epoch that forwarded a request from an empty table to this origin.
+  // The latest epoch that forwarded a request from an empty table to this origin. 0 once it owns
+  // that table.
   uint32_t forwarding_epoch_ = 0;
   uint32_t restoration_epoch_ = 0;
   TimePoint next_maintenance_time_;
@@ -180,6 +187,9 @@ class CacheOwnership {
   // Endpoint 0 as of the takeover, which it has been up to this metadata_version.
   std::string first_endpoint_;
   uint64_t first_endpoint_version_ = 0;
+  // The latest metadata_version that had `first_endpoint_`, now and when the owner check started.
+  uint64_t seen_version_ = 0;
+  uint64_t checked_version_ = 0;
   TimePoint allocator_call_time_;
   // The start of a pending read of the record, from which that renews the lease.
   std::optional<TimePoint> record_read_time_;

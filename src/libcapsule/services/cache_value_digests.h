@@ -1,59 +1,86 @@
 // Lets an origin notice that a write of an earlier origin has changed the store.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string_view>
-#include <vector>
+#include <utility>
 
 #include "services/cache_key.h"
 
 namespace capsule::services {
 
-// For each key, the only value that has been filled since an invalidation. Forgetting a key
-// costs one more invalidation. Not thread-safe.
+// For each key, the only value that has been filled since an invalidation. The switch holds no
+// value of any other key, so evicting a digest takes an invalidation. Not thread-safe.
 class ValueDigests {
  public:
   static constexpr size_t kMaxDigestCount = 200'000;
+  static constexpr size_t kMaxEvictionCount = 64;
 
-  void Insert(const CacheKey& key, std::optional<std::string_view> value) {
-    if (digests_.size() == kMaxDigestCount) ForgetDigests();
-    digests_[key.hash] = ComputeItemDigest(key, value);
+  // Returns false if there is no room, in which case the key must not be filled.
+  bool Insert(const CacheKey& key, std::optional<std::string_view> value) {
+    if (entries_.size() == kMaxDigestCount && !entries_.contains(key.hash)) return false;
+    entries_[key.hash] = {ComputeItemDigest(key, value), key.tail};
+    for (Eviction& eviction : evictions_) eviction.is_refilled |= eviction.key_hash == key.hash;
+    return true;
   }
 
   // Requires that the key has not been filled since an acknowledged invalidation was sent.
-  void Erase(const CacheKey& key) { digests_.erase(key.hash); }
+  void Erase(const CacheKey& key) { entries_.erase(key.hash); }
 
   // Whether the switch may hold another value than `value`. Requires an Insert for every fill.
   bool MayDiffer(const CacheKey& key, std::optional<std::string_view> value) const {
-    const auto entry = digests_.find(key.hash);
-    if (entry != digests_.end()) return entry->second != ComputeItemDigest(key, value);
-    return !forgotten_keys_.empty() && forgotten_keys_[key.hash % kFilterBitCount];
+    const auto entry = entries_.find(key.hash);
+    return entry != entries_.end() && entry->second.digest != ComputeItemDigest(key, value);
+  }
+
+  // Does nothing unless the room is nearly used up. `submit_invalidation` takes a key without its
+  // tag and the index for FinishEviction, and returns whether it has submitted the capsule.
+  void StartEviction(absl::FunctionRef<bool(const CacheKey&, size_t)> submit_invalidation) {
+    if (entries_.size() + kMaxEvictionCount < kMaxDigestCount) return;
+    const size_t index =
+        std::ranges::find(evictions_, false, &Eviction::is_pending) - evictions_.begin();
+    if (index == kMaxEvictionCount) return;
+    auto entry = entries_.upper_bound(last_evicted_hash_);
+    if (entry == entries_.end()) entry = entries_.begin();
+    last_evicted_hash_ = entry->first;
+    if (submit_invalidation({entry->first, entry->second.key_tail}, index))
+      evictions_[index] = {.key_hash = entry->first, .is_pending = true};
+  }
+
+  void FinishEviction(size_t index, bool is_acknowledged) {
+    const Eviction eviction = std::exchange(evictions_[index], {});
+    if (eviction.is_pending && is_acknowledged && !eviction.is_refilled)
+      entries_.erase(eviction.key_hash);
   }
 
  private:
   using Digest = std::array<Word, 2>;
 
-  static constexpr size_t kFilterBitCount = size_t{1} << 24;
+  struct Entry {
+    Digest digest{};
+    Word key_tail = 0;
+  };
+  struct Eviction {
+    Word key_hash = 0;
+    bool is_pending = false;
+    // Since the invalidation was submitted.
+    bool is_refilled = false;
+  };
 
   static Digest ComputeItemDigest(const CacheKey& key, std::optional<std::string_view> value) {
     const Digest digest = ComputeDigest(value.value_or(""), key.hash);
     return {digest[0] + key.tag + Word{value.has_value()}, digest[1] + key.tail};
   }
 
-  void ForgetDigests() {
-    forgotten_keys_.resize(kFilterBitCount);
-    for (const auto& [key_hash, digest] : digests_)
-      forgotten_keys_[key_hash % kFilterBitCount] = true;
-    digests_.clear();
-  }
-
   // By key hash.
-  absl::flat_hash_map<Word, Digest> digests_;
-  // A Bloom filter with one hash function.
-  std::vector<bool> forgotten_keys_;
+  absl::btree_map<Word, Entry> entries_;
+  Word last_evicted_hash_ = 0;
+  std::array<Eviction, kMaxEvictionCount> evictions_;
 };
 
 }  // namespace capsule::services

@@ -1,0 +1,201 @@
+"""A cache's origin stays fenced although the switch forgets its successor."""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from harness import (
+    Fleet,
+    check_promise,
+    known_bug,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    start_python,
+    try_call,
+    wait_until,
+)
+from harness.network import Host, create_lan
+from harness.processes import run_shell
+
+import capsule
+
+FIRST_ADDRESS, SECOND_ADDRESS = "127.0.0.1:9001", "127.0.0.1:9002"
+FLOATING_IP = "10.50.0.9"
+
+# Its store is in memory. With --file-store it is a directory, whose writes wait for "resume".
+ORIGIN_SOURCE = """
+import pathlib, sys, time, capsule
+class FileStore:
+    def get(self, key):
+        return pathlib.Path(key.decode()).read_bytes()
+    def __setitem__(self, key, value):
+        print("writing")
+        while not pathlib.Path("resume").exists():
+            time.sleep(0.01)
+        pathlib.Path(key.decode()).write_bytes(value)
+def adopt_epoch(notice):
+    if notice.kind == "lost":
+        allocation.adopt_epoch(notice.epoch)
+client = capsule.Client(sys.argv[1], on_notice=adopt_epoch)
+allocation = client.open_allocation(int(sys.argv[2]))
+if "--close-client" in sys.argv:
+    client.close()
+server = capsule.CacheServer(sys.argv[3])
+server.serve(allocation, FileStore() if "--file-store" in sys.argv else None)
+print("serving")
+input()
+"""
+
+
+def start_origin(fleet, allocation, address, *options, host=None):
+    arguments = [ORIGIN_SOURCE, fleet.profile, allocation.id, address, *options]
+    if host:
+        process = host.start_process(sys.executable, "-u", "-c", *arguments)
+    else:
+        process = start_python(*arguments)
+    assert process.stdout.readline() == "serving\n"
+    return process
+
+
+def create_cache(client, address=FIRST_ADDRESS):
+    return client.create_allocation(capsule.Cache.make_tables(5000), endpoints=[address])
+
+
+def crash_switch(fleet, allocation):
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+
+
+def check_origin_is_fenced(cache):
+    value = poll_until(lambda: try_call(cache.get, "key")[0], 3)
+    check_promise(value is None, f"the replaced origin returned {value}")
+    check_promise(try_call(cache.put, "key", "x")[1], "the replaced origin applied a write")
+
+
+@pytest.mark.parametrize("crashes_first", [False, True])
+@pytest.mark.parametrize("serving_duration_s", [0, 6])
+def test_origin_that_gets_a_floating_address_back_is_fenced(crashes_first, serving_duration_s):
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    create_lan()
+    fleet = Fleet(4, allocator_count=1)
+    for number, node in enumerate([*fleet.allocators, *fleet.switches], 100):
+        fleet.ips[node] = f"10.50.0.{number}"
+        run_shell(f"ip address add {fleet.ips[node]}/24 dev lan0")
+    fleet.start_all()
+    client = fleet.connect_client(fleet.create_tenant("acme", "--network", "10.50.0.0/24"))
+    address = f"{FLOATING_IP}:9000"
+    allocation = create_cache(client, address)
+    cache, first_host, second_host = capsule.Cache(allocation, timeout=5), Host(2), Host(3)
+
+    def move_address(source, destination):
+        if source:
+            source.run_shell(f"ip address delete {FLOATING_IP}/32 dev eth0")
+        destination.run_shell(f"ip address add {FLOATING_IP}/32 dev eth0")
+        run_shell("ip neighbor flush dev lan0")
+
+    move_address(None, first_host)
+    start_origin(fleet, allocation, address, host=first_host)
+    cache.put("key", "old")
+    move_address(first_host, second_host)
+    if crashes_first:
+        crash_switch(fleet, allocation)
+    successor = start_origin(fleet, allocation, address, host=second_host)
+    cache.put("key", "new")
+    time.sleep(serving_duration_s)
+    successor.kill()
+    successor.wait()
+    fleet.kill(f"s{allocation.info.switch_id}")
+    move_address(second_host, first_host)
+    epoch = 3 if crashes_first else 2
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (epoch, "serving"))
+    allocation.adopt_epoch(epoch)
+
+    check_origin_is_fenced(cache)
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        "first_origin",
+        "switch_crash",
+        "clear",
+        "closed_client",
+        pytest.param("closed_client_and_clear", marks=known_bug("B358", is_deterministic=False)),
+    ],
+)
+def test_replaced_origin_does_not_resume_after_a_clear(history):
+    fleet = start_fleet(3, allocator_count=1)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    cache = capsule.Cache(allocation, timeout=5)
+    options = ["--close-client"] if history.startswith("closed_client") else []
+    origin = start_origin(fleet, allocation, FIRST_ADDRESS, *options)
+    if history == "switch_crash":
+        crash_switch(fleet, allocation)
+    elif history == "clear":
+        client.clear_memory(allocation)
+    wait_until(lambda: try_call(cache.put, "key", "old")[1] is None)
+    # The origin clears the registration of that write.
+    time.sleep(0.6)
+    origin.send_signal(signal.SIGSTOP)
+    if history == "closed_client_and_clear":
+        client.clear_memory(allocation)
+    client.set_endpoints(allocation, [SECOND_ADDRESS])
+    successor = start_origin(fleet, allocation, SECOND_ADDRESS)
+    cache.put("key", "new")
+    successor.kill()
+    successor.wait()
+
+    client.clear_memory(allocation)
+    origin.send_signal(signal.SIGCONT)
+    client.set_endpoints(allocation, [FIRST_ADDRESS])
+
+    check_origin_is_fenced(cache)
+
+
+def test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear():
+    fleet = start_fleet(2, allocator_count=1)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    Path("key").write_text("old")
+    origin = start_origin(fleet, allocation, FIRST_ADDRESS, "--file-store", "--close-client")
+    write = run_in_background(capsule.Cache(allocation, timeout=60).put, "key", "new")
+    assert origin.stdout.readline() == "writing\n"
+
+    client.clear_memory(allocation)
+    client.set_endpoints(allocation, [SECOND_ADDRESS])
+    start_origin(fleet, allocation, SECOND_ADDRESS, "--file-store")
+    cache = capsule.Cache(allocation, admission_probability=1)
+    for _ in range(10):
+        assert cache.get("key") == b"old"
+        time.sleep(0.01)
+    Path("resume").touch()
+    write.result()
+
+    check_promise(cache.get("key") == b"new", "the cache serves the overwritten value")
+
+
+def test_reads_bypass_the_switch_after_more_fills_than_the_origin_keeps_digests_of():
+    fleet = start_fleet(3, allocator_count=1)
+    client, server = fleet.connect_client(), capsule.CacheServer()
+    tables = capsule.Cache.make_tables(1_000_000, key_bytes=8, value_bytes=8)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    crash_switch(fleet, allocation)
+    keys = [b"%d" % index for index in range(250_000)]
+    store = dict.fromkeys(keys, b"value")
+    server.serve(allocation, store)
+    cache = capsule.Cache(allocation, admission_probability=1, timeout=10)
+    for index in range(0, len(keys), 500):
+        assert set(cache.get_many(keys[index : index + 500])) == {b"value"}
+        time.sleep(0.01)
+
+    fleet.pause(f"s{allocation.info.switch_id}")
+
+    for key in keys[::25_000]:
+        value, error = try_call(cache.get, key)
+        check_promise(value == b"value", f"the read of an unchanged key failed: {error}")
