@@ -251,6 +251,8 @@ TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
   fleet.KillSupervisedSwitch(allocation.switch_id());
 
   ASSERT_OK(GetStatus(fleet.Wait(call)));
+  // The lost allocation takes no quota of the source cell.
+  create();
   fleet.cell_message_filter = nullptr;
   const proto::Allocation placed = fleet.WaitUntilServing(allocation, 2);
   EXPECT_EQ(placed.spec().tables(0).row_count(), 700'000);

@@ -127,6 +127,8 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   tenant.requested_word_count += is_added ? requested_word_count : -requested_word_count;
   const uint64_t transient_word_count = CountWordsBeyondTarget(record);
   tenant.transient_word_count += is_added ? transient_word_count : -transient_word_count;
+  const uint64_t unchecked_word_count = HasUncheckedQuota(record) ? requested_word_count : 0;
+  tenant.unchecked_word_count += is_added ? unchecked_word_count : -unchecked_word_count;
   const uint64_t spec_byte_count = requested_word_count == 0 ? 0 : record.spec().ByteSizeLong();
   tenant.spec_byte_count += is_added ? spec_byte_count : -spec_byte_count;
   tenant.max_export_sequence = std::max(tenant.max_export_sequence, record.export_sequence());

@@ -45,6 +45,8 @@ class AllocationIndex {
     uint64_t requested_word_count = 0;
     // The sum of CountWordsBeyondTarget.
     uint64_t transient_word_count = 0;
+    // The part of `requested_word_count` for which HasUncheckedQuota holds.
+    uint64_t unchecked_word_count = 0;
     uint64_t max_export_sequence = 0;
 
     // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.

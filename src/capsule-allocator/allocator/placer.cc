@@ -125,8 +125,13 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
   const uint64_t quota = tenant.quota_words();
   const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(tenant.id());
   const uint64_t other_words = std::min(words_in_other_cells, UINT64_MAX / 2);
-  const uint64_t used_words = other_words + usage.CountQuotaWords();
-  const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
+  // CheckQuotaOfNewEpoch counts these before they get a switch.
+  const uint64_t unchecked_words = tenant.is_quota_per_cell() ? usage.unchecked_word_count : 0;
+  const auto count_words = [&](uint64_t cell_words) {
+    return other_words + cell_words - std::min(cell_words, unchecked_words);
+  };
+  const uint64_t used_words = count_words(usage.CountQuotaWords());
+  const uint64_t target_words = count_words(usage.CountQuotaWords(current, target));
   if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
   // `other_words` includes an import unless its source cell had already committed the move.
   if (target_words - std::min(other_words, CountImportingWords(state, tenant.id())) <=
@@ -143,10 +148,7 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
 
 absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record) {
   const proto::Tenant& tenant = record.tenant();
-  if (record.has_primary() || record.epoch() != record.unchecked_quota_epoch() ||
-      !tenant.is_quota_per_cell()) {
-    return absl::OkStatus();
-  }
+  if (!HasUncheckedQuota(record)) return absl::OkStatus();
   const AllocationIndex& index = state.allocations();
   const uint64_t word_count =
       index.GetTenantUsage(tenant.id())

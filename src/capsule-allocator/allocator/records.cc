@@ -53,6 +53,11 @@ bool HasFleetWideQuota(const proto::Tenant& tenant) {
   return tenant.quota_words() > 0 && !tenant.is_quota_per_cell();
 }
 
+bool HasUncheckedQuota(const Record& record) {
+  return IsOwned(record) && !record.has_primary() &&
+         record.epoch() == record.unchecked_quota_epoch() && record.tenant().is_quota_per_cell();
+}
+
 bool IsInRackGroup(const proto::AllocationSpec& spec) {
   return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
 }

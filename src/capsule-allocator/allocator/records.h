@@ -37,6 +37,8 @@ inline bool IsCreate(const proto::Operation& operation) {
 
 // Such a quota confines the tenant to one cell, which enforces it. The default quota does not.
 bool HasFleetWideQuota(const proto::Tenant& tenant);
+// Lost, at a size that this cell has not granted. See `unchecked_quota_epoch`.
+bool HasUncheckedQuota(const Record& record);
 bool IsInRackGroup(const proto::AllocationSpec& spec);
 // What keeps the allocation in its cell. Null if nothing does.
 const char* FindCellConfinement(const Record& record);
