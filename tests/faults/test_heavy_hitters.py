@@ -1,12 +1,15 @@
 """Which keys a report of heavy hitters lists."""
 
 import itertools
+import json
+import time
 
 import pytest
 from harness import add_filter_rules, check_promise, known_bug, start_fleet, try_call, wait_until
 
 import capsule
 
+CONFIRMED_SNAPSHOT_LIFETIME_S = 60
 HIGHEST_COUNT = 10_000
 # Without the tables of the runner-up keys, as version 0.2.0 made them.
 SINGLE_KEY_TABLE_COUNT = 4
@@ -50,9 +53,8 @@ def test_report_states_that_it_may_lack_the_highest_key(rival_count, table_count
     check_promise(report.omitted_count_bound >= HIGHEST_COUNT, "the bound is below the count")
 
 
-@pytest.mark.parametrize("is_repeat_denied", [False, True])
-def test_next_reset_reports_the_counts_of_one_that_timed_out(is_repeat_denied):
-    fleet = start_fleet(3)
+def lose_answer_of_reset(fleet):
+    """Returns a client, and a counter whose reset of 5000 additions has run and timed out."""
     profile = fleet.create_tenant("acme")
     client = fleet.connect_client(profile)
     allocation = client.create_allocation(capsule.HeavyHitters.make_tables(20_000))
@@ -63,13 +65,43 @@ def test_next_reset_reports_the_counts_of_one_that_timed_out(is_repeat_denied):
     assert isinstance(error, capsule.UnavailableError)
     fleet.heal_partitions()
     wait_until(lambda: counter.read(client).total == 0)
+    return client, counter
+
+
+@pytest.mark.parametrize(
+    ("is_repeat_denied", "paused_nodes"), [(False, []), (True, []), (True, ["a1", "a2", "a3"])]
+)
+def test_next_reset_reports_the_counts_of_one_that_timed_out(is_repeat_denied, paused_nodes):
+    fleet = start_fleet(3)
+    client, counter = lose_answer_of_reset(fleet)
     if is_repeat_denied:
         fleet.run_cli("tenant", "suspend", "acme")
         wait_until(lambda: try_call(counter.read, client)[1])
         assert try_call(counter.read, client, reset=True)[1]
+        for node in paused_nodes:
+            fleet.pause(node)
+            assert try_call(counter.read, client, reset=True)[1]
+            fleet.resume(node)
+            fleet.wait_until_ready()
         fleet.run_cli("tenant", "resume", "acme")
         wait_until(lambda: try_call(counter.read, client)[0])
     counter.add(0, 7)
 
     totals = [counter.read(client, reset=True).total for _ in range(3)]
     check_promise(totals == [5000, 7, 0], f"the reports have the totals {totals}")
+
+
+def test_reset_whose_snapshot_was_dropped_is_repeated_only_once():
+    fleet = start_fleet(3)
+    client, counter = lose_answer_of_reset(fleet)
+    audit_text = "".join(path.read_text() for path in fleet.directory.glob("a*/audit.jsonl"))
+    records = [json.loads(line) for line in audit_text.splitlines() if '"clear"' in line]
+    allocation_id = f"{client.list_allocations()[0].id:016x}"
+    for request_id in {record["request"]["request_id"] for record in records}:
+        options = ["--stored", "--request-id", request_id, "-o", "stored.snapshot"]
+        fleet.run_cli("alloc", "snapshot", allocation_id, *options)
+    time.sleep(CONFIRMED_SNAPSHOT_LIFETIME_S + 3)
+    counter.add(0, 7)
+
+    assert try_call(counter.read, client, reset=True)[1].code == "unknown"
+    assert counter.read(client, reset=True).total == 7

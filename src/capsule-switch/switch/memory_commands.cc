@@ -182,10 +182,7 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::FindFir
   CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier, lookup);
   if (earlier == nullptr) return std::nullopt;
   CAPSULE_RETURN_IF_ERROR(requests::GetStatus(*earlier));
-  if (call.request.snapshot()) {
-    return absl::UnknownError(
-        "the request has already changed the memory, and its snapshot is no longer stored");
-  }
+  if (call.request.snapshot()) return requests::MakeDroppedSnapshotError();
   RestoreResult(*earlier, result);
   return result;
 }

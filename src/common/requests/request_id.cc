@@ -44,6 +44,17 @@ absl::Status MakeDeletedHistoryError() {
       "the allocation has been deleted, and an earlier copy of the request may have run");
 }
 
+absl::Status MakeDroppedSnapshotError() {
+  return absl::UnknownError(
+      "the request has already changed the memory, and its snapshot is no longer stored");
+}
+
+bool IsDroppedResultError(const absl::Status& status) {
+  return absl::IsUnknown(status) && (status.message() == MakeExpiredRequestError().message() ||
+                                     status.message() == MakeDeletedHistoryError().message() ||
+                                     status.message() == MakeDroppedSnapshotError().message());
+}
+
 absl::Status MakeReusedIdError() {
   return absl::InvalidArgumentError(
       "request_id was already used for a different request; use a new ID");

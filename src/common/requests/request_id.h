@@ -30,5 +30,11 @@ absl::Status MakeExpiredRequestError();
 absl::Status MakeReusedIdError();
 // UNKNOWN, for a clear or load of a deleted allocation whose results are not available.
 absl::Status MakeDeletedHistoryError();
+// UNKNOWN, for a repeated clear or load whose snapshot the switch has dropped.
+absl::Status MakeDroppedSnapshotError();
+
+// Whether `status` is one of the UNKNOWN errors above. After any other, such as a denial of one
+// copy, a repeat can still get the result. Clients compare the messages, so those must not change.
+bool IsDroppedResultError(const absl::Status& status);
 
 }  // namespace capsule::requests

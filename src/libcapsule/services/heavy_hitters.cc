@@ -8,6 +8,7 @@
 
 #include "base/fork.h"
 #include "base/status.h"
+#include "requests/request_id.h"
 #include "services/hash.h"
 #include "services/tables.h"
 
@@ -313,9 +314,9 @@ absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client
   // These refuse only this copy, so the result of an earlier call can still be fetched.
   const bool is_denied = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status) ||
                          absl::IsFailedPrecondition(status);
-  // For a repeat, kUnknown means that the result has been dropped.
-  if (absl::IsUnavailable(status) || absl::IsCancelled(status) ||
-      (is_repeat ? is_denied : absl::IsUnknown(status))) {
+  const bool is_dropped = is_repeat && requests::IsDroppedResultError(status);
+  if (absl::IsUnavailable(status) || absl::IsCancelled(status) || (is_repeat && is_denied) ||
+      (absl::IsUnknown(status) && !is_dropped)) {
     const std::scoped_lock lock(unanswered_resets_->mutex);
     unanswered_resets_->requests.emplace_back(epoch, *request_id);
   }
