@@ -58,6 +58,8 @@ BlockingChannel::Lock BlockingChannel::AcquireChannel() {
 
 void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
                                const CompleteFunction& complete) {
+  // One call may consist of many batches that are each shorter than kSignalCheckInterval.
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   const GilRelease release;
   const Lock lock = AcquireChannel();
   std::unique_ptr<Channel> channel = std::move(channel_);

@@ -28,6 +28,16 @@ except KeyboardInterrupt:
     print("interrupted")
 """
 
+GET_MANY_SOURCE = """
+import signal, sys, capsule
+signal.signal(signal.SIGINT, signal.default_int_handler)
+cache = capsule.Cache(capsule.Client(sys.argv[1]).open_allocation(int(sys.argv[2])))
+try:
+    cache.get_many([b"first"] * 100000 + [b"last"])
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+
 
 def test_polling_thread_does_not_starve_submit():
     client = start_fleet().connect_client()
@@ -62,6 +72,27 @@ def test_ctrl_c_interrupts_a_batch_that_gets_no_reply():
     has_exited = poll_until(lambda: process.poll() is not None, 8)
     check_promise(has_exited, "the process still runs 8 s after SIGINT")
     assert process.stdout.read() == "interrupted\n"
+
+
+def test_ctrl_c_interrupts_get_many():
+    fleet = start_fleet(1)
+    client, server = fleet.connect_client(), capsule.CacheServer()
+    tables = capsule.Cache.make_tables(10000)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    read_keys = set()
+
+    class InterruptingStore(dict):
+        def get(self, key):
+            if not read_keys:
+                process.send_signal(signal.SIGINT)
+            read_keys.add(key)
+            return key
+
+    server.serve(allocation, InterruptingStore())
+    process = start_python(GET_MANY_SOURCE, fleet.profile, allocation.id)
+
+    assert process.stdout.read() == "interrupted\n"
+    check_promise(b"last" not in read_keys, "get_many read every key after SIGINT")
 
 
 def test_load_balancer_constructor_releases_the_gil():
