@@ -2,6 +2,8 @@
 
 import time
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from harness import INCREMENT, check_promise, make_request_id, poll_until, start_fleet, wait_until
 from harness.store import (
@@ -21,6 +23,7 @@ from harness.store import (
 import capsule
 
 CAPSULE_COUNT = 1000
+TENANT_LOG_CAPACITY = 16384
 
 
 def restart_switches(fleet, *nodes):
@@ -170,6 +173,29 @@ def test_recovery_repeats_tenant_changes_after_every_switch_was_replaced():
     restore_backup(fleet)
     fleet.run_cli("recover")
     check_promise(not fleet.run_cli("tenant", "list")["tenants"], "the deleted tenant is back")
+
+
+def test_empty_tenant_updates_evict_no_lost_change():
+    fleet = start_fleet(1)
+    api = fleet.connect_api()
+    names = [f"tenant-{index}" for index in range(512)]
+    with ThreadPoolExecutor(64) as executor:
+        list(executor.map(lambda name: api.call("CreateTenant", name=name), [*names, "deleted"]))
+    save_backup(fleet)
+    fleet.run_cli("tenant", "delete", "deleted")
+
+    def fetch_credentials(name):
+        for _ in range(TENANT_LOG_CAPACITY // len(names) + 1):
+            api.call("UpdateTenant", name=name)
+
+    with ThreadPoolExecutor(64) as executor:
+        list(executor.map(fetch_credentials, names))
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+
+    tenants = fleet.run_cli("tenant", "list")["tenants"]
+    check_promise(len(tenants) == len(names), "the deleted tenant is back")
 
 
 def test_recovery_covers_a_cell_that_has_not_noticed_the_rollback():

@@ -94,6 +94,12 @@ bool MayHaveBeenReplayed(const requests::HistoryEntry& request, const proto::Ten
           std::ranges::count(record.custom_id_digests(), request.id_digest()) > 0);
 }
 
+// It names no field and only fetches the credential, so it must not evict a change from the
+// switches' tenant logs.
+bool IsEmptyUpdate(const TenantChange& change) {
+  return change.is_implicit && change.kind == Kind::kUpdate;
+}
+
 void RecordSuccess(const TenantChange& change, proto::TenantRecord& record) {
   record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
   record.set_max_request_time_ms(std::max(record.max_request_time_ms(), change.request.time_ms()));
@@ -316,7 +322,7 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
                                                  change.last_allocation_ids.end());
     transaction.puts.push_back(MakeNewVersion());
   }
-  if (status.ok()) RecordSuccess(change, record);
+  if (status.ok() && !IsEmptyUpdate(change)) RecordSuccess(change, record);
 
   requests::HistoryEntry entry = change.request;
   entry.set_result(record.SerializeAsString());
@@ -339,7 +345,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
     CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryApply(change, deadline));
   }
   // Both also for a repeated request, whose first copy may still be waiting.
-  if (log_change_) {
+  if (log_change_ && !IsEmptyUpdate(change)) {
     const absl::Status status =
         co_await log_change_(change.name, *record, change.is_implicit ? Clock::now() : deadline);
     if (!change.is_implicit) CAPSULE_CO_RETURN_IF_ERROR(status);
