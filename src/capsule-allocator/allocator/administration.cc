@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "allocator/move_protocol.h"
@@ -23,6 +24,19 @@ constexpr char kRecoveryLossReason[] = "the store was restored from a backup";
 
 bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
+}
+
+bool SharesIdOrAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
+  return left.id() == right.id() || SharesAddress(left, right);
+}
+
+bool IsSameNode(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
+  return left.id() == right.id() && left.node_address() == right.node_address();
+}
+
+// `spec` can be added only after the removal of `registered`, for which it does not answer.
+bool IsReplacedBy(const proto::SwitchSpec& registered, const proto::SwitchSpec& spec) {
+  return SharesIdOrAddress(registered, spec) && !IsSameNode(registered, spec);
 }
 
 bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
@@ -109,8 +123,7 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   Mutation mutation;
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == Request::ACTION_REMOVE) {
-    context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
-    state_.EraseSwitch(switch_id, std::move(mutation));
+    RemoveSwitch(record->spec(), std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
                          switch_id, record->draining() ? "is being drained" : "was added");
@@ -165,31 +178,93 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   cell.set_recovering(true);
   cell.set_recovery_sequence(ledger_.head().sequence() + 1);
   Mutation mutation;
+  requests_.RecordLostResults(mutation);
   requests_.Finish(key, {}, mutation);
   state_.StoreCell(std::move(cell), std::move(mutation));
 }
 
 void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
+  for (const auto& [switch_id, record] : state_.switches()) RecoverSwitch(record);
   // The store may have lost the addition of these.
   for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-    const bool is_registered =
-        state_.FindSwitch(spec.id()) != nullptr ||
-        std::ranges::any_of(request.registered_switches(), [&](const proto::SwitchSpec& other) {
-          return other.id() == spec.id() || SharesAddress(spec, other);
-        });
-    if (is_registered || !ValidateSwitchSpec(spec, context_.options.cell).ok()) continue;
-    context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
-    proto::SwitchRecord record;
+    bool is_registered = state_.FindSwitch(spec.id()) != nullptr;
+    for (const proto::SwitchSpec& other : request.registered_switches()) {
+      if (!SharesIdOrAddress(spec, other)) continue;
+      is_registered = true;
+      // For RegisterReplacements.
+      if (other.cell() != context_.options.cell) RecordOtherSwitch(other);
+    }
+    if (!is_registered) RegisterDuringRecovery(spec);
+  }
+}
+
+void Administration::RecoverSwitch(proto::SwitchRecord record) {
+  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    if (!IsSameNode(spec, record.spec()) || !HasNewDataAddress(record, spec)) continue;
+    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
+                         spec.id(), spec.data_address());
     *record.mutable_spec() = spec;
-    state_.StoreSwitch(std::move(record));
+    record.set_first_bound_data_address(spec.data_address());
+    record.clear_unregistered_data_address();
   }
+  // Its witnesses may have changed since the backup, so only its own confirmation fences it.
+  record.clear_witness_sets();
+  if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
+  monitor_.DeclareDown(std::move(record));
+}
+
+bool Administration::HasNewDataAddress(const proto::SwitchRecord& record,
+                                       const proto::SwitchSpec& spec) const {
+  const std::string& address = spec.data_address();
+  // Behind a NAT, the fleet file has the bound address and the ledger has the public one.
+  if (address == record.spec().data_address() || address == record.first_bound_data_address()) {
+    return false;
+  }
+  // An allocator that has run since before a rollback may have read an outdated fleet file.
+  const std::string bound_address = monitor_.GetBoundDataAddress(spec.id());
+  return bound_address.empty() || bound_address == address;
+}
+
+void Administration::RegisterDuringRecovery(const proto::SwitchSpec& spec) {
+  if (!ValidateSwitchSpec(spec, context_.options.cell).ok()) return;
+  context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
+  proto::SwitchRecord record;
+  *record.mutable_spec() = spec;
+  state_.StoreSwitch(record);
+  RecoverSwitch(std::move(record));
+}
+
+void Administration::RemoveSwitch(const proto::SwitchSpec& spec, Mutation mutation) {
+  context_.RecordEvent("switch_removed", "switch {} was removed", spec.id());
+  state_.EraseSwitch(spec.id(), std::move(mutation));
+  if (state_.cell().recovering()) RegisterReplacements(spec);
+}
+
+void Administration::RegisterReplacements(const proto::SwitchSpec& removed) {
+  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    const auto conflicts_here = [&](const auto& entry) {
+      return SharesIdOrAddress(spec, entry.second.spec());
+    };
+    const auto conflicts_elsewhere = [&](const proto::SwitchSpec& other) {
+      return other.cell() != spec.cell() && SharesIdOrAddress(spec, other);
+    };
+    if (IsReplacedBy(removed, spec) && std::ranges::none_of(state_.switches(), conflicts_here) &&
+        std::ranges::none_of(state_.cell().other_switches(), conflicts_elsewhere)) {
+      RegisterDuringRecovery(spec);
+    }
+  }
+}
+
+void Administration::ReplaceExitedSwitches() {
+  std::vector<proto::SwitchSpec> specs;
   for (const auto& [switch_id, record] : state_.switches()) {
-    // Its witnesses may have changed since the backup, so only its own confirmation fences it.
-    proto::SwitchRecord next = record;
-    next.clear_witness_sets();
-    if (next.generation() == 0) next.set_generation(state_.IssueGeneration());
-    monitor_.DeclareDown(std::move(next));
+    if (monitor_.HasExited(switch_id) &&
+        std::ranges::any_of(context_.options.initial_switches,
+                            std::bind_front(IsReplacedBy, std::cref(record.spec())))) {
+      specs.push_back(record.spec());
+    }
   }
+  for (const proto::SwitchSpec& spec : specs) RemoveSwitch(spec, {});
 }
 
 void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
@@ -198,6 +273,8 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   if (!IsVisible(record) && !is_in_transit) return;
   record.set_last_version(record.last_version() + kRecoveryVersionJump);
   record.set_revision(std::max(record.revision(), unix_us));
+  proto::AllocationSpec& spec = *record.mutable_spec();
+  spec.set_metadata_version(std::max(spec.metadata_version(), unix_us));
   // The store may have lost the revocation of these tokens.
   record.set_token(context_.GenerateToken());
   record.clear_previous_token();
@@ -221,6 +298,7 @@ void Administration::Tick() {
 }
 
 void Administration::AdvanceRecovery() {
+  ReplaceExitedSwitches();
   if (!ListUnclearedSwitches().empty()) {
     recovery_.cleared_time.reset();
   } else if (!recovery_.cleared_time) {
@@ -279,10 +357,19 @@ std::string Administration::DescribeRecoveryWait() const {
   if (!state_.cell().recovering() || context_.now < recovery_.start_time + 2 * kFenceDelay)
     return "";
   if (const std::vector<SwitchId> ids = ListUnclearedSwitches(); !ids.empty()) {
-    return fmt::format(
+    std::string reason = fmt::format(
         "the recovery needs these switches to confirm that they are empty: {}. Start or restart "
         "them. If one is powered off for good, run `capsule switch remove ID --force`",
         fmt::join(ids, ", "));
+    for (const SwitchId switch_id : ids) {
+      const proto::SwitchSpec& registered = state_.FindSwitch(switch_id)->spec();
+      for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+        if (!IsReplacedBy(registered, spec)) continue;
+        reason += fmt::format(". Removing switch {} at {} adds the fleet file's switch {} at {}",
+                              switch_id, registered.node_address(), spec.id(), spec.node_address());
+      }
+    }
+    return reason;
   }
   return IsFenced() ? "the recovery needs the switches of every other cell to be empty" : "";
 }

@@ -30,9 +30,9 @@ class Administration {
   // old process. So that addition waits until the switch answers a later probe, or is silent.
   void ChangeSwitch(const std::string& key, const proto::ChangeSwitchRequest& request);
   // The ledger may lack anything that happened after the backup, so nothing on the switches can be
-  // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs and revisions
-  // jump to values derived from the wall clock, which no earlier leader can have reached by
-  // counting.
+  // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs, revisions and
+  // metadata versions jump to values derived from the wall clock, which no earlier leader can have
+  // reached by counting.
   void Recover(const std::string& key, const proto::RecoveryStep& request);
 
   // See RecoveryStep.halt_only. Such a request has no body, so that release 0.2.0 refuses it.
@@ -70,6 +70,16 @@ class Administration {
   void ApplyPendingAdditions();
   bool HasRecoveredSince(const proto::RecoveryStep& request) const;
   void RecoverSwitches(const proto::RecoveryStep& request);
+  void RecoverSwitch(proto::SwitchRecord record);
+  // `spec` is the fleet file's entry for the ID and the node address of `record`.
+  bool HasNewDataAddress(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) const;
+  void RegisterDuringRecovery(const proto::SwitchSpec& spec);
+  // `spec` must not refer to the stored record.
+  void RemoveSwitch(const proto::SwitchSpec& spec, Mutation mutation);
+  // Registers the switches of the fleet file that had an ID or an address in common with `removed`.
+  void RegisterReplacements(const proto::SwitchSpec& removed);
+  // A replaced switch that is merely silent may still serve, so the operator has to remove it.
+  void ReplaceExitedSwitches();
   void RecoverAllocation(Record record, uint64_t unix_us);
   void AdvanceRecovery();
   // Those that may still hold something from before the recovery.

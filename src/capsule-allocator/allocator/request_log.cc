@@ -16,6 +16,7 @@ namespace {
 
 // The keys of the entries that are no results. Dropping one raises the latest dropped request time
 // to its own, so the requests that it concerns are refused from then on.
+constexpr char kLostResultsKey[] = "lost/";
 std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitted/", id); }
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
 
@@ -309,6 +310,11 @@ int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
                    context_.options.get_fleet_time_ms() + replica::kMaxClockLeadMs});
 }
 
+void RequestLog::RecordLostResults(Mutation& mutation) {
+  const int64_t time_ms = context_.options.get_fleet_time_ms() - 1;
+  results_.Add(EncodeResult({.key = kLostResultsKey, .time_ms = time_ms}, {}), mutation);
+}
+
 void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
   const AllocationId id = record.id();
   if (const int64_t time_ms = record.results_complete_since_unix_ms();
@@ -410,8 +416,12 @@ bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
 }
 
 int64_t RequestLog::GetMinCompleteTimeMs(AllocationId id, const Record* record) const {
-  const std::optional<proto::RequestResult> omitted = results_.Find(MakeOmittedResultsKey(id));
-  return std::max({results_.GetMaxDroppedTimeMs() + 1, omitted ? omitted->request_time_ms() + 1 : 0,
+  const auto get_end_time_ms = [this](std::string_view key) {
+    const std::optional<proto::RequestResult> entry = results_.Find(key);
+    return entry ? entry->request_time_ms() + 1 : 0;
+  };
+  return std::max({results_.GetMaxDroppedTimeMs() + 1, get_end_time_ms(kLostResultsKey),
+                   get_end_time_ms(MakeOmittedResultsKey(id)),
                    record == nullptr ? 0 : record->results_complete_since_unix_ms()});
 }
 

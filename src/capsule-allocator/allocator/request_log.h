@@ -115,6 +115,9 @@ class RequestLog {
   std::optional<proto::CellResponse> FindMemoryHistory(const RequestIdentity& identity,
                                                        const proto::AllocationRecord* record) const;
 
+  // For a recovery: an earlier request without a result may have run in the lost writes.
+  void RecordLostResults(Mutation& mutation);
+
   // Adds to `mutation`, which erases `record`, what later copies of its requests need to know.
   void RecordErasure(const proto::AllocationRecord& record, Mutation& mutation);
 
