@@ -2,14 +2,13 @@
 
 import itertools
 import json
-import time
 
 import pytest
 from harness import add_filter_rules, check_promise, known_bug, start_fleet, try_call, wait_until
 
 import capsule
 
-CONFIRMED_SNAPSHOT_LIFETIME_S = 60
+STORED_SNAPSHOT_COUNT = 1024
 HIGHEST_COUNT = 10_000
 # Without the tables of the runner-up keys, as version 0.2.0 made them.
 SINGLE_KEY_TABLE_COUNT = 4
@@ -96,11 +95,12 @@ def test_reset_whose_snapshot_was_dropped_is_repeated_only_once():
     client, counter = lose_answer_of_reset(fleet)
     audit_text = "".join(path.read_text() for path in fleet.directory.glob("a*/audit.jsonl"))
     records = [json.loads(line) for line in audit_text.splitlines() if '"clear"' in line]
-    allocation_id = f"{client.list_allocations()[0].id:016x}"
+    allocation = client.open_allocation(client.list_allocations()[0].id)
     for request_id in {record["request"]["request_id"] for record in records}:
         options = ["--stored", "--request-id", request_id, "-o", "stored.snapshot"]
-        fleet.run_cli("alloc", "snapshot", allocation_id, *options)
-    time.sleep(CONFIRMED_SNAPSHOT_LIFETIME_S + 3)
+        fleet.run_cli("alloc", "snapshot", f"{allocation.id:016x}", *options)
+    for _ in range(STORED_SNAPSHOT_COUNT):
+        client.take_snapshot(allocation, clear=True)
     counter.add(0, 7)
 
     assert try_call(counter.read, client, reset=True)[1].code == "unknown"
