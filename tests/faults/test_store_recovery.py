@@ -1,7 +1,6 @@
 """Backups, restores and recoveries of a fleet that has changed since its backup."""
 
 import time
-
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
