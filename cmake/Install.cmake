@@ -18,7 +18,8 @@ set_target_properties(capsule_shared PROPERTIES
   EXPORT_NAME capsule
   LINKER_LANGUAGE CXX
   VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  # Any release can change the layout of a public structure.
+  SOVERSION ${PROJECT_VERSION})
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Capsule)
 install(TARGETS capsule capsule-agent capsule-allocator capsule-switch)

@@ -18,6 +18,9 @@ dpkg-deb --raw-extract capsule_*.deb "$root"
 sh -n "$root/DEBIAN/postinst"
 sh -n "$root/DEBIAN/prerm"
 
+# A program that was compiled against the structures of 0.2.0 must not load this library.
+[[ ! -e $(dirname "$(find "$root" -name libcapsule.so)")/libcapsule.so.0.2 ]]
+
 [[ ! -e $root/usr/bin/capsule-switch-dpdk ]]
 if grep -q '^CAPSULE_BUILD_DPDK:BOOL=ON' "$build_directory/CMakeCache.txt"; then
   [[ $(dpkg-deb --field capsule-dpdk_*.deb Depends) == *librte-ethdev* ]]
