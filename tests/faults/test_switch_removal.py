@@ -7,6 +7,7 @@ import threading
 import time
 from base64 import b64decode
 
+import pytest
 from harness import Fleet, check_promise, run_in_background, start_fleet, try_call, wait_until
 from harness.control_api import PROTO_DIRECTORY
 from harness.store import run_etcdctl
@@ -14,7 +15,8 @@ from harness.store import run_etcdctl
 import capsule
 
 
-def test_move_reaches_a_switch_that_has_changed_cells():
+@pytest.mark.parametrize("pauses_quorum", [False, True])
+def test_move_reaches_a_switch_that_has_changed_cells(pauses_quorum):
     fleet = start_fleet(6, cell_count=2)
     profile = fleet.restrict_profile(["a1"])
     fleet.run_cli("switch", "drain", 3, profile=profile)
@@ -30,6 +32,11 @@ def test_move_reaches_a_switch_that_has_changed_cells():
         api = fleet.connect_api(replica)
         allocation = api.create_allocation()
         api.call("MoveAllocation", allocation_id=allocation.id, switch_id=1)
+        if pauses_quorum:
+            # Longer than the timeout of a status request.
+            others = [node for node in fleet.allocators if node != replica]
+            fleet.pause(*others)
+            threading.Timer(0.9, fleet.resume, others).start()
         result = api.try_call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
         check_promise(result.code != "NOT_FOUND", f"the move through {replica} got {result}")
         assert result.get_value().allocation.switch_id == 3

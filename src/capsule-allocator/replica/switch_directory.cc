@@ -101,7 +101,7 @@ ResultTask<uint32_t> SwitchDirectory::FindCell(SwitchId id, TimePoint deadline) 
     request.set_cell(cells_.at(id));
     const auto response =
         co_await router_.Call(request, std::min(deadline, Clock::now() + kStatusTimeout));
-    is_current = !response.ok() ||
+    is_current = response.ok() &&
                  std::ranges::any_of(response->cell_status().switches(),
                                      [id](const auto& entry) { return entry.spec().id() == id; });
   }
