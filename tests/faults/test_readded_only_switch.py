@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from harness import INCREMENT, check_promise, start_fleet, start_python, wait_until
+from harness import INCREMENT, check_promise, run_shell, start_fleet, start_python, wait_until
 from harness.network import add_nft_rules
 
 import capsule
@@ -45,9 +45,11 @@ def lose_epoch_with_stopped_senders(fleet):
     add_nft_rules(
         "out", "type filter hook output priority 0", ["meta skgid 4242 tcp dport 7400 drop"]
     )
-    add_nft_rules(
-        "in", "type filter hook input priority 0", ["meta skgid 4242 tcp sport 7400 drop"]
-    )
+    # skgid does not match every arriving packet, so the open connections are dropped by port.
+    for line in run_shell("ss -Htnp").splitlines():
+        if any(f"pid={sender.pid}," in line for sender in senders):
+            rule = f"tcp sport 7400 tcp dport {line.split()[3].rsplit(':', 1)[1]} drop"
+            add_nft_rules("in", "type filter hook input priority 0", [rule])
     fleet.partition(["s1"])
     wait_until(lambda: {(a.epoch, a.switch_id > 1) for a in api.list_allocations()} == {(2, True)})
     client, channel = fleet.connect_client(), capsule.Channel(timeout=5)
