@@ -5,11 +5,15 @@
 **Cause.** A new leader bills the time since each usage page was written, and took that from its own wall clock and the writer's.
 An offset was added at every failover in one direction, and never taken back.
 
-**Fix.** Pages also have the time of the fleet's clock, which the replicas share. The leader bills the smaller of the two ages.
+**First fix.** The leader billed the smaller of the ages on its wall clock and on the fleet's clock. Both jump when a wall clock steps ahead of all others,
+so a step just before a failover, or during an outage of the allocators, was still billed.
 
-**Remaining.** Both clocks jump when the new leader's wall clock steps ahead of all others. If that happens between the last write of a
-page and the failover, the step cannot be told from an outage of that length, and is billed once.
+**Fix.** Pages have the time of the steady clock of [B341](B341-durations-follow-wall-clock.md), which the switches keep during such an outage.
 
-**Test.** `UsageTest.AFailoverToAReplicaWhoseClockIsAheadAddsNoWordHours` fails without the fix. The next test is the expected failure.
+**Remaining.** If every allocator and the switches of the first cell to resume have restarted, only wall clocks know the length of the outage. Lost allocations
+are billed too, so a step ahead cannot be told from a longer outage, and is billed once.
 
-**Cost.** One field in each page. After wall clocks were set back, the fleet's clock does not advance while no allocator runs, so such an outage is not billed.
+**Test.** `UsageTest.AClockThatStepsAheadDuringAnOutageAddsNoWordHours` and the last test of `tests/faults/test_wall_clock_steps.py` fail without the fix.
+`AClockThatStepsAheadWhileEveryNodeIsOffAddsNoWordHours` is the expected failure.
+
+**Cost.** One field in each page.

@@ -336,5 +336,21 @@ TEST(FailoverTest, AnEmptyStoreHaltsTheCellAndClearsNoSwitch) {
   fleet.ExpectConsistent();
 }
 
+TEST(QueueDeadlineTest, AFailoverToAReplicaWithAnotherWallClockKeepsTheTimeout) {
+  for (const int64_t lead_ms : {-600'000, 600'000}) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    fleet.Create(kStageWords, kStageCount);
+    proto::CellRequest request = MakeCreate(100);
+    request.mutable_create()->set_queue_timeout_ms(10'000);
+    const TimePoint start_time = fleet.now();
+    const auto call = fleet.Submit(request);
+    fleet.RunFor(seconds(3));
+    fleet.KillReplica(fleet.FindLeader().value_or(0));
+    for (uint32_t id = 1; id <= 3; ++id) fleet.wall_clock_leads_ms[id] = lead_ms;
+    EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kResourceExhausted, ""));
+    EXPECT_NEAR((fleet.now() - start_time) / milliseconds(1), 10'000, 100);
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

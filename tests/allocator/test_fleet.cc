@@ -145,6 +145,8 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
       const auto lead = wall_clock_leads_ms.find(replica_id);
       return GetUnixTimeMs() + (lead == wall_clock_leads_ms.end() ? 0 : lead->second);
     };
+    options.steady_clock = GetReplica(replica_id).steady_clock;
+    options.estimate_steady_time_ms = options.get_unix_time_ms;
     options.get_fleet_time_ms = [this] {
       int64_t time_ms = 0;
       for (const auto& [id, lead_ms] : wall_clock_leads_ms)
@@ -229,9 +231,16 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   for (uint32_t cell = 0; cell < effects.size(); ++cell) {
     PerformEffects(replica_id, cell, std::move(effects[cell]));
   }
-  if (shape_.has_replica_heartbeats &&
-      now_.time_since_epoch() % kHeartbeatInterval == Duration::zero()) {
-    SendReplicaHeartbeats(replica_id);
+  if (now_.time_since_epoch() % kHeartbeatInterval != Duration::zero()) return;
+  ShareSteadyTime(replica);
+  if (shape_.has_replica_heartbeats) SendReplicaHeartbeats(replica_id);
+}
+
+void TestFleet::ShareSteadyTime(const Replica& sender) {
+  const std::optional<int64_t> time_ms = sender.steady_clock->FindTimeMs(sender.now);
+  if (!time_ms || sender.is_isolated) return;
+  for (const Replica& recipient : replicas_) {
+    if (!recipient.is_isolated) recipient.steady_clock->ObserveReplicaTime(recipient.now, *time_ms);
   }
 }
 

@@ -56,6 +56,7 @@ class TestFleet {
   struct Replica : Node {
     // Empty while the replica is dead.
     std::vector<std::unique_ptr<Cell>> cells;
+    std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
     StoreAccess store_access = StoreAccess::kNormal;
     // Store results reach only the process that made the call.
     uint64_t kill_count = 0;
@@ -139,6 +140,7 @@ class TestFleet {
   void Transmit(const Node* sender, Node& recipient, const std::function<void()>& delivery);
   void SendAttempts();
   void StepReplica(uint32_t replica_id);
+  void ShareSteadyTime(const Replica& sender);
   void SendReplicaHeartbeats(uint32_t replica_id);
   // Does nothing without FleetShape::has_replica_heartbeats.
   void SendToOtherReplicas(const Replica& sender, uint32_t cell,

@@ -131,8 +131,8 @@ TEST(UsageTest, AFailoverToAReplicaWhoseClockIsAheadAddsNoWordHours) {
   EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 6, 100);
 }
 
-// The expected failure of the known issue B299.
-TEST(UsageTest, AClockThatStepsAheadDuringAnOutageAddsNoWordHours) {
+// For 1,280 words that are held for 6 s.
+double MeasureWordSecondsWithClockStep(bool restarts_switch) {
   RunningFleet fleet({.switches_per_cell = 1});
   fleet.wall_clock_leads_ms[1] = 0;
   fleet.Create(1280);
@@ -141,8 +141,18 @@ TEST(UsageTest, AClockThatStepsAheadDuringAnOutageAddsNoWordHours) {
     fleet.wall_clock_leads_ms[id] = 600'000;
     fleet.RestartReplica(id);
   }
+  if (restarts_switch) fleet.RestartSwitch(1);
   fleet.RunFor(seconds(3));
-  const double word_seconds = GetUsage(fleet).word_hours() * 3600;
+  return GetUsage(fleet).word_hours() * 3600;
+}
+
+TEST(UsageTest, AClockThatStepsAheadDuringAnOutageAddsNoWordHours) {
+  EXPECT_NEAR(MeasureWordSecondsWithClockStep(/*restarts_switch=*/false), 1280 * 6, 100);
+}
+
+// The expected failure of the known issue B299.
+TEST(UsageTest, AClockThatStepsAheadWhileEveryNodeIsOffAddsNoWordHours) {
+  const double word_seconds = MeasureWordSecondsWithClockStep(/*restarts_switch=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(word_seconds, 1280 * 7), "word_seconds");
 }
 

@@ -14,7 +14,8 @@ endforeach()
 
 add_library(fault_busy_client MODULE plugins/busy_client.cc)
 target_link_libraries(fault_busy_client PRIVATE capsule_shared)
-set_target_properties(fault_busy_client PROPERTIES PREFIX "" SUFFIX ""
+add_library(fault_wall_clock MODULE plugins/wall_clock.cc)
+set_target_properties(fault_busy_client fault_wall_clock PROPERTIES PREFIX "" SUFFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)

@@ -4,8 +4,10 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
+#include "allocator/steady_clock.h"
 #include "allocator_limits/limits.h"
 #include "base/allocation_id.h"
 #include "base/timing.h"
@@ -30,10 +32,13 @@ struct CellOptions {
   std::vector<Address> fleet_addresses;
   // Tokens come from this, so outside a simulation it must be cryptographically secure.
   std::function<uint64_t()> generate_random;
-  // The wall clock, in milliseconds since 1970. Used for events, token expiry and recovery.
+  // The wall clock, in milliseconds since 1970. Used for events and recovery.
   std::function<int64_t()> get_unix_time_ms;
   // The clock that request times follow. See replica/fleet_clock.h.
   std::function<int64_t()> get_fleet_time_ms = [] { return int64_t{0}; };
+  std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
+  // The time of `steady_clock` if no node remembers it.
+  std::function<int64_t()> estimate_steady_time_ms = [] { return int64_t{0}; };
   // Whether every replica that may take over can finish a resize in two steps.
   std::function<bool()> allows_two_step_resize = [] { return true; };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.

@@ -38,6 +38,11 @@ std::string Context::GenerateToken() const {
   return token;
 }
 
+int64_t Context::GetSteadyTimeMs() const {
+  const std::optional<int64_t> time_ms = options.steady_clock->FindTimeMs(now);
+  return time_ms ? *time_ms : options.estimate_steady_time_ms();
+}
+
 void Context::AppendEvent(std::string_view kind, std::string description) {
   proto::FleetEvent& event = effects.events.emplace_back();
   event.set_unix_time_ms(options.get_unix_time_ms());

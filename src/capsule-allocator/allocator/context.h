@@ -37,6 +37,9 @@ struct Context {
 
   std::string GenerateToken() const;
 
+  // See SteadyClock.
+  int64_t GetSteadyTimeMs() const;
+
   template <typename... Arguments>
   void RecordEvent(std::string_view kind, fmt::format_string<Arguments...> format,
                    Arguments&&... arguments) {

@@ -100,6 +100,9 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
 }
 
 void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  if (heartbeat.has_steady_time_ms()) {
+    context_.options.steady_clock->ObserveSwitchTime(context_.now, heartbeat.steady_time_ms());
+  }
   const bool was_waiting = detector_.IsWaiting();
   detector_.HandleHeartbeat(heartbeat);
   if (was_waiting) {
@@ -210,6 +213,9 @@ void Leader::RunWorkList() {
       ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
                                                     : monitor_.HasFinishedFirstProbeRound());
   if (!IsActive()) return;
+  if (!std::exchange(has_started_clock_, true)) {
+    context_.options.steady_clock->Start(context_.now, context_.GetSteadyTimeMs());
+  }
   detector_.FinishElectionCheck();
   // A switch failure wakes all its allocations. No request may run until each is marked lost.
   absl::InlinedVector<AllocationId, 16> advanced_ids;

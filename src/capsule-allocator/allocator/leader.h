@@ -100,6 +100,7 @@ class Leader {
   // 0: no read in flight.
   uint64_t load_call_id_ = 0;
   bool is_ready_ = false;
+  bool has_started_clock_ = false;
   uint64_t seen_release_count_ = 0;
   TimePoint next_refusal_time_;
   std::optional<Resignation> resignation_;

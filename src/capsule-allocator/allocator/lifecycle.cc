@@ -25,7 +25,7 @@ bool HasGrownForExport(const Record& record) {
 }  // namespace
 
 void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record) {
-  AnnounceToken(record, context.options.get_unix_time_ms());
+  AnnounceToken(record, context.GetSteadyTimeMs());
   record.set_revision(CellState::GetNextRevision(record));
   Mutation mutation;
   requests.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
@@ -137,7 +137,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
   record.set_epoch(record.epoch() + 1);
   record.set_loss_reason(std::move(reason));
   record.set_loss_unix_ms(context_.options.get_unix_time_ms());
-  AnnounceToken(record, context_.options.get_unix_time_ms());
+  AnnounceToken(record, context_.GetSteadyTimeMs());
   record.set_revision(CellState::GetNextRevision(record));
 
   Mutation mutation;
@@ -225,7 +225,7 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
     }
   }
 
-  const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());
+  const bool has_new_token = AnnounceToken(record, context_.GetSteadyTimeMs());
   if (has_new_token && operation.previous_token_ttl_ms() > 0) {
     // The answer waits until the switch has the deadline, which it then enforces by itself.
     return state_.StoreAllocation(std::move(record));

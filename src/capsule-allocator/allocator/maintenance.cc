@@ -121,7 +121,7 @@ void Maintenance::MoveLoadAway(SwitchId switch_id, double min_load, placement::L
 
 void Maintenance::ExpireTokens() {
   const auto& expiries = state_.allocations().token_expiries();
-  const int64_t unix_time_ms = context_.options.get_unix_time_ms();
+  const int64_t unix_time_ms = context_.GetSteadyTimeMs();
   while (!expiries.empty() && expiries.begin()->first <= unix_time_ms) {
     Record record = *state_.allocations().Find(expiries.begin()->second);
     DropExpiredTokens(record, unix_time_ms);

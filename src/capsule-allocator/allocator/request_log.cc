@@ -335,7 +335,7 @@ void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint d
   if (FindQueueDeadline(identity.key)) return;
   proto::RequestResult entry = EncodeResult(identity, {});
   entry.set_request_key(MakeQueueDeadlineKey(identity.key));
-  entry.set_queue_deadline_unix_ms(context_.options.get_unix_time_ms() +
+  entry.set_queue_deadline_unix_ms(context_.GetSteadyTimeMs() +
                                    (deadline - context_.now) / std::chrono::milliseconds(1));
   Mutation mutation;
   results_.Add(entry, mutation);
@@ -345,8 +345,8 @@ void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint d
 std::optional<TimePoint> RequestLog::FindQueueDeadline(const std::string& key) const {
   const std::optional<proto::RequestResult> entry = results_.Find(MakeQueueDeadlineKey(key));
   if (!entry) return std::nullopt;
-  return context_.now + std::chrono::milliseconds(entry->queue_deadline_unix_ms() -
-                                                  context_.options.get_unix_time_ms());
+  return context_.now +
+         std::chrono::milliseconds(entry->queue_deadline_unix_ms() - context_.GetSteadyTimeMs());
 }
 
 const RequestIdentity* RequestLog::FindInProgress(const std::string& key) const {

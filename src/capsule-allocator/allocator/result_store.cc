@@ -78,7 +78,7 @@ void ResultStore::Tick() {
       kPageBytes *
       std::max(kMinFleetResultPageCount / context_.options.cell_count, kMinCellResultPageCount);
   if (byte_count_ <= min_byte_count) return;
-  const int64_t now_unix_ms = context_.options.get_unix_time_ms();
+  const int64_t now_unix_ms = context_.GetSteadyTimeMs();
   Mutation mutation;
   // The results of a page are older than the start of the next.
   while (byte_count_ > min_byte_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
@@ -145,7 +145,7 @@ proto::RequestResult ResultStore::ParseResult(const Entry& entry) {
 void ResultStore::StartPage() {
   proto::ResultPage header;
   header.set_number(pages_.empty() ? 0 : pages_.back().number + 1);
-  header.set_start_unix_ms(context_.options.get_unix_time_ms());
+  header.set_start_unix_ms(context_.GetSteadyTimeMs());
   header.set_max_earlier_request_time_ms(max_time_ms_);
   IndexPage(header);
   header.SerializeToString(&newest_page_);

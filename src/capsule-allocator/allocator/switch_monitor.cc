@@ -333,6 +333,9 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   probe.set_term(ledger_.head().term());
   probe.set_counter(probe_counter_);
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
+  if (const auto time_ms = context_.options.steady_clock->FindTimeMs(context_.now)) {
+    probe.set_steady_time_ms(*time_ms);
+  }
   probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
   Contact& contact = GetContact(switch_id);

@@ -96,7 +96,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_incarnation(record_.incarnation());
   configure.set_term(head.term());
   configure.set_sequence(head.sequence());
-  configure.set_unix_time_ms(context_->options.get_unix_time_ms());
+  configure.set_unix_time_ms(context_->GetSteadyTimeMs());
   configure.set_complete(is_complete);
   configure.set_base_sequence(progress_.confirmed_sequence);
   if (!HasConfirmedMembership()) *configure.mutable_membership() = membership_;

@@ -17,12 +17,9 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
     for (const proto::UsagePage::Entry& entry : page.entries()) {
       const proto::TenantUsage& usage = entry.usage();
       Totals& totals = GetTotals(usage.tenant_id());
-      totals = {usage.capsule_count(),
-                usage.word_hours(),
-                usage.word_count(),
-                GetWriteTime(page),
-                {},
-                usage};
+      totals = {
+          usage.capsule_count(), usage.word_hours(), usage.word_count(), context_.now, {}, usage,
+          PageTime(page)};
       for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
         totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
       }
@@ -37,7 +34,7 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
         ScheduleWrite(entry.usage().tenant_id() / kTenantsPerPage);
       totals.word_hours = entry.usage().word_hours();
       totals.word_count = entry.usage().word_count();
-      totals.accrual_time = GetWriteTime(page);
+      totals.loaded_time = PageTime(page);
     }
   }
   for (const proto::UsagePage& page : snapshot.switch_usages) {
@@ -51,13 +48,10 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
   }
 }
 
-TimePoint UsageMeter::GetWriteTime(const proto::UsagePage& page) const {
-  int64_t age_ms = context_.options.get_unix_time_ms() - page.unix_time_ms();
-  // The writer's wall clock may be behind this one. The fleet's clock is not, but it jumps when any
-  // replica's wall clock does.
-  if (page.fleet_time_ms() != 0) {
-    age_ms = std::min(age_ms, context_.options.get_fleet_time_ms() - page.fleet_time_ms());
-  }
+TimePoint UsageMeter::GetWriteTime(const PageTime& time) const {
+  const int64_t age_ms = time.steady_time_ms != 0
+                             ? context_.GetSteadyTimeMs() - time.steady_time_ms
+                             : context_.options.get_unix_time_ms() - time.unix_time_ms;
   return context_.now - std::chrono::milliseconds(std::max<int64_t>(age_ms, 0));
 }
 
@@ -152,12 +146,18 @@ void UsageMeter::RestartAccrualAfterRecovery() {
   const bool has_begun = !std::exchange(was_recovering_, is_recovering) && is_recovering;
   if (!std::exchange(has_loaded_stale_pages_, false) && !has_begun) return;
   for (auto& [page_number, page] : pages_) {
-    for (auto& [tenant_id, totals] : page.tenants) totals.accrual_time = context_.now;
+    for (auto& [tenant_id, totals] : page.tenants) {
+      totals.accrual_time = context_.now;
+      totals.loaded_time.reset();
+    }
     urgent_page_numbers_.insert(page_number);
   }
 }
 
 void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
+  if (const auto time = std::exchange(totals.loaded_time, std::nullopt)) {
+    totals.accrual_time = GetWriteTime(*time);
+  }
   const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
   totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
   totals.accrual_time = context_.now;
@@ -198,7 +198,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
 
 void UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
   page.set_unix_time_ms(context_.options.get_unix_time_ms());
-  page.set_fleet_time_ms(context_.options.get_fleet_time_ms());
+  page.set_steady_time_ms(context_.GetSteadyTimeMs());
   Mutation mutation;
   mutation.writes.push_back({std::move(key), page.SerializeAsString()});
   mutation.is_deferrable = true;

@@ -41,6 +41,14 @@ class UsageMeter {
     uint64_t executed_count = 0;
     bool is_in_page = true;
   };
+  // See UsagePage.
+  struct PageTime {
+    explicit PageTime(const proto::UsagePage& page)
+        : unix_time_ms(page.unix_time_ms()), steady_time_ms(page.steady_time_ms()) {}
+
+    int64_t unix_time_ms;
+    int64_t steady_time_ms;
+  };
   struct Totals {
     uint64_t capsule_count = 0;
     // Up to `accrual_time`, since when the tenant has held `word_count`.
@@ -49,6 +57,8 @@ class UsageMeter {
     TimePoint accrual_time;
     absl::btree_map<SwitchId, SwitchCount> switches;
     proto::TenantUsage stored;
+    // Replaces `accrual_time` at the first accrual. The SteadyClock may have no time at the load.
+    std::optional<PageTime> loaded_time;
   };
   struct Page {
     std::map<uint32_t, Totals> tenants;
@@ -71,7 +81,7 @@ class UsageMeter {
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
   void AppendPage(std::string key, proto::UsagePage page);
-  TimePoint GetWriteTime(const proto::UsagePage& page) const;
+  TimePoint GetWriteTime(const PageTime& time) const;
 
   Context& context_;
   Ledger& ledger_;

@@ -3,13 +3,16 @@
 // clock is corrected, which would make every new request seem older than the dropped results.
 #pragma once
 
+#include <memory>
 #include <mutex>
+#include <optional>
 
+#include "allocator/steady_clock.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
 
-// Front-end thread only, except for GetTimeMs.
+// The tasks run on the front-end thread only. The other functions are thread-safe.
 class FleetClock {
  public:
   explicit FleetClock(store::StoreClient& store) : store_(store) {}
@@ -19,6 +22,10 @@ class FleetClock {
   // Returns the fleet's time, which is at least `time_ms`.
   int64_t AdvanceTo(int64_t time_ms);
 
+  const std::shared_ptr<allocator::SteadyClock>& steady_clock() const { return steady_clock_; }
+  // For a fleet whose nodes have all restarted: the outage is measured on this clock.
+  int64_t EstimateSteadyTimeMs();
+
   // Start it once the store is initialized.
   Task<void> SynchronizeForever();
   // Adopts the stored time if that is later, and otherwise replaces it.
@@ -26,7 +33,11 @@ class FleetClock {
 
  private:
   store::StoreClient& store_;
+  const std::shared_ptr<allocator::SteadyClock> steady_clock_ =
+      std::make_shared<allocator::SteadyClock>();
   std::mutex mutex_;
+  // See FleetClockRecord. Guarded by mutex_.
+  std::optional<int64_t> steady_offset_ms_;
   // The fleet's time minus the monotonic clock. Guarded by mutex_.
   std::chrono::milliseconds offset_ = std::chrono::milliseconds::min();
 };

@@ -116,6 +116,8 @@ void Replica::CreateComponents() {
   clock_.emplace(*store_);
   allocator::CellOptions cell_options;
   cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
+  cell_options.steady_clock = clock_->steady_clock();
+  cell_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
   cell_options.allows_two_step_resize = [this] { return heartbeats_.AllSupportTwoStepResize(); };
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this), cell_options);
@@ -192,6 +194,9 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
     co_return;
   }
   co_await tenants_->AnnounceCellCount();
+  // A leader may need FleetClock::EstimateSteadyTimeMs.
+  while (absl::IsUnavailable(co_await clock_->Synchronize()))
+    co_await SleepFor(allocator::kTickInterval);
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
   tenants_->Start([this] { return FindConfirmedCell(options_.fleet, *host_).status(); },
@@ -283,6 +288,9 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
   }
   heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   heartbeat.set_event_digest(host_->event_log().GetDigest());
+  if (const auto time_ms = clock_->steady_clock()->FindTimeMs(Clock::now())) {
+    heartbeat.set_steady_time_ms(*time_ms);
+  }
   heartbeat.set_supports_two_step_resize(true);
   heartbeat.set_fleet_supports_two_step_resize(heartbeats_.AllSupportTwoStepResize());
   heartbeats_.RecordHeartbeat(options_.id, heartbeat);
@@ -332,6 +340,10 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return member_reports_->HandleReport(message);
     case proto::ReplicaMessage::kHeartbeat:
       heartbeats_.RecordHeartbeat(message.sender_id(), message.heartbeat());
+      if (message.heartbeat().has_steady_time_ms()) {
+        clock_->steady_clock()->ObserveReplicaTime(Clock::now(),
+                                                   message.heartbeat().steady_time_ms());
+      }
       if (message.heartbeat().has_event_digest()) {
         host_->HandleEventDigest(message.sender_id(), message.heartbeat().event_digest());
       }

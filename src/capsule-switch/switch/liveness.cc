@@ -67,6 +67,9 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
     max_ledger_renewal_ = max_probe_sequence_ = 0;
   }
   max_ledger_renewal_ = std::max(max_ledger_renewal_, probe.renewal());
+  if (probe.has_steady_time_ms()) {
+    steady_origin_ = now_ - std::chrono::milliseconds(probe.steady_time_ms());
+  }
   if (probe.sequence() == 0) {
     cell_lease_.SetExclusions(probe);
     proto::Probe& echo = unanswered_probes_[{sender, probe.term()}] = probe;
@@ -181,6 +184,9 @@ bool Liveness::AnswerProbes() {
       answer.clear_term();
       answer.clear_sequence();
       answer.set_has_foreign_allocations(has_allocations_);
+    }
+    if (steady_origin_) {
+      answer.set_steady_time_ms((now_ - *steady_origin_) / std::chrono::milliseconds(1));
     }
     answer.set_bound_data_address(data_address_);
     answer.set_holds_lease(now_ < GetEarlierExpiry());

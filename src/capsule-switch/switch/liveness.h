@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -104,6 +105,8 @@ class Liveness {
   // See Heartbeat.
   uint64_t max_ledger_renewal_ = 0;
   uint64_t max_probe_sequence_ = 0;
+  // When Probe.steady_time_ms was 0.
+  std::optional<TimePoint> steady_origin_;
   std::vector<OutgoingMessage> messages_;
   TimePoint last_request_time_ = TimePoint::min();
   bool is_last_request_deferred_ = false;
