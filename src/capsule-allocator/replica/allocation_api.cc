@@ -96,6 +96,10 @@ uint32_t AllocationApi::GetHomeCell(const Caller& caller) const {
   return GetCurrentHomeCell(*caller.tenant) % router_.cell_count();
 }
 
+bool AllocationApi::KnowsHomeCell(const Caller& caller) const {
+  return GetCurrentHomeCell(*caller.tenant) < router_.cell_count();
+}
+
 bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
   return router_.cell_count() > 1 && caller.tenant &&
          allocator::HasFleetWideQuota(caller.tenant->tenant());
@@ -106,7 +110,7 @@ Task<absl::Status> AllocationApi::AddQuotaFields(const Caller& caller,
   if (router_.cell_count() == 1 || !caller.tenant) co_return absl::OkStatus();
   request.set_home_cell(GetHomeCell(caller));
   request.set_home_generation(caller.tenant->home_generation());
-  request.set_may_release_home_cell(!caller.has_transferred_home_cell);
+  request.set_may_release_home_cell(!caller.has_transferred_home_cell && KnowsHomeCell(caller));
   if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return absl::OkStatus();
   // The tenant cannot grow in those cells. If a drain adds to them, the home cell asks for a new
   // count.
@@ -138,8 +142,13 @@ ResultTask<proto::ChangeResult> AllocationApi::TryCreate(proto::CreateAllocation
                                                          Caller caller) {
   const bool is_in_rack_group = allocator::IsInRackGroup(request.spec());
   const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || is_in_rack_group;
+  // Every replica must choose the same route, also one whose fleet file lacks an added cell.
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell_count, co_await tenants_.GetFleetCellCount());
+  if (is_confined_to_home_cell && !KnowsHomeCell(caller)) {
+    CAPSULE_CO_RETURN_IF_ERROR(tenants_.CheckCachedCellCount());
+  }
   proto::CellRequest first = MakeCellRequest(caller);
-  first.set_cell(caller.tenant->home_cell() % router_.cell_count());
+  first.set_cell(caller.tenant->home_cell() % cell_count);
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
   if (is_in_rack_group && first.home_cell() != first.cell()) {
     // The first cell stores the route for good, so a release by the home cell must precede that.
@@ -151,7 +160,7 @@ ResultTask<proto::ChangeResult> AllocationApi::TryCreate(proto::CreateAllocation
   }
   *first.mutable_create() = std::move(request);
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
-                                is_confined_to_home_cell ? 1 : router_.cell_count());
+                                is_confined_to_home_cell ? 1 : cell_count);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
@@ -167,9 +176,10 @@ ResultTask<proto::ChangeResult> AllocationApi::TryResize(proto::ResizeAllocation
                                                          Caller caller) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
   *first.mutable_resize() = request;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell_count, co_await tenants_.GetFleetCellCount());
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
-                                IsConfinedToHomeCell(caller) ? 1 : router_.cell_count());
+                                IsConfinedToHomeCell(caller) ? 1 : cell_count);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,

@@ -63,6 +63,8 @@ class AllocationApi {
   absl::StatusOr<proto::CellRequest> MakeAllocationRequest(const Caller& caller,
                                                            AllocationId id) const;
   uint32_t GetHomeCell(const Caller& caller) const;
+  // False if the tenant's home cell was added after this replica read its fleet file.
+  bool KnowsHomeCell(const Caller& caller) const;
   // True when the caller's tenant has a quota that one cell must enforce for the whole fleet.
   bool IsConfinedToHomeCell(const Caller& caller) const;
   // Sets what a cell needs to check the quota of a create or resize.

@@ -72,7 +72,10 @@ ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest c
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
                                            TimePoint deadline, uint32_t cell_count) {
   allocator::AttemptSequence attempts(std::move(request), cell_count);
-  while (attempts.request().cell() < router.cell_count()) {
+  const auto get_highest_cell = [&attempts] {
+    return std::max(attempts.request().cell(), attempts.request().destination_cell());
+  };
+  while (get_highest_cell() < router.cell_count()) {
     auto response = ConvertToResponse(co_await router.Call(attempts.request(), deadline));
     if (response.has_word_count_position() || response.needs_cell_word_counts()) {
       CAPSULE_CO_ASSIGN_OR_RETURN(const WordCounts counts,
@@ -92,9 +95,9 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
     co_return std::move(*result->mutable_change());
   }
   co_return MakeError(absl::StatusCode::kUnavailable,
-                      "an earlier copy of the request went to cell {}, which is not in this "
-                      "allocator's fleet file; repeat the call on another allocator",
-                      attempts.request().cell());
+                      "the request needs cell {}, which is not in this allocator's fleet file; "
+                      "repeat the call on another allocator",
+                      get_highest_cell());
 }
 
 ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::string request_id,

@@ -28,9 +28,14 @@ Task<absl::Status> TenantDirectory::ReadCellCount() {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> TenantDirectory::CheckCellCount() {
+ResultTask<uint32_t> TenantDirectory::GetFleetCellCount() {
   if (Clock::now() >= cache_expiry_) CAPSULE_CO_RETURN_IF_ERROR(co_await RefreshCache());
-  co_return CheckCachedCellCount();
+  co_return std::max(stored_cell_count_.load(), fleet_.cell_count);
+}
+
+Task<absl::Status> TenantDirectory::CheckCellCount() {
+  const absl::StatusOr<uint32_t> cell_count = co_await GetFleetCellCount();
+  co_return cell_count.ok() ? CheckCachedCellCount() : cell_count.status();
 }
 
 absl::Status TenantDirectory::CheckCachedCellCount() const {

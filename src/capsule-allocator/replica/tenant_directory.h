@@ -113,6 +113,8 @@ class TenantDirectory {
   // The lease of the cache also covers the number of cells, which a starting replica may raise.
   // Returns once every replica knows the store's number.
   Task<void> AnnounceCellCount();
+  // Includes the cells that this replica's fleet file lacks.
+  ResultTask<uint32_t> GetFleetCellCount();
   // UNAVAILABLE if the store has a cell that this replica's fleet file lacks.
   Task<absl::Status> CheckCellCount();
   // The same as of the last poll. Thread-safe.
