@@ -37,7 +37,8 @@ struct Observation {
   std::optional<TimePoint> list_time;
   // This attempt read `allocations`.
   bool is_list_current = false;
-  // False while this replica's etcd member is held back or down. True with an external etcd.
+  // False while this replica's etcd member is held back or down, or an external etcd is
+  // unreachable.
   bool is_store_member_serving = false;
 };
 

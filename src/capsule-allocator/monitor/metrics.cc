@@ -174,7 +174,8 @@ void AddTenant(Exposition& exposition, const proto::Tenant& tenant) {
 
 std::string FormatMetrics(const FleetView& view) {
   Exposition exposition;
-  exposition.Add("store_member_up", "0 while this replica's etcd member is held back or down.", {},
+  exposition.Add("store_member_up",
+                 "0 while this replica's etcd is held back, down or unreachable.", {},
                  view.is_store_member_serving);
   for (const proto::CellStatus& cell : view.status.cells()) AddCell(exposition, cell);
   AddHealth(exposition, view);

@@ -138,7 +138,8 @@ void Replica::CreateComponents() {
   operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
-      host_->event_log(), [this] { return !supervisor_ || supervisor_->IsHealthy(); }});
+      host_->event_log(),
+      [this] { return supervisor_ ? supervisor_->IsHealthy() : tenants_->IsStoreReachable(); }});
 }
 
 // A fault of the file does not stop the replica, because the other replicas have the events too.

@@ -25,6 +25,10 @@
 
 namespace capsule::replica {
 
+// An external etcd counts as unreachable this long after the lease of the tenant cache has expired.
+// It exceeds an election with etcd's default timeouts.
+inline constexpr Duration kStoreUnreachableTimeout = std::chrono::seconds(3);
+
 inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
 
 using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
@@ -119,6 +123,9 @@ class TenantDirectory {
   Task<absl::Status> CheckCellCount();
   // The same as of the last poll. Thread-safe.
   absl::Status CheckCachedCellCount() const;
+
+  // Whether a recent poll has reached a quorum of the store.
+  bool IsStoreReachable() const { return Clock::now() < cache_expiry_ + kStoreUnreachableTimeout; }
 
   // Rises within kTenantPollInterval of each update or deletion of a tenant. 0 before the first.
   uint64_t cache_generation() const { return cache_generation_; }
