@@ -9,7 +9,6 @@ namespace {
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
 // queue. A create that continues in a transferred home cell uses kQueueAttempt there.
-constexpr uint32_t kQueueAttempt = 1;
 constexpr uint32_t kFirstResizeCellAttempt = 2;
 constexpr uint32_t kResizeCellCount = 2;
 // The second round of a create. A cancellation covers this number for the sake of growths.
@@ -21,6 +20,16 @@ void SetQueueTimeout(proto::CellRequest& request, uint32_t timeout_ms) {
 }
 
 }  // namespace
+
+proto::CellResponse MakeRefusalBeforeQueue(uint32_t cell, uint32_t cell_count) {
+  proto::CellResponse response;
+  response.set_status_code(static_cast<int32_t>(absl::StatusCode::kResourceExhausted));
+  response.set_has_fallback(true);
+  response.mutable_route()->set_first_cell(cell);
+  response.mutable_route()->set_cell_count(cell_count);
+  response.mutable_route()->set_has_queue_attempt(true);
+  return response;
+}
 
 bool AllowsFallback(int32_t status_code, bool is_create) {
   const auto code = static_cast<absl::StatusCode>(status_code);

@@ -17,6 +17,12 @@
 
 namespace capsule::allocator {
 
+// The CellRequest.attempt that may wait in a queue.
+inline constexpr uint32_t kQueueAttempt = 1;
+
+// An answer to the first attempt, after which only the attempt in the queue of `cell` follows.
+proto::CellResponse MakeRefusalBeforeQueue(uint32_t cell, uint32_t cell_count);
+
 // Whether another attempt follows a request with a fallback that is refused with `status_code`.
 bool AllowsFallback(int32_t status_code, bool is_create);
 

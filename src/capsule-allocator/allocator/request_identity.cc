@@ -1,13 +1,21 @@
-// The functions of request_log.h that identify a request.
+// The functions of request_log.h that identify a request and encode its result.
 #include <absl/strings/str_cat.h>
 
+#include "allocator/attempt_sequence.h"
 #include "allocator/request_log.h"
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "requests/request_id.h"
 
 namespace capsule::allocator {
 namespace {
+
+std::string MakeAttemptKey(bool is_operator, const proto::CellRequest& request, uint32_t attempt,
+                           const std::string& request_id) {
+  const std::string caller = is_operator ? "" : std::to_string(request.tenant().id());
+  return absl::StrCat(caller, "/", attempt, "/", request_id);
+}
 
 template <typename Body>
 absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
@@ -24,7 +32,11 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   identity.time_ms = request.request_time_ms();
   identity.timeout_ms = request.timeout_ms();
   identity.has_fallback = request.has_fallback();
-  if (request.has_route()) identity.route = request.route();
+  if (request.has_route()) {
+    identity.route = request.route();
+    identity.queue_attempt_key =
+        MakeAttemptKey(request.is_operator(), request, kQueueAttempt, original.request_id());
+  }
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }
@@ -33,8 +45,7 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
                            const std::string& request_id) {
-  const std::string caller = is_operator ? "" : std::to_string(request.tenant().id());
-  return absl::StrCat(caller, "/", request.attempt(), "/", request_id);
+  return MakeAttemptKey(is_operator, request, request.attempt(), request_id);
 }
 
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request) {
@@ -56,6 +67,29 @@ absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& reques
     default:
       return MakeInvalidArgument("the request has no body that this allocator knows");
   }
+}
+
+proto::RequestResult EncodeResult(const RequestIdentity& identity,
+                                  const proto::CellResponse& response) {
+  proto::RequestResult result;
+  result.set_request_key(identity.key);
+  result.set_request_digest(identity.digest);
+  result.set_allocation_id(identity.allocation_id);
+  result.set_request_time_ms(identity.time_ms);
+  if (response.change().evictions().key_hashes_size() <= kMaxStoredEvictedKeys) {
+    response.SerializeToString(result.mutable_response());
+  } else {
+    proto::CellResponse shortened = response;
+    shortened.mutable_change()->mutable_evictions()->clear_key_hashes();
+    shortened.SerializeToString(result.mutable_response());
+  }
+  return result;
+}
+
+proto::CellResponse DecodeResult(const proto::RequestResult& result) {
+  proto::CellResponse response;
+  if (response.ParseFromString(result.response())) return response;
+  return MakeResponse(absl::DataLossError("the stored result of the request is damaged"));
 }
 
 RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {

@@ -33,8 +33,10 @@ std::string MakeExportedKey(const Record& record, size_t index) {
   return fmt::format("exported/{}/{}/{}", record.id(), record.move().version(), index);
 }
 
-// It names one import, because the request may run in another cell before the next.
-std::string MakeImportedKey(const Record& record, std::string_view pending_key) {
+// It names one import, because the request may run in another cell before the next. A create has no
+// `allocation`.
+std::string MakeImportedKey(const Record* allocation, std::string_view pending_key) {
+  const Record& record = allocation != nullptr ? *allocation : Record::default_instance();
   return fmt::format("imported/{}/{}/{}", record.id(), record.export_sequence(), pending_key);
 }
 
@@ -59,29 +61,6 @@ bool IsTombstone(const proto::RequestResult& result) {
 bool IsInAnotherCell(const Record* record) {
   return record != nullptr && !IsOwned(*record) &&
          (record->has_forwarding_cell() || record->has_move());
-}
-
-proto::RequestResult EncodeResult(const RequestIdentity& identity,
-                                  const proto::CellResponse& response) {
-  proto::RequestResult result;
-  result.set_request_key(identity.key);
-  result.set_request_digest(identity.digest);
-  result.set_allocation_id(identity.allocation_id);
-  result.set_request_time_ms(identity.time_ms);
-  if (response.change().evictions().key_hashes_size() <= kMaxStoredEvictedKeys) {
-    response.SerializeToString(result.mutable_response());
-  } else {
-    proto::CellResponse shortened = response;
-    shortened.mutable_change()->mutable_evictions()->clear_key_hashes();
-    shortened.SerializeToString(result.mutable_response());
-  }
-  return result;
-}
-
-proto::CellResponse DecodeResult(const proto::RequestResult& result) {
-  proto::CellResponse response;
-  if (response.ParseFromString(result.response())) return response;
-  return MakeResponse(absl::DataLossError("the stored result of the request is damaged"));
 }
 
 RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
@@ -114,6 +93,11 @@ void RequestLog::Tick() {
 
 bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
                        const proto::AllocationRecord* record) {
+  if (HasReachedQueue(identity, record)) {
+    ledger_.RespondAfterCommit(
+        handle, MakeRefusalBeforeQueue(context_.options.cell, context_.options.cell_count));
+    return false;
+  }
   std::optional<proto::RequestResult> result = results_.Find(identity.key);
   std::optional<proto::RequestResult> tombstone;
   if (result && IsTombstone(*result) && identity.allocation_id != 0) tombstone.swap(result);
@@ -143,9 +127,20 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
 }
 
 bool RequestLog::MayHaveRun(const RequestIdentity& identity, const Record* record) const {
-  return MayHaveDroppedResult(identity, record) &&
-         (record == nullptr ||
-          !results_.Find(MakeImportedKey(*record, MakePendingKey(identity.key))));
+  return MayHaveDroppedResult(identity, record) && !IsPending(identity.key, record);
+}
+
+bool RequestLog::IsPending(const std::string& key, const Record* record) const {
+  const auto entry = results_.Find(MakeImportedKey(record, MakePendingKey(key)));
+  // The result that followed the entry may be among the lost writes.
+  return entry && entry->request_time_ms() >= GetEndTimeMs(kLostResultsKey);
+}
+
+bool RequestLog::HasReachedQueue(const RequestIdentity& identity, const Record* record) const {
+  const std::string& key = identity.queue_attempt_key;
+  if (key.empty() || IsInAnotherCell(record)) return false;
+  const std::optional<proto::RequestResult> result = results_.Find(key);
+  return result ? !IsTombstone(*result) : in_progress_.contains(key) || IsPending(key, record);
 }
 
 void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms) {
@@ -270,7 +265,7 @@ void RequestLog::ExportPendingRequests(const Record& record, proto::CellMessage&
 void RequestLog::ImportPendingRequests(const Record& record, const proto::CellMessage& message) {
   for (const proto::RequestResult& entry : message.results()) {
     if (!entry.request_key().starts_with(kPendingPrefix)) continue;
-    const std::string key = MakeImportedKey(record, entry.request_key());
+    const std::string key = MakeImportedKey(&record, entry.request_key());
     Mutation mutation;
     ImportResult(EncodeResult({.key = key, .time_ms = entry.request_time_ms()}, {}), mutation);
     ledger_.Append(std::move(mutation));
@@ -339,6 +334,15 @@ void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint d
                                    (deadline - context_.now) / std::chrono::milliseconds(1));
   Mutation mutation;
   results_.Add(entry, mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+void RequestLog::RenewQueuedRequest(const RequestIdentity& identity, const Record* record) {
+  Mutation mutation;
+  if (const auto deadline = results_.Find(MakeQueueDeadlineKey(identity.key)))
+    results_.Add(*deadline, mutation);
+  const std::string key = MakeImportedKey(record, MakePendingKey(identity.key));
+  results_.Add(EncodeResult({.key = key, .time_ms = identity.time_ms}, {}), mutation);
   ledger_.Append(std::move(mutation));
 }
 
@@ -415,13 +419,14 @@ bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
          identity.time_ms < GetMinCompleteTimeMs(identity.allocation_id, record);
 }
 
+int64_t RequestLog::GetEndTimeMs(std::string_view key) const {
+  const std::optional<proto::RequestResult> entry = results_.Find(key);
+  return entry ? entry->request_time_ms() + 1 : 0;
+}
+
 int64_t RequestLog::GetMinCompleteTimeMs(AllocationId id, const Record* record) const {
-  const auto get_end_time_ms = [this](std::string_view key) {
-    const std::optional<proto::RequestResult> entry = results_.Find(key);
-    return entry ? entry->request_time_ms() + 1 : 0;
-  };
-  return std::max({results_.GetMaxDroppedTimeMs() + 1, get_end_time_ms(kLostResultsKey),
-                   get_end_time_ms(MakeOmittedResultsKey(id)),
+  return std::max({results_.GetMaxDroppedTimeMs() + 1, GetEndTimeMs(kLostResultsKey),
+                   GetEndTimeMs(MakeOmittedResultsKey(id)),
                    record == nullptr ? 0 : record->results_complete_since_unix_ms()});
 }
 

@@ -34,6 +34,8 @@ struct RequestIdentity {
   uint64_t timeout_ms = 0;
   bool has_fallback = false;
   std::optional<proto::RequestRoute> route = std::nullopt;
+  // With `route`: the key of the request's attempt in the queue.
+  std::string queue_attempt_key = {};
 };
 
 bool IsTombstone(const proto::RequestResult& result);
@@ -126,6 +128,10 @@ class RequestLog {
   void StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline);
   std::optional<TimePoint> FindQueueDeadline(const std::string& key) const;
 
+  // Stores the deadline again, and that the request has not run, so that both outlast the results
+  // of its age. The request must be waiting. `record` is as for Begin.
+  void RenewQueuedRequest(const RequestIdentity& identity, const proto::AllocationRecord* record);
+
   // Null if the request is not in progress.
   const RequestIdentity* FindInProgress(const std::string& key) const;
   std::optional<proto::RequestResult> FindResult(const std::string& key) const {
@@ -151,6 +157,13 @@ class RequestLog {
 
   // For a request that has no result and is not in progress. `record` is as for Begin.
   bool MayHaveRun(const RequestIdentity& identity, const proto::AllocationRecord* record) const;
+  // The request has waited here, so it has not run unless it is in progress or has a result.
+  bool IsPending(const std::string& key, const proto::AllocationRecord* record) const;
+  // For a first attempt: every attempt before the queue was refused, even if no cell remembers it.
+  bool HasReachedQueue(const RequestIdentity& identity,
+                       const proto::AllocationRecord* record) const;
+  // The request time of the entry `key`, plus 1. 0 without such an entry.
+  int64_t GetEndTimeMs(std::string_view key) const;
   void AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms);
   // A request for the allocation with an earlier time may have a result that this cell lacks.
   int64_t GetMinCompleteTimeMs(AllocationId id, const proto::AllocationRecord* record) const;

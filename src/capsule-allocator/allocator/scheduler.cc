@@ -169,6 +169,15 @@ void Scheduler::Tick() {
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
                           entries_.at(key).shortage));
   }
+  for (size_t count = 0; count < kMaxRenewalsPerTick && !renewal_times_.empty() &&
+                         renewal_times_.begin()->first <= context_.now;
+       ++count) {
+    const std::string key = renewal_times_.extract(renewal_times_.begin()).value().second;
+    Entry& entry = entries_.at(key);
+    const RequestIdentity& identity = entry.change.identity;
+    requests_.RenewQueuedRequest(identity, state_.allocations().Find(identity.allocation_id).get());
+    ScheduleRenewal(key, entry);
+  }
 }
 
 void Scheduler::RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check) {
@@ -274,12 +283,19 @@ void Scheduler::Enqueue(const std::string& key, Entry& entry) {
   entry.is_queued = true;
   deadlines_.emplace(entry.queue_deadline, key);
   requests_.StoreQueueDeadline(entry.change.identity, entry.queue_deadline);
+  ScheduleRenewal(key, entry);
+}
+
+void Scheduler::ScheduleRenewal(const std::string& key, Entry& entry) {
+  entry.renewal_time = context_.now + kQueueRenewalInterval;
+  renewal_times_.emplace(entry.renewal_time, key);
 }
 
 void Scheduler::Dequeue(const std::string& key, Entry& entry) {
   if (!std::exchange(entry.is_queued, false)) return;
   queue_.Remove(entry.tenant_id, key);
   deadlines_.erase({entry.queue_deadline, key});
+  renewal_times_.erase({entry.renewal_time, key});
 }
 
 void Scheduler::Remove(const std::string& key, const absl::Status& status) {

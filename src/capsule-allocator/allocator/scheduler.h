@@ -59,12 +59,18 @@ class Scheduler {
   // the owner. A change of another allocation waits for the memory that this one vacates.
   enum Priority : uint8_t { kOtherAllocation, kOperator, kOwner, kPriorityCount };
 
+  // It leaves most of the retry window for a failover.
+  static constexpr Duration kQueueRenewalInterval = kRetryWindow / 3;
+  static constexpr size_t kMaxRenewalsPerTick = 32;
+
   struct Entry {
     PendingChange change;
     // The tenant that the queue charges.
     uint32_t tenant_id = 0;
     TimePoint queue_deadline;
     bool is_queued = false;
+    // While it is queued: of the next RequestLog::RenewQueuedRequest.
+    TimePoint renewal_time;
     // The allocation that it waits for. A queued entry keeps its position meanwhile.
     std::optional<AllocationId> blocker_id;
     // `retry_times_` limits that wait.
@@ -92,6 +98,7 @@ class Scheduler {
   // Also attempts the changes that waited behind `key`.
   void UnblockAllocation(AllocationId id, const std::string& key);
   void Enqueue(const std::string& key, Entry& entry);
+  void ScheduleRenewal(const std::string& key, Entry& entry);
   void Dequeue(const std::string& key, Entry& entry);
   // Forgets the entry. An error becomes the answer to its request.
   void Remove(const std::string& key, const absl::Status& status);
@@ -114,6 +121,7 @@ class Scheduler {
   std::set<std::pair<TimePoint, std::string>> retry_times_;
   AdmissionQueue queue_;
   std::set<std::pair<TimePoint, std::string>> deadlines_;
+  std::set<std::pair<TimePoint, std::string>> renewal_times_;
   uint64_t served_release_count_ = 0;
   size_t attempts_since_tick_ = 0;
 };
