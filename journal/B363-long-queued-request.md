@@ -1,4 +1,4 @@
-# B363: a long-queued request got `UNKNOWN`
+# B363: a long-queued request got `UNKNOWN` (partly fixed)
 
 **Found by** the independent tester who checked request histories.
 
@@ -15,5 +15,7 @@ attempt straight there, so the other cells need to remember nothing.
 
 **Test.** `tests/faults/test_long_queued_requests.py` failed without the fix. It also checks that a late copy does not run again.
 
-**Cost and limits.** Two short entries every 4 s for each queued request. A create that waits in a transferred home cell starts in
-another cell, so its repeat can still get `UNKNOWN`.
+**Cost.** Two short entries every 4 s for each queued request.
+
+**Open.** A create that waits in a transferred home cell starts in another cell, so its repeat can still get `UNKNOWN`. The last test
+of that file is expected to fail. Passing that repeat on is unsafe: it may have run in the first cell, before the transfer.

@@ -3,11 +3,19 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import check_promise, make_request_id, make_spec, start_fleet, wait_until
+from harness import check_promise, known_bug, make_request_id, make_spec, start_fleet, wait_until
 from harness.store import restart_allocators_in_turn
+from test_empty_home_cell import add_switch, remove_switches
 
 # They make each result long, so that a few thousand fill a cell's log.
 ENDPOINTS = [f"127.100.100.100:{20000 + index}" for index in range(64)]
+
+
+def create_fillers(api, rack_count):
+    return [
+        api.create_allocation(60000, 20, rack=rack, endpoints=ENDPOINTS)
+        for rack in range(rack_count)
+    ]
 
 
 def drop_results(api, fillers):
@@ -33,9 +41,7 @@ def drop_results(api, fillers):
 def test_long_queued_request_is_granted_once_after_a_failover(method, cell_count):
     fleet = start_fleet(4, cell_count)
     api = fleet.connect_api()
-    fillers = [
-        api.create_allocation(60000, 20, rack=rack, endpoints=ENDPOINTS) for rack in range(4)
-    ]
+    fillers = create_fillers(api, 4)
     request = {"spec": make_spec(20000, 20)}
     if method == "ResizeAllocation":
         request = {"allocation_id": api.create_allocation(128, 20).id, "row_counts": [20000]}
@@ -57,3 +63,27 @@ def test_long_queued_request_is_granted_once_after_a_failover(method, cell_count
     check_promise(result.ok, f"the repeat got {result}")
     drop_results(api, fillers)
     check_promise(api.try_call(method, **request).code == "UNKNOWN", "a late copy has run")
+
+
+@known_bug("B363")
+def test_repeat_finds_a_long_queued_create_in_a_transferred_home_cell():
+    fleet = start_fleet(2, cell_count=2)
+    operator = fleet.connect_api()
+    api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 1_000_000))
+    former_switch_id = api.create_allocation().switch_id
+    remove_switches(fleet, former_switch_id)
+    api.create_allocation()
+    add_switch(fleet, former_switch_id)
+    fillers = create_fillers(operator, 2)
+    request = {"spec": make_spec(20000, 20), "request_id": make_request_id()}
+    first_call = api.start_call("CreateAllocation", **request, queue_timeout_ms=600_000)
+    wait_until(lambda: first_call.is_done() or operator.count_queued_requests() == 1)
+    drop_results(operator, fillers)
+    assert operator.count_queued_requests() == 1
+
+    repeat = api.start_call("CreateAllocation", **request, queue_timeout_ms=600_000)
+    for filler in fillers:
+        operator.call("DeleteAllocation", allocation_id=filler.id)
+
+    result = repeat.wait_for_result()
+    check_promise(result.ok, f"the repeat got {result}")
