@@ -19,3 +19,8 @@ the delete.
 ## Cost
 
 None.
+
+## Considered for the delete
+
+The cell lease stops most lost epochs within 1.2 s, so the answer could follow its end. It was rejected on reading, because that lease is no proof: a sole
+survivor (B143) and a cell with a switch of 0.2.0 have none, and a removed peer that still runs may keep granting it.

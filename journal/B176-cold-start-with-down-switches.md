@@ -15,3 +15,6 @@ draining. Then a few voters could block the cell: [B255](B255-staggered-power-lo
 Starting the stopped switches, or removing them, ends the wait.
 
 **Test.** `RollbackTest.AColdStartAwaitsNoSwitchThatWasDrainedAndStopped`, an expected failure.
+
+**Why no rule closes it.** The stopped switches could have been started while the others were cut off, and have acknowledged a change, as B255 and B258 require.
+If the disks then went back, the ledger and the answering switches would be the same as in this case.

@@ -1,4 +1,6 @@
 // Recoveries of several cells from a store that lacks moves and switches.
+#include <gtest/gtest-spi.h>
+
 #include "allocator/partition_fixture.h"
 
 namespace capsule::allocator {
@@ -184,6 +186,24 @@ TEST_F(RestoreDuringPartitionTest, ARecoveryRevivesNoLeaseBeforeTheRemovals) {
   EXPECT_FALSE(AnswersAfterPartition());
   fleet_.max_slices_per_step = UINT32_MAX;
   ExpectFenceBeforeNewEpoch(fleet_, allocation_);
+}
+
+// The expected failure of the known issue B378.
+TEST_F(PartitionTest, HalfOfAHaltedCellResumesAfterAnOutageOfTheAllocators) {
+  const MemoryStore backup = fleet_.store;
+  fleet_.RunFor(seconds(1));
+  RestoreStore(fleet_, backup);
+  ASSERT_NE(fleet_.GetCellStatus().halt_reason(), "");
+  const NodeSet survivors = ListSide(kSwitchCount / 2);
+  for (SwitchId id = 1; id <= kSwitchCount; ++id) {
+    if (!survivors.contains(&fleet_.GetSwitch(id))) fleet_.KillSwitch(id);
+  }
+  ASSERT_TRUE(ServesThroughout(seconds(3)));
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  fleet_.RunFor(seconds(2));
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.RestartReplica(id);
+  fleet_.RunFor(seconds(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ServesThroughout(seconds(1))), "after 0 ms");
 }
 
 TEST(RecoveryTest, AHaltedCellPausesNoSwitchThatItsLedgerHasAsDown) {
