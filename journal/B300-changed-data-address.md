@@ -15,6 +15,9 @@ addresses. It stays a witness and a voter, and its restart still gives the loss 
 would bypass the checks of a registration in the other cells. So the first report is trusted, also when it follows an upgrade
 from 0.2.0, whose switches report no address.
 
+**Second case.** The independent reviewer registered the new address before the restart. The old one then stayed trusted for good. It no longer is once
+the switch has bound the registered one, which `test_switch_that_returns_to_a_replaced_data_address_is_a_fault` checks.
+
 **Test.** `test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address` and the next test in
 `tests/faults/test_fleet_layout_changes.py` failed without the fix. The third one covers the NAT.
 

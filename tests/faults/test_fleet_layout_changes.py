@@ -28,6 +28,33 @@ def test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address()
         check_promise(False, f"the allocation does not answer: {error}")
 
 
+def has_address_alarm(fleet):
+    alarms = fleet.try_cli("status")["health"]["alarms"]
+    return any(alarm["kind"] == "switch_address_changed" for alarm in alarms)
+
+
+def test_switch_that_returns_to_a_replaced_data_address_is_a_fault():
+    fleet = start_fleet(4)
+    fleet.run_cli("switch", "remove", 4)
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    fleet.write_fleet_file()
+    fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
+    fleet.wait_until_ready()
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=3).id
+    fleet.terminate("s4")
+    fleet.start("s4")
+    assert poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 15)
+    assert poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15)
+
+    fleet.terminate("s4")
+    del fleet.switches["s4"]["data_host"]
+    fleet.write_fleet_file()
+    fleet.start("s4")
+
+    check_promise(poll_until(lambda: has_address_alarm(fleet), 15), "no alarm")
+
+
 def test_switch_with_a_new_data_address_is_a_fault_until_it_is_registered_again():
     fleet = start_fleet(4)
     api = fleet.connect_api()
@@ -37,17 +64,14 @@ def test_switch_with_a_new_data_address_is_a_fault_until_it_is_registered_again(
     fleet.write_fleet_file()
     fleet.start("s4")
 
-    def has_alarm():
-        alarms = fleet.try_cli("status")["health"]["alarms"]
-        return any(alarm["kind"] == "switch_address_changed" for alarm in alarms)
-
-    check_promise(poll_until(has_alarm, 15), "no alarm")
+    check_promise(poll_until(lambda: has_address_alarm(fleet), 15), "no alarm")
     assert "127.77.3.4" in str(fleet.try_cli("switch", "add", 4)["error"])
     assert api.get_state(allocation_id) == "LOST"
 
     fleet.run_cli("switch", "remove", 4)
     fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
-    assert poll_until(lambda: api.get_state(allocation_id) == "SERVING" and not has_alarm(), 15)
+    assert poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15)
+    assert poll_until(lambda: not has_address_alarm(fleet), 15)
     capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
 
 

@@ -104,11 +104,11 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 
 void SwitchMonitor::RecordDataAddress(const proto::SwitchRecord& record,
                                       const std::string& bound_address) {
-  const std::string& first_address =
-      record.first_bound_data_address().empty() ? bound_address : record.first_bound_data_address();
-  const bool is_registered =
-      bound_address == first_address || bound_address == record.spec().data_address();
-  const std::string unregistered_address = is_registered ? "" : bound_address;
+  // A switch that binds its registered address is behind no NAT, so its first address is obsolete.
+  const bool is_trusted =
+      record.first_bound_data_address().empty() || bound_address == record.spec().data_address();
+  const std::string& first_address = is_trusted ? bound_address : record.first_bound_data_address();
+  const std::string unregistered_address = bound_address == first_address ? "" : bound_address;
   if (record.first_bound_data_address() == first_address &&
       record.unregistered_data_address() == unregistered_address) {
     return;
