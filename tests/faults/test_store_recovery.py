@@ -241,3 +241,18 @@ def test_tenant_call_does_not_run_again_after_a_recovery(is_custom_id, is_refill
     assert result.code == ("UNKNOWN" if is_refilled else "OK")
     for new_id in (make_request_id(), "new-custom-id"):
         api.call("UpdateTenant", **resumption | {"request_id": new_id})
+
+
+def test_refused_tenant_call_does_not_run_after_a_recovery():
+    fleet = start_fleet()
+    save_backup(fleet)
+    deletion = {"request_id": "delete-acme", "name": "acme"}
+    assert fleet.connect_api().try_call("DeleteTenant", **deletion).code == "NOT_FOUND"
+    fleet.create_tenant("acme")
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    wait_until(lambda: is_ready(fleet, "a1"))
+
+    result = fleet.connect_api().try_call("DeleteTenant", **deletion)
+
+    check_promise(result.code == "UNKNOWN", f"the repeat got {result}")

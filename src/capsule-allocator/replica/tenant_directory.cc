@@ -100,14 +100,21 @@ bool IsEmptyUpdate(const TenantChange& change) {
   return change.is_implicit && change.kind == Kind::kUpdate;
 }
 
-void RecordSuccess(const TenantChange& change, proto::TenantRecord& record) {
-  record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
-  record.set_max_request_time_ms(std::max(record.max_request_time_ms(), change.request.time_ms()));
-  *record.mutable_last_request() = change.request;
-  if (!change.has_custom_id) return;
+void RecordRequestId(const requests::HistoryEntry& request, proto::TenantRecord& record) {
+  record.set_max_request_time_ms(std::max(record.max_request_time_ms(), request.time_ms()));
   auto& digests = *record.mutable_custom_id_digests();
+  if (!request.has_custom_id() || std::ranges::count(digests, request.id_digest()) > 0) return;
   if (digests.size() == kRequestHistoryCapacity) digests.erase(digests.begin());
-  digests.Add(change.request.id_digest());
+  digests.Add(request.id_digest());
+}
+
+void RecordSuccess(const requests::HistoryEntry& request, const proto::RequestHistory& history,
+                   proto::TenantRecord& record) {
+  record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
+  *record.mutable_last_request() = request;
+  // The switches get no copy for a refusal, so this one identifies the earlier refusals too.
+  for (const requests::HistoryEntry& entry : history.entries()) RecordRequestId(entry, record);
+  RecordRequestId(request, record);
 }
 
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a
@@ -322,9 +329,10 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
                                                  change.last_allocation_ids.end());
     transaction.puts.push_back(MakeNewVersion());
   }
-  if (status.ok() && !IsEmptyUpdate(change)) RecordSuccess(change, record);
 
   requests::HistoryEntry entry = change.request;
+  entry.set_has_custom_id(change.has_custom_id);
+  if (status.ok() && !IsEmptyUpdate(change)) RecordSuccess(entry, history, record);
   entry.set_result(record.SerializeAsString());
   if (!status.ok()) requests::SetError(status, entry);
   requests::AddToHistory(std::move(entry), kRequestHistoryCapacity, history);
