@@ -39,6 +39,8 @@ struct CellOptions {
   std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
   // The time of `steady_clock` if no node remembers it.
   std::function<int64_t()> estimate_steady_time_ms = [] { return int64_t{0}; };
+  // See StoreFormat.first_added_cell.
+  std::function<bool(uint32_t cell)> is_added_cell = [](uint32_t /*cell*/) { return false; };
   // Whether every replica that may take over can finish a resize in two steps.
   std::function<bool()> allows_two_step_resize = [] { return true; };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.

@@ -103,6 +103,11 @@ std::vector<SwitchId> RollbackDetector::ListVoters() const {
 }
 
 bool RollbackDetector::HasEnoughAnswers() const {
+  // A new cell has no write to lose before its first confirmation.
+  if (ledger_.head().cold_start_renewal() == 0 &&
+      context_.options.is_added_cell(context_.options.cell)) {
+    return true;
+  }
   // Most of all switches can have acknowledged a change without the voters.
   if (2 * ListSilentSwitches().size() > state_.switches().size()) return false;
   const std::vector<SwitchId> voter_ids = ListVoters();

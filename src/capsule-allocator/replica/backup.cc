@@ -87,6 +87,15 @@ Task<absl::Status> WaitForConfirmation(store::StoreClient& store, uint32_t cell,
   co_return MakeUnconfirmedError(cell, "has no leader or is waiting for its switches");
 }
 
+// Whether another allocator leads cell 0, and its switches have confirmed the store.
+Task<bool> IsStoreInUse(store::StoreClient& store) {
+  const TimePoint deadline = Clock::now() + allocator::kCommitTimeout;
+  const auto value = co_await ReadKeyUntil(store, allocator::GetHeadKey(0), deadline);
+  if (!value.ok()) co_return false;
+  const absl::Status status = co_await WaitForConfirmation(store, 0, value->value_or(""), deadline);
+  co_return status.ok();
+}
+
 ResultTask<proto::StoreBackup> ReadStore(store::StoreClient& store) {
   absl::StatusOr<store::KeyRange> range = co_await ReadPrefixThroughLog(store, kKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
@@ -195,8 +204,9 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_
   return file;
 }
 
-Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_count,
-                                   std::optional<absl::StatusOr<BackupFile>> loaded_file) {
+ResultTask<proto::StoreFormat> InitializeStore(
+    store::StoreClient& store, uint32_t cell_count,
+    std::optional<absl::StatusOr<BackupFile>> loaded_file) {
   const BackupFile* file = loaded_file && loaded_file->ok() ? &**loaded_file : nullptr;
   while (true) {
     const store::ReadResult value = co_await ReadKey(store, kFormatKey);
@@ -225,7 +235,7 @@ Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_coun
           "the store has {} cells but the fleet file only {}; cells cannot be removed",
           stored_cell_count, cell_count);
     }
-    if (format.cell_count() == cell_count && !format.restoring()) co_return absl::OkStatus();
+    if (format.cell_count() == cell_count && !format.restoring()) co_return format;
     if (format.restoring() && file == nullptr) {
       spdlog::info("store: waiting for a replica with --restore to finish the restore");
       co_await SleepFor(kRestorePollInterval);
@@ -234,6 +244,14 @@ Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_coun
     store::Transaction transaction;
     transaction.guard_key = kFormatKey;
     transaction.expected_value = *value;
+    if (format.cell_count() > 0 && !format.restoring()) {
+      const bool is_in_use = co_await IsStoreInUse(store);
+      if (!is_in_use) {
+        format.clear_first_added_cell();
+      } else if (format.first_added_cell() == 0) {
+        format.set_first_added_cell(format.cell_count());
+      }
+    }
     format.set_version(kFormatVersion);
     format.set_cell_count(cell_count);
     if (file != nullptr) AddRestoreBatch(*file, format, transaction);

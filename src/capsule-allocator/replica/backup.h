@@ -30,7 +30,8 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_
 // is complete, the file may be missing or damaged, and after the recovery it may be another. Fails
 // when the store is of a newer version, has more than `cell_count` cells, or is in use and not made
 // from a file.
-Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_count,
-                                   std::optional<absl::StatusOr<BackupFile>> loaded_file);
+ResultTask<proto::StoreFormat> InitializeStore(
+    store::StoreClient& store, uint32_t cell_count,
+    std::optional<absl::StatusOr<BackupFile>> loaded_file);
 
 }  // namespace capsule::replica

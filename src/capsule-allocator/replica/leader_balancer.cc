@@ -67,6 +67,9 @@ std::optional<uint32_t> LeaderBalancer::FindBestCandidate(uint32_t cell,
   const TimePoint now = Clock::now();
   std::optional<uint32_t> best_id;
   for (const auto& [id, period] : ready_periods_) {
+    // Its fleet file lacks the cell. Release 0.2.0 sends no counts.
+    const size_t cell_count = period.reachable_switch_counts.size();
+    if (cell_count > 0 && cell >= cell_count) continue;
     if (now - period.last_message_time <= kMaxReadyGap &&
         now - period.start_time >= min_ready_time &&
         (!best_id || get_order(id) < get_order(*best_id))) {

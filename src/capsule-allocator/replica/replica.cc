@@ -118,6 +118,9 @@ void Replica::CreateComponents() {
   cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
   cell_options.steady_clock = clock_->steady_clock();
   cell_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
+  cell_options.is_added_cell = [this](uint32_t cell) {
+    return first_added_cell_ != 0 && cell >= first_added_cell_;
+  };
   cell_options.allows_two_step_resize = [this] { return heartbeats_.AllSupportTwoStepResize(); };
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this), cell_options);
@@ -188,7 +191,10 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
   // First, because the number of cells cannot be lowered again.
   exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
   if (exit_status_.ok()) {
-    exit_status_ = co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+    const auto format =
+        co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+    exit_status_ = format.status();
+    if (format.ok()) first_added_cell_ = format->first_added_cell();
   }
   if (!exit_status_.ok()) {
     io_context_.stop();

@@ -102,6 +102,8 @@ class Replica {
   std::optional<MemberReportExchange> member_reports_;
   HeartbeatTable heartbeats_{options_.fleet};
   int64_t certificate_expiry_unix_s_ = 0;
+  // See StoreFormat. Constant once the cells have started.
+  uint32_t first_added_cell_ = 0;
   std::optional<FleetClock> clock_;
   std::optional<CellHost> host_;
   std::optional<EventFile> event_file_;
