@@ -213,6 +213,29 @@ TEST(MoveTest, AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover
   EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), kStageWords);
 }
 
+TEST(MoveTest, ARefusalForADeletedAllocationOutlastsItsForwardingRecord) {
+  RunningFleet fleet(kTwoCells);
+  const proto::Allocation allocation = fleet.Create(1);
+  fleet.RunChange(MakeMoveToCell(allocation, kSwitchesPerCell + 1));
+  bool has_returned_results = false;
+  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
+    has_returned_results |= message.kind() == proto::CellMessage::KIND_DELETED;
+    return true;
+  };
+  fleet.RunChange(MakeDelete(allocation));
+  ASSERT_TRUE(fleet.RunUntil([&] { return has_returned_results; }));
+
+  // Cell 0 has forwarded this copy before it learned of the deletion.
+  proto::CellRequest request = MakeDelete(allocation);
+  request.set_cell(1);
+  EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, ""));
+  request.set_cell(0);
+  proto::CellRequest cancellation = request;
+  cancellation.mutable_cancel()->set_request_id(request.remove().request_id());
+  EXPECT_THAT(fleet.Run(cancellation), FailsWith(StatusCode::kFailedPrecondition, "failed"));
+  EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, ""));
+}
+
 TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const proto::Allocation first = fleet.Create(kStageWords / 2, kStageCount);

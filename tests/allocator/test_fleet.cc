@@ -337,6 +337,7 @@ void TestFleet::HandleResponse(Response response) {
   if (attempt.retries && answer.status_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
     attempt.cell =
         answer.has_forwarding_cell() ? answer.forwarding_cell() : attempt.call->request.cell();
+    if (answer.is_allocation_deleted()) attempt.call->request.set_is_allocation_deleted(true);
     attempt.replica_id = 0;
     return;
   }

@@ -64,6 +64,8 @@ class Leader {
   void AdvanceAllocation(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
+  std::optional<proto::CellResponse> DispatchChange(RequestHandle handle,
+                                                    proto::CellRequest request);
   void ForwardTenantLogEntry(const proto::CellRequest& request);
   void ApplyTenantPolicy(RequestHandle handle, const proto::CellRequest& request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);

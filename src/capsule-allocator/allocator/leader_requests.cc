@@ -6,6 +6,7 @@
 #include "allocator/leader.h"
 #include "allocator/queries.h"
 #include "allocator_limits/limits.h"
+#include "base/allocation_id.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -47,6 +48,32 @@ proto::CellResponse AnswerList(const Context& context, CellState& state, const R
                                uint64_t sequence) {
   if (auto release = CheckHomeCell(context, state, request)) return *std::move(release);
   return ListAllocations(state, request, sequence);
+}
+
+// A former owner of a deleted allocation may have returned its results to the creating cell, so it
+// must add none. `record` may be null. Absent if this cell answers the request.
+std::optional<proto::CellResponse> ReturnToCreatingCell(const Context& context,
+                                                        const RequestLog& requests,
+                                                        const RequestIdentity& identity,
+                                                        const Record* record) {
+  const AllocationId id = identity.allocation_id;
+  if (id == 0 || GetCreatingCell(id) == context.options.cell || IsInAnotherCell(record) ||
+      (record != nullptr && IsOwned(*record))) {
+    return std::nullopt;
+  }
+  const std::optional<proto::RequestResult> result = requests.FindResult(identity.key);
+  // Release 0.2.0, which lacks that resize too, ignores `is_allocation_deleted`.
+  if ((result && !IsTombstone(*result)) || requests.FindInProgress(identity.key) != nullptr ||
+      requests.MayHaveDroppedResult(identity, record) ||
+      !context.options.allows_two_step_resize()) {
+    return std::nullopt;
+  }
+  proto::CellResponse response = MakeResponse(
+      MakeError(absl::StatusCode::kUnavailable,
+                "cell {} answers for the deleted allocation {:016x}", GetCreatingCell(id), id));
+  response.set_forwarding_cell(GetCreatingCell(id));
+  response.set_is_allocation_deleted(true);
+  return response;
 }
 
 }  // namespace
@@ -111,10 +138,23 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     ApplyTenantPolicy(handle, request);
     return std::nullopt;
   }
+  return DispatchChange(handle, std::move(request));
+}
+
+std::optional<proto::CellResponse> Leader::DispatchChange(RequestHandle handle, Request request) {
   absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
   if (!identity.ok()) return MakeResponse(identity.status());
-  if (requests_.Begin(handle, *identity,
-                      state_.allocations().Find(identity->allocation_id).get())) {
+  const RecordPointer record = state_.allocations().Find(identity->allocation_id);
+  if (!state_.IsHalted()) {
+    if (auto response = ReturnToCreatingCell(context_, requests_, *identity, record.get())) {
+      return response;
+    }
+  }
+  if (request.is_allocation_deleted() && IsInAnotherCell(record.get())) {
+    if (requests_.Begin(handle, *identity, nullptr)) {
+      requests_.Fail(identity->key, MakeMissingAllocationError(identity->allocation_id));
+    }
+  } else if (requests_.Begin(handle, *identity, record.get())) {
     StartChange(*std::move(identity), std::move(request));
   } else if (IsActive()) {
     scheduler_.HandleCopy(*identity, request);

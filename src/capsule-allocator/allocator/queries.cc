@@ -85,6 +85,10 @@ absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
       (IsVisible(*record) || record->has_forwarding_cell() || record->has_move())) {
     return record;
   }
+  return MakeMissingAllocationError(id);
+}
+
+absl::Status MakeMissingAllocationError(AllocationId id) {
   return MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist", id);
 }
 

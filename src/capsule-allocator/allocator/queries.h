@@ -13,6 +13,7 @@ namespace capsule::allocator {
 // NOT_FOUND otherwise, so that a tenant cannot tell another's allocation from none.
 absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
                                              const proto::CellRequest& request, AllocationId id);
+absl::Status MakeMissingAllocationError(AllocationId id);
 
 // `record` came from FindAllocation and is not owned.
 proto::CellResponse MakeForwardingResponse(const Record& record);

@@ -164,6 +164,7 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
     calls_.erase(found);
     return callback(status.ok() ? Result(std::move(response)) : status);
   }
+  if (response.is_allocation_deleted()) call.request.set_is_allocation_deleted(true);
   call.last_error = response.status_message();
   call.resend_interval = {};
   call.resend_time = Clock::now() + call.retry_delay;

@@ -1,0 +1,64 @@
+"""Usage and refusals of an allocation that has left its creating cell."""
+
+import time
+
+from harness import (
+    add_filter_rules,
+    check_promise,
+    known_bug,
+    make_request_id,
+    start_fleet,
+    wait_until,
+)
+
+
+def test_creating_cell_refuses_a_change_while_it_still_forwards():
+    fleet = start_fleet(6, 2)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme"))
+    leaders = fleet.wait_for_distinct_leaders()
+    allocation = api.create_allocation()
+    api.call("MoveAllocation", allocation_id=allocation.id, switch_id=7 - allocation.switch_id)
+    api = fleet.connect_api(next(node for node in fleet.allocators if node not in leaders))
+    block_cell_messages(fleet, *leaders)
+    api.call("DeleteAllocation", allocation_id=allocation.id)
+
+    request_id = make_request_id()
+    for _ in range(2):
+        result = api.try_call(
+            "DeleteAllocation", allocation_id=allocation.id, request_id=request_id
+        )
+        check_promise(result.code == "NOT_FOUND", f"the delete got {result}")
+        assert api.try_call("CancelRequest", request_id=request_id).code == "FAILED_PRECONDITION"
+
+
+def block_cell_messages(fleet, source, destination):
+    addresses = f"ip saddr {fleet.get_ip(source)} ip daddr {fleet.get_ip(destination)}"
+    add_filter_rules(f"{addresses} tcp dport 7401 drop", f"{addresses} tcp sport 7401 drop")
+
+
+@known_bug("B377")
+def test_usage_includes_an_allocation_between_cells():
+    fleet = start_fleet(6, 2)
+    profile = fleet.create_tenant("acme")
+    leaders = fleet.wait_for_distinct_leaders()
+    api = fleet.connect_api(leaders[0], profile)
+    target = {"allocation_id": api.create_allocation(12800).id}
+    api.call("MoveAllocation", **target, switch_id=1)
+    # The copy waits until the first leader can no longer tell the second of the commit.
+    fleet.pause("s1", "s2", "s3")
+    move = api.start_call("MoveAllocation", **target, switch_id=4)
+    wait_until(lambda: api.call("GetAllocation", **target).move_destination_switch_id == 4)
+    block_cell_messages(fleet, *leaders)
+    fleet.resume("s1", "s2", "s3")
+    wait_until(lambda: not api.try_call("GetAllocation", timeout_s=1, **target).ok)
+    assert not move.is_done()
+
+    operator = fleet.connect_api(next(node for node in fleet.allocators if node not in leaders))
+    first = operator.call("GetTenant", name="acme").usage
+    time.sleep(1)
+    second = operator.call("GetTenant", name="acme").usage
+    billed_s = (second.word_hours - first.word_hours) * 3600 / 12800
+    check_promise(
+        first.word_count == 12800 and billed_s >= 0.98,
+        f"the usage has {first.word_count} words, and {billed_s} s of 1 s were billed",
+    )
