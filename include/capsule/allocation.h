@@ -66,6 +66,8 @@ struct AllocationSpec {
   std::string metadata{};
   // Rises by 1 with each update that sets `metadata` or changes `endpoints`.
   uint64_t metadata_version = 0;
+  // With several endpoints, rises before each clear or load and again before its answer.
+  uint64_t memory_change_count = 0;
 };
 
 enum class AllocationState : uint8_t {

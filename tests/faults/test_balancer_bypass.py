@@ -9,7 +9,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -72,16 +71,54 @@ def check_backends_until_bypassed(balancer, allocation, expected_backends):
     check_promise(poll_until(bypasses_every_flow, 60, interval_s=1), "packets kept waiting")
 
 
-@pytest.mark.parametrize("has_seen_pins", [True, False])
-def test_pinned_flows_keep_their_backend(has_seen_pins, monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
-    fleet = start_fleet(1)
-    client = fleet.connect_client()
+def open_drained_balancer(fleet, client):
     allocation = client.create_allocation(capsule.LoadBalancer.make_tables(100_000))
     backends = start_python(BACKEND_SOURCE, fleet.profile, allocation.id, FLOW_COUNT)
     assert backends.stdout.readline()
     balancer = capsule.LoadBalancer(allocation, timeout=20)
     wait_until(lambda: list(balancer.list_backends().values()) == [0, 1])
+    return balancer, allocation
+
+
+def test_bypass_follows_loaded_pins(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    client = fleet.connect_client()
+    balancer, allocation = open_drained_balancer(fleet, client)
+    fleet.run_cli("alloc", "snapshot", f"{allocation.id:016x}", "-o", "pins")
+    client.clear_memory(allocation)
+    balancer.set_pool([0, 1])
+    check_backends_until_bypassed(balancer, allocation, dict.fromkeys(range(FLOW_COUNT), 1))
+
+    fleet.run_cli("alloc", "load", f"{allocation.id:016x}", "pins")
+    # Its Open restores the pool.
+    capsule.LoadBalancer(allocation, timeout=20)
+    check_backends_until_bypassed(balancer, allocation, dict.fromkeys(range(FLOW_COUNT), 0))
+
+
+def test_sender_bypasses_after_a_rotation_of_its_credential(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    profile = fleet.create_tenant("games")
+    balancer, allocation = open_drained_balancer(fleet, fleet.connect_client(profile))
+    options = ["--rotate-credential", "--output-profile", fleet.make_profile_path()]
+    fleet.run_cli("tenant", "update", "games", *options)
+    check_backends_until_bypassed(balancer, allocation, {FLOW_COUNT: 1})
+
+    operator, revoked = fleet.connect_api(), fleet.connect_api(profile=profile)
+    token = operator.call("GetAllocation", allocation_id=allocation.id).token
+    revoked.call("GetAllocation", allocation_id=allocation.id, token=token)
+    operator.call("UpdateAllocation", allocation_id=allocation.id, rotate_token=True)
+    for wrong_token in [b"", bytes(16), token]:
+        result = revoked.try_call("GetAllocation", allocation_id=allocation.id, token=wrong_token)
+        check_promise(result.code == "UNAUTHENTICATED", f"a revoked credential got {result}")
+
+
+@pytest.mark.parametrize("has_seen_pins", [True, False])
+def test_pinned_flows_keep_their_backend(has_seen_pins, monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    balancer, allocation = open_drained_balancer(fleet, fleet.connect_client())
 
     if has_seen_pins:
         replies = balancer.route_many([(flow, b"") for flow in range(FLOW_COUNT)])
@@ -236,9 +273,7 @@ print({reply.flow: reply.backend for reply in replies if reply.state == "pinned"
 """
 
 
-@pytest.mark.parametrize(
-    "eviction", ["shrink", "clear", pytest.param("unseen_clear", marks=known_bug("B292"))]
-)
+@pytest.mark.parametrize("eviction", ["shrink", "clear", "unseen_clear"])
 def test_bypass_does_not_follow_an_evicted_pin(eviction, monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet, flows = start_fleet(1), range(300)
@@ -262,7 +297,7 @@ def test_bypass_does_not_follow_an_evicted_pin(eviction, monkeypatch):
     sender = start_python(ROUTING_SOURCE, fleet.profile, allocation.id, len(flows))
     expected_backends = ast.literal_eval(sender.stdout.readline())
     if eviction == "clear":
-        # No record shows a clear, but these replies show the new pins.
+        # These replies show the new pins.
         balancer.route_many([(flow, b"") for flow in flows])
     assert 1 in expected_backends.values()
     check_backends_until_bypassed(balancer, allocation, expected_backends)

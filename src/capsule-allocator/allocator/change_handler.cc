@@ -257,16 +257,18 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
+  if (update.records_memory_change()) spec.set_memory_change_count(spec.memory_change_count() + 1);
   const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||
       (update.has_endpoints() &&
        !std::ranges::equal(update.endpoints().addresses(), spec.endpoints()))) {
     spec.set_metadata_version(spec.metadata_version() + 1);
   }
-  if (update.has_metadata()) {
-    spec.set_metadata(update.metadata());
-    // The switch does not see the metadata.
-    if (!update.has_endpoints() && !update.rotate_token()) return FinishInLedger(std::move(record));
+  if (update.has_metadata()) spec.set_metadata(update.metadata());
+  // The switch sees neither the metadata nor memory_change_count.
+  if ((update.has_metadata() || update.records_memory_change()) && !update.has_endpoints() &&
+      !update.rotate_token()) {
+    return FinishInLedger(std::move(record));
   }
   if (update.has_endpoints()) {
     *spec.mutable_endpoints() = update.endpoints().addresses();

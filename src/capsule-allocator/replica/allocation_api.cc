@@ -3,12 +3,14 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "allocator/policy_table.h"
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "replica/call_slots.h"
 #include "replica/cell_changes.h"
 #include "replica/default_tenant.h"
 #include "replica/home_cell_transfer.h"
+#include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
@@ -250,6 +252,17 @@ Task<absl::Status> AllocationApi::ConfirmRefusal(Caller caller, std::string requ
 
 ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
                                                  proto::GetAllocationRequest request) {
+  if (std::exchange(caller.is_revoked, false)) {
+    if (request.token().empty()) co_return allocator::MakeRevokedCredentialError();
+    proto::GetAllocationRequest read;
+    read.set_allocation_id(request.allocation_id());
+    auto allocation = co_await Get(caller, read);
+    const bool may_answer = allocation.ok()
+                                ? AreEqualInConstantTime(allocation->token(), request.token())
+                                : absl::IsUnavailable(allocation.status());
+    if (!may_answer) co_return allocator::MakeRevokedCredentialError();
+    co_return allocation;
+  }
   CAPSULE_CO_ASSIGN_OR_RETURN(auto lookup, MakeAllocationRequest(caller, request.allocation_id()));
   *lookup.mutable_get() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));

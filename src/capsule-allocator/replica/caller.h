@@ -13,7 +13,7 @@ struct Caller {
   TimePoint deadline;
   // See CellRequest.
   int64_t request_time_ms = 0;
-  // The credential has been rotated. Such a caller may only watch by token.
+  // The credential has been rotated. Such a caller may only watch and get by token.
   bool is_revoked = false;
   // The call has followed one transfer of the tenant's home cell, and starts no other.
   bool has_transferred_home_cell = false;

@@ -142,9 +142,8 @@ class ControlServer {
                              absl::IsUnavailable(response.status()) &&
                              Clock::now() >= call->deadline();
       if (slot) slot->ChargeBytes(request_bytes + (may_write ? kUnansweredChangeChargeBytes : 0));
-      if (response.status().GetPayload(rpc::kDiscardedKey)) {
+      if (response.status().GetPayload(rpc::kDiscardedKey))
         call->AddTrailer(rpc::kDiscardedKey, "1");
-      }
       call->Finish(response.status());
     } else if constexpr (kCanBeLarge<Response>) {
       // Freeing a long list takes as long as encoding it.
@@ -177,7 +176,9 @@ class ControlServer {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(*record.identity));
     slot = co_await slots_.Acquire(GetLimitKey(*record.identity), GetSlotLimits<Response>());
     // After the wait, during which the tenant may have been suspended or its credential revoked.
-    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller, co_await Authenticate(*record.identity, deadline));
+    constexpr bool kIsGet = std::is_same_v<Request, proto::GetAllocationRequest>;
+    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
+                                co_await Authenticate(*record.identity, deadline, kIsGet));
     if (!std::is_same_v<Api, AllocationApi> && !caller.is_operator) {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           GetMethodName(call));
@@ -186,9 +187,8 @@ class ControlServer {
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(request));
-    if (Clock::now() >= deadline) {
+    if (Clock::now() >= deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");
-    }
     // Cells store and digest requests, so fields that this version does not know must not reach
     // them.
     request.DiscardUnknownFields();

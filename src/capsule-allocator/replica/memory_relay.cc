@@ -5,6 +5,7 @@
 #include "allocator/queries.h"
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
+#include "replica/cell_changes.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
 
@@ -23,6 +24,11 @@ void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
   for (int index = 0; index < arrays.size(); ++index)
     arrays[index].MergeFrom(part.result().arrays().at(index));
   total.set_more_parts_follow(part.more_parts_follow());
+}
+
+std::optional<uint64_t> FindTenantId(const proto::CellRequest& lookup) {
+  if (lookup.is_operator()) return std::nullopt;
+  return lookup.tenant().id();
 }
 
 bool IsDeleted(const proto::CellResponse& authorization) {
@@ -46,7 +52,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
   CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
-  for (bool may_have_run = false, is_expired = false;;) {
+  for (bool may_have_run = false, is_expired = false, has_recorded_change = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
     if ((may_have_run || is_expired) &&
@@ -67,14 +73,22 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     }
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
+    const bool must_record_change = lookup.has_memory_change() && response.has_peer() &&
+                                    !IsDeleted(response) &&
+                                    response.allocation().spec().endpoints_size() > 1;
+    // Also before the command, which may run although this replica never gets its result.
+    if (must_record_change && !has_recorded_change) {
+      const absl::Status failure =
+          co_await RecordMemoryChange(lookup, response.allocation(), deadline);
+      has_recorded_change = failure.ok();
+      if (!failure.ok()) result = failure;
+    }
     const size_t byte_count = CountMovedBytes(request, response.allocation());
     std::shared_ptr<CallSlot> slot;
     Semaphore::Permit permit;
     if (byte_count > kMaxSmallCommandBytes) {
-      std::optional<uint32_t> tenant_id;
-      if (!lookup.is_operator()) tenant_id = lookup.tenant().id();
       tenant_slots_.Prune();
-      slot = co_await tenant_slots_.Acquire(tenant_id, kLargeMemorySlots);
+      slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kLargeMemorySlots);
       permit = co_await large_command_slots_.Acquire();
     } else if (lookup.is_operator()) {
       const uint64_t queue_index = request.allocation_id() % kOperatorCommandQueueCount;
@@ -85,7 +99,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     if (Clock::now() >= deadline) {
       co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
-    if (response.has_peer()) {
+    if (response.has_peer() && (has_recorded_change || !must_record_change)) {
       result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr,
                                     is_expired || request.stored_snapshot());
     }
@@ -104,6 +118,12 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       may_have_run = true;
       result = absl::UnavailableError(GetMessage(result.status()));
     }
+    if (must_record_change && result.ok()) {
+      may_have_run = true;
+      const absl::Status failure =
+          co_await RecordMemoryChange(lookup, response.allocation(), deadline);
+      if (!failure.ok()) result = failure;
+    }
     const bool is_unknown = absl::IsUnavailable(result.status());
     if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
     do {
@@ -111,6 +131,26 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       co_await SleepFor(kMemoryCommandRetryDelay);
     } while (!retry_budget_.TryWithdraw(Clock::now()));
   }
+}
+
+Task<absl::Status> MemoryRelay::RecordMemoryChange(proto::CellRequest lookup,
+                                                   const proto::Allocation& allocation,
+                                                   TimePoint deadline) {
+  tenant_slots_.Prune();
+  const auto slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kSmallCallSlots);
+  lookup.clear_memory_change();
+  lookup.clear_authorizes_memory_command();
+  // A repeat is harmless.
+  lookup.clear_request_time_ms();
+  proto::UpdateAllocationRequest& update = *lookup.mutable_update();
+  update.set_request_id(fmt::format("memory-change-{:x}", GenerateRandomUint64()));
+  update.set_allocation_id(allocation.id());
+  update.set_records_memory_change(true);
+  const auto result = co_await SendChange(router_, std::move(lookup), deadline);
+  slot->ChargeBytes(allocation.ByteSizeLong());
+  if (result.ok()) co_return absl::OkStatus();
+  co_return MakeError(absl::StatusCode::kUnavailable, "cannot record the clear or load: {}",
+                      GetMessage(result.status()));
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(

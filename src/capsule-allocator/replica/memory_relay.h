@@ -31,6 +31,10 @@ class MemoryRelay {
     uint32_t part_count = 0;
   };
 
+  // Raises AllocationSpec.memory_change_count of `allocation`. Every error is UNAVAILABLE, because
+  // only a repeat of `lookup` can tell what it means for the command.
+  Task<absl::Status> RecordMemoryChange(proto::CellRequest lookup,
+                                        const proto::Allocation& allocation, TimePoint deadline);
   // `authorization` answers the lookup. UNAVAILABLE when the switch has done nothing and asks for a
   // repeat, and DEADLINE_EXCEEDED when the outcome is unknown. A request that `is_expired` does not
   // run, but gets the snapshot that the switch has stored for it.

@@ -39,7 +39,8 @@ AllocationSpec ConvertSpec(const proto::AllocationSpec& spec) {
           .expected_packets_per_s = spec.expected_packets_per_s(),
           .ttl_s = spec.ttl_s(),
           .metadata = spec.metadata(),
-          .metadata_version = spec.metadata_version()};
+          .metadata_version = spec.metadata_version(),
+          .memory_change_count = spec.memory_change_count()};
 }
 
 CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {

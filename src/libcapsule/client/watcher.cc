@@ -47,6 +47,9 @@ void Watcher::StartRefreshes() {
     ++refresh_call_count_;
     proto::GetAllocationRequest request;
     request.set_allocation_id(id);
+    if (const auto tracker = registry_.Find(id); tracker && is_credential_revoked_) {
+      request.set_token(tracker->GetInfo().token.data(), kTokenBytes);
+    }
     request.set_renews_ttl(renewing_ids_.erase(id) > 0);
     loop_.Call(
         rpc::kGetAllocation, request, {},

@@ -10,9 +10,15 @@ namespace capsule::services {
 
 void PinHistory::ApplyRecord(const AllocationInfo& info) {
   const std::pair earlier_target(epoch_, pool_version_);
+  bool has_changed_memory = false;
   // A restored ledger can have a lower revision, but then has a later epoch.
-  if (std::pair(info.epoch, info.revision) > std::pair(epoch_, revision_)) ApplyLayout(info);
+  if (std::pair(info.epoch, info.revision) > std::pair(epoch_, revision_)) {
+    ApplyLayout(info);
+    const uint64_t change_count = info.spec.memory_change_count;
+    has_changed_memory = std::exchange(memory_change_count_, change_count) != change_count;
+  }
   ApplyPool(info);
+  if (has_changed_memory && has_switch_) DiscardPins();
   if (std::pair(epoch_, pool_version_) != earlier_target) ++scan_number_;
 }
 
@@ -50,9 +56,7 @@ void PinHistory::ApplyPool(const AllocationInfo& info) {
   }
   // A version that this process has not received may have added or removed any backend.
   if (spec.metadata_version > next_version) {
-    RestartScan();
-    scanned_pins_.clear();
-    candidates_.fill(BackendSet().set());
+    DiscardPins();
     assumed_pool_version_ = pool_version_ = spec.metadata_version;
   } else if (had_override_mark || has_override_mark_) {
     may_have_overrides_ = true;
@@ -79,6 +83,13 @@ void PinHistory::RestartScan() {
   ++scan_number_;
   // The second half is for a pin that is on its way to the switch.
   earliest_scan_time_ = Clock::now() + 2 * kOverrideLeaseDuration;
+}
+
+void PinHistory::DiscardPins() {
+  RestartScan();
+  scanned_pins_.clear();
+  candidates_.fill(BackendSet().set());
+  AddCurrentPool();
 }
 
 void PinHistory::ResetCandidates() {

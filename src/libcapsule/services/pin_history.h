@@ -67,6 +67,8 @@ class PinHistory {
   void ApplyLayout(const AllocationInfo& info);
   // Discards the known pins, and makes the next scan find every override made so far.
   void RestartScan();
+  // Until the next scan, any flow may be pinned to any backend.
+  void DiscardPins();
   // Leaves the backends of the current pool as the only candidates.
   void ResetCandidates();
   void AddCurrentPool();
@@ -80,6 +82,7 @@ class PinHistory {
   uint64_t scan_number_ = 0;
   // Of the latest record.
   uint64_t revision_ = 0;
+  uint64_t memory_change_count_ = 0;
   uint32_t layout_version_ = 0;
   std::vector<TableSpec> tables_;
   // No pin is known to be alive meanwhile.
