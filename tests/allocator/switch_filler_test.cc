@@ -65,6 +65,19 @@ TEST(SwitchFillerTest, ASwitchOfTheFleetFileThatStartsLateIsFilled) {
             3);
 }
 
+TEST(SwitchFillerTest, AFillOutlastsAPauseOfItsSources) {
+  RunningFleet fleet({.switches_per_cell = 4});
+  PopulateFleet(fleet);
+  fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1));
+  for (const bool is_paused : {true, false}) {
+    fleet.RunFor(std::chrono::milliseconds(is_paused ? 400 : 900));
+    for (const SwitchId switch_id : {2, 3, 4}) fleet.GetSwitch(switch_id).is_paused = is_paused;
+  }
+  fleet.RunFor(seconds(5));
+  EXPECT_EQ(fleet.event_counts["switch_filled"], 1);
+  EXPECT_THAT(CountAllocationsBySwitch(fleet), ElementsAre(6, 6, 6, 6));
+}
+
 TEST(SwitchFillerTest, NeitherSkipFillNorARestartMovesAnAllocation) {
   RunningFleet fleet({.switches_per_cell = 4});
   PopulateFleet(fleet);

@@ -38,6 +38,10 @@ void SwitchFiller::Tick() {
   const AllocationId awaited_id = std::exchange(awaited_id_, 0);
   if (StartMoveTo(emptiest_id, std::move(serving_ids))) {
     awaited_id_ = 0;
+  } else if (awaited_id_ == 0 && HasSilentSource(emptiest_id)) {
+    // The silence may also have failed a move.
+    moved_ids_.clear();
+    start_time_.reset();
   } else if (awaited_id_ == 0) {
     FinishFill(emptiest_id);
   } else if (const RecordPointer awaited = state_.allocations().Find(awaited_id);
@@ -67,6 +71,14 @@ bool SwitchFiller::IsDrainMoving() const {
   return std::ranges::any_of(state_.allocations().moving_ids(), [this](AllocationId id) {
     return state_.draining_switch_ids().contains(
         state_.allocations().Find(id)->primary().host().switch_id());
+  });
+}
+
+bool SwitchFiller::HasSilentSource(SwitchId destination) const {
+  return std::ranges::any_of(state_.switches(), [&](const auto& entry) {
+    const auto& [switch_id, record] = entry;
+    return record.state() == proto::SWITCH_STATE_UP && !state_.IsHealthy(switch_id) &&
+           GetWordCount(switch_id) > GetWordCount(destination);
   });
 }
 

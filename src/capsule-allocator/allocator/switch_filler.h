@@ -25,6 +25,8 @@ class SwitchFiller {
   // Marks the switches of the fleet file that have not started although the cell has allocations.
   void MarkLateSwitches();
   bool IsDrainMoving() const;
+  // Whether a fuller switch than `destination` neither answers nor has been declared down.
+  bool HasSilentSource(SwitchId destination) const;
   // Returns false if no allocation can move to `destination` now.
   bool StartMoveTo(SwitchId destination, std::vector<SwitchId> serving_ids);
   bool StartMoveBetween(SwitchId source, SwitchId destination, int64_t max_word_count);
