@@ -45,6 +45,8 @@ class Endpoint::Impl {
     // The fields below are from the route as of this sequence number. A route in use is past 0.
     uint64_t route_sequence = 0;
     uint64_t secret = 0;
+    // Of a later token than the route's, from a switch's forward that had both, or else `secret`.
+    uint64_t next_secret = 0;
     uint32_t latest_epoch = 0;
     // Of change_count_.
     uint32_t change_count = 0;
@@ -72,6 +74,7 @@ class Endpoint::Impl {
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
   // Sets last_admission_. Returns false unless the allocation is accepted.
   bool LoadAdmission(AllocationId id);
+  void RecordNextSecret(const wire::ForwardHeader& header);
   bool IsAuthentic(const wire::ForwardHeader& header);
   // Returns false if the forward must wait for the switch's clock.
   bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);

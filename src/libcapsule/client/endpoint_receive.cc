@@ -70,7 +70,8 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
       sequence != admission.route_sequence) [[unlikely]] {
     const client::RouteState state = admission.route->Load();
     admission.route_sequence = sequence;
-    admission.secret = wire::DeriveForwardSecret(state.GetToken());
+    const uint64_t secret = wire::DeriveForwardSecret(state.GetToken());
+    if (std::exchange(admission.secret, secret) != secret) admission.next_secret = secret;
     admission.latest_epoch = state.latest_epoch;
     socket_->RecordTenant(state.tenant_id);
   }
@@ -79,13 +80,28 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   return true;
 }
 
+[[gnu::noinline]] void Endpoint::Impl::RecordNextSecret(const wire::ForwardHeader& header) {
+  // The route may have received a token since the forward was checked.
+  if (!LoadAdmission(header.allocation_id) || !header.HasSecret(last_admission_.secret)) return;
+  last_admission_.next_secret = header.secrets[0];
+  allocations_.at(header.allocation_id).admission.next_secret = header.secrets[0];
+}
+
 inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header) {
   const Admission& admission = last_admission_;
   const bool is_loaded = admission.change_count == change_count_ &&
                          admission.allocation_id == header.allocation_id &&
                          admission.route_sequence == admission.route->GetSequence();
-  return (is_loaded || LoadAdmission(header.allocation_id)) && header.HasSecret(admission.secret) &&
-         (header.epoch >= admission.latest_epoch || header.IsBypass());
+  if (!is_loaded && !LoadAdmission(header.allocation_id)) return false;
+  // A client may have a token that this endpoint has yet to receive.
+  if (header.IsBypass())
+    return header.HasSecret(admission.secret) || header.HasSecret(admission.next_secret);
+  if (!header.HasSecret(admission.secret) || header.epoch < admission.latest_epoch) return false;
+  if (header.secrets[0] != admission.secret && header.secrets[0] != admission.next_secret)
+      [[unlikely]] {
+    RecordNextSecret(header);
+  }
+  return true;
 }
 
 inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Address source,

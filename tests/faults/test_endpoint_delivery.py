@@ -1,0 +1,109 @@
+"""Forwards and bypasses for an endpoint that has an earlier token, another address or a backlog."""
+
+import time
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    known_bug,
+    run_in_background,
+    run_shell,
+    start_fleet,
+    start_python,
+    try_call,
+)
+
+import capsule
+
+ADDRESS = "127.0.0.1:9000"
+FORWARD = capsule.Program("forward 0")
+ORIGIN_SOURCE = """
+import sys, capsule
+client, server = capsule.Client(sys.argv[1]), capsule.CacheServer("0.0.0.0:9000")
+server.serve(client.open_allocation(int(sys.argv[2])))
+print()
+input()
+"""
+# Starts to poll after a line of input.
+ENDPOINT_SOURCE = """
+import sys, capsule
+client, endpoint = capsule.Client(sys.argv[1]), capsule.Endpoint("127.0.0.1:9000")
+endpoint.accept(client.open_allocation(int(sys.argv[2])))
+print()
+input()
+while True:
+    for forward in endpoint.poll(1):
+        endpoint.reply(forward)
+"""
+
+
+@pytest.fixture(autouse=True)
+def use_udp_transport(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+
+
+def start_endpoint(source, address=ADDRESS):
+    fleet = start_fleet(2, allocator_count=1)
+    client = fleet.connect_client()
+    allocation = client.create_allocation(capsule.Cache.make_tables(50_000), endpoints=[address])
+    process = start_python(source, fleet.profile, allocation.id)
+    assert process.stdout.readline()
+    return client, allocation, process
+
+
+def cut_off_from_allocators(process):
+    """The connections that other processes have opened remain."""
+    lines = [line for line in run_shell("ss -Htnp").splitlines() if f"pid={process.pid}," in line]
+    ports = [line.split()[3].rsplit(":", 1)[1] for line in lines]
+    add_filter_rules("tcp dport 7400 tcp flags syn drop")
+    add_filter_rules(*(f"tcp sport 7400 tcp dport {port} drop" for port in ports))
+
+
+def check_read_without_the_switch(allocation):
+    cache = capsule.Cache(allocation)
+    cache.put("key", "value")
+    add_filter_rules("udp dport 7410 drop")
+    value, error = try_call(cache.get, "key")
+    check_promise(value == b"value", f"the read failed with {error!r}")
+
+
+def test_origin_with_a_replaced_token_accepts_a_bypass():
+    client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    cut_off_from_allocators(origin)
+    client.rotate_token(allocation, 60)
+    check_read_without_the_switch(allocation)
+
+
+@pytest.mark.parametrize("ip", ["127.0.0.1", pytest.param("127.0.0.2", marks=known_bug("B373"))])
+def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip):
+    _, allocation, _ = start_endpoint(ORIGIN_SOURCE, f"{ip}:9000")
+    # As a stateful firewall in front of the client would.
+    add_filter_rules(f"ip saddr != {ip} udp sport 9000 udp dport != 7410 drop")
+    check_read_without_the_switch(allocation)
+
+
+@pytest.mark.parametrize("delay_s", [0, pytest.param(7, marks=known_bug("B374"))])
+def test_first_forward_is_delivered_long_after_a_move(delay_s):
+    client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+    call = run_in_background(try_call, capsule.Channel(timeout=15).call, allocation, FORWARD)
+    time.sleep(1)
+    client.move_allocation(allocation)
+    time.sleep(delay_s)
+    print(file=endpoint.stdin, flush=True)
+    _, error = call.result()
+    check_promise(error is None, f"the capsule failed with {error!r}")
+
+
+@pytest.mark.parametrize(
+    "rotation_count", [1, pytest.param(40, marks=known_bug("B375", is_deterministic=False))]
+)
+def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count):
+    client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+    print(file=endpoint.stdin, flush=True)
+    cut_off_from_allocators(endpoint)
+    for _ in range(rotation_count):
+        client.rotate_token(allocation, 600)
+    channel = capsule.Channel()
+    errors = [try_call(channel.call, allocation, FORWARD)[1] for _ in range(10)]
+    check_promise(not any(errors), f"{sum(map(bool, errors))} of 10 forwards failed")
