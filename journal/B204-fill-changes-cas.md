@@ -12,10 +12,11 @@ Records are kept in a map. Beyond 3 million of them, a further key stops the fil
 **Test.** `test_plain_get_keeps_the_cas_value_of_a_stale_item` in `tests/faults/test_memcached_replies.py`. Its four cases failed
 without the fix. The tester's script exits with 0.
 
-**Second fix.** A malformed `set` with `noreply` has no reply that shows its failure, so it ended the record. No command with `noreply`
-does now. The case `malformed_set` of `test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply` fails without that.
+**Second fix.** A malformed `set` with `noreply` has no reply that shows its failure, so it ended the record. With `noreply`, only a well-formed
+`set` or `delete` does now. At first none did, and the independent reviewer showed that such a key was never cached again
+(`test_stale_item_is_cached_again_after_a_set_without_a_reply`). The case `malformed_set` of `test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply` fails without that.
 
-**Cost.** Up to 70 MiB. A stale key stays uncached until a meta get of it, or a write without `noreply`, overlaps no other write.
+**Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write.
 
 **Still open.** After a restart of the front end, the first fill of a stale item changes its cas value. The case `restart` of that test is
 the expected failure.

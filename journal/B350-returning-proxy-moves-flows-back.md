@@ -11,10 +11,13 @@ sent all 32 back and replaced their pins.
 `metadata_version`. That lookup now returns the pool's generation too, because an outdated proxy had resolved a reused index to
 the removed server, as in B321.
 
+**Failed attempt.** At first such a flow was not pinned in a new epoch until its next datagram, however much later the switch crashed. The
+independent reviewer found that. The proxy now checks its pin in the background within about 2 s, and restores those that have not moved
+(`test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy`).
+
 **Rejected.** Asking again whenever the override mark appears: a new epoch sets it too, and the proxy would stop restoring its own pins.
 
 **Test.** `test_returning_proxy_follows_the_flows_that_have_left_a_server` and `test_outdated_proxy_does_not_move_an_open_flow_to_a_removed_server`
 in `tests/faults/test_udp_proxy_agreement.py` fail without the fix.
 
 **Cost.** One lookup for each open flow after such an event. If the switch is silent by then, a flow with an uncertain pin waits up to 2.5 s.
-Until its next datagram, such a flow is not pinned in a new epoch.

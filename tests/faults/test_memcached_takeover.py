@@ -47,6 +47,16 @@ def test_flush_cancels_a_pending_one(delays_s):
     check_promise(poll_until(lambda: is_hit(client, "key"), 15), "caching has not resumed")
 
 
+def test_stale_item_is_cached_again_after_a_set_without_a_reply():
+    start_memcached()
+    start_front_end(start_fleet(1, allocator_count=1))
+    client = Connection()
+    client.set_value("key", "old")
+    assert client.call("md key I") == "HD"
+    assert client.call("set key 0 0 3 noreply\r\nnew\r\nmn") == "MN"
+    check_promise(poll_until(lambda: is_hit(client, "key"), 20), "caching has not resumed")
+
+
 def start_memcached_with_fake_clock(*options):
     """The origin's clock follows `set_origin_clock`."""
     command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]

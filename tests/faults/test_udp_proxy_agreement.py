@@ -87,6 +87,29 @@ def test_returning_proxy_follows_the_flows_that_have_left_a_server(fault, event)
     check_second_proxy_agrees(clients, names)
 
 
+def test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy():
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    proxy = balancer.start_proxy(*PROXY_OPTIONS)
+    balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    clients = create_clients(90)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[2])
+    proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    proxy.send_signal(signal.SIGCONT)
+    # A proxy visits each flow every 2 s.
+    time.sleep(8)
+
+    api = balancer.fleet.connect_api()
+    node = f"s{api.list_allocations()[0].switch_id}"
+    balancer.fleet.kill(node)
+    balancer.fleet.start(node)
+    wait_until(lambda: all(item.epoch > 1 and item.switch_id for item in api.list_allocations()))
+    time.sleep(8)
+    check_second_proxy_agrees(clients, names)
+
+
 def test_outdated_proxy_does_not_move_an_open_flow_to_a_removed_server():
     servers = start_servers()
     balancer = create_balancer(servers)

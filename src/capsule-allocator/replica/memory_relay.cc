@@ -78,24 +78,13 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
                                     response.allocation().spec().endpoints_size() > 1;
     // Also before the command, which may run although this replica never gets its result.
     if (must_record_change && !has_recorded_change) {
-      const absl::Status failure =
-          co_await RecordMemoryChange(lookup, response.allocation(), deadline);
+      const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
       has_recorded_change = failure.ok();
       if (!failure.ok()) result = failure;
     }
     const size_t byte_count = CountMovedBytes(request, response.allocation());
     std::shared_ptr<CallSlot> slot;
-    Semaphore::Permit permit;
-    if (byte_count > kMaxSmallCommandBytes) {
-      tenant_slots_.Prune();
-      slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kLargeMemorySlots);
-      permit = co_await large_command_slots_.Acquire();
-    } else if (lookup.is_operator()) {
-      const uint64_t queue_index = request.allocation_id() % kOperatorCommandQueueCount;
-      Semaphore& slots =
-          operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
-      permit = co_await slots.Acquire();
-    }
+    Semaphore::Permit permit = co_await AcquirePermit(lookup, byte_count, slot);
     if (Clock::now() >= deadline) {
       co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
@@ -120,8 +109,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     }
     if (must_record_change && result.ok()) {
       may_have_run = true;
-      const absl::Status failure =
-          co_await RecordMemoryChange(lookup, response.allocation(), deadline);
+      const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
       if (!failure.ok()) result = failure;
     }
     const bool is_unknown = absl::IsUnavailable(result.status());
@@ -131,6 +119,21 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       co_await SleepFor(kMemoryCommandRetryDelay);
     } while (!retry_budget_.TryWithdraw(Clock::now()));
   }
+}
+
+Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::CellRequest& lookup,
+                                                   size_t byte_count,
+                                                   std::shared_ptr<CallSlot>& slot) {
+  if (byte_count > kMaxSmallCommandBytes) {
+    tenant_slots_.Prune();
+    slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kLargeMemorySlots);
+    co_return co_await large_command_slots_.Acquire();
+  }
+  if (!lookup.is_operator()) co_return Semaphore::Permit();
+  const uint64_t queue_index = lookup.get().allocation_id() % kOperatorCommandQueueCount;
+  Semaphore& slots =
+      operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
+  co_return co_await slots.Acquire();
 }
 
 Task<absl::Status> MemoryRelay::RecordMemoryChange(proto::CellRequest lookup,

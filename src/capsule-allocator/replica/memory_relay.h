@@ -31,6 +31,9 @@ class MemoryRelay {
     uint32_t part_count = 0;
   };
 
+  // Waits for the command's turn. Sets `slot` if `byte_count` is large.
+  Task<Semaphore::Permit> AcquirePermit(const proto::CellRequest& lookup, size_t byte_count,
+                                        std::shared_ptr<CallSlot>& slot);
   // Raises AllocationSpec.memory_change_count of `allocation`. Every error is UNAVAILABLE, because
   // only a repeat of `lookup` can tell what it means for the command.
   Task<absl::Status> RecordMemoryChange(proto::CellRequest lookup,

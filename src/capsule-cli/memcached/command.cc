@@ -80,14 +80,21 @@ Command MakeRelay(ReplyFormat reply_format) {
   return {.kind = CommandKind::kRelay, .reply_format = reply_format, .is_alone = true};
 }
 
+// Whether the origin may refuse the line without a reply, and keep the item.
+bool MayFailSilently(const Tokens& tokens) {
+  if (!tokens.HasNoreply()) return false;
+  if (tokens.items[0] == "delete") return tokens.count != 3;
+  return tokens.items[0] != "set" || tokens.count != 6 ||
+         !ParseInteger<uint32_t>(tokens.items[2]) || !ParseInteger<int32_t>(tokens.items[3]);
+}
+
 Command MakeItemCommand(const Tokens& tokens) {
   Command command = {
       .kind = CommandKind::kRelay, .reply_count = tokens.GetReplyCount(), .keys = tokens.items[1]};
   if (IsOneOf(tokens.items[0], {"md", "ms"}) && tokens.HasFlag('I')) {
     command.recache_effect = RecacheEffect::kOffersToken;
   } else if (IsOneOf(tokens.items[0], {"set", "replace", "delete", "mg", "md", "ms"}) &&
-             !tokens.HasNoreply()) {
-    // With "noreply", nothing would show that the command has failed.
+             !MayFailSilently(tokens)) {
     command.recache_effect = RecacheEffect::kRemovesToken;
   }
   return command;
@@ -148,6 +155,10 @@ std::optional<Command> TakeDataBlock(Command command, const Tokens& tokens,
                    .skipped_byte_count = block_size};
   }
   if (rest.size() < block_size) return std::nullopt;
+  if (command.recache_effect == RecacheEffect::kRemovesToken &&
+      !rest.substr(0, block_size).ends_with("\r\n")) {
+    command.recache_effect = RecacheEffect::kNone;
+  }
   rest.remove_prefix(block_size);
   return command;
 }

@@ -31,6 +31,8 @@ struct Flow {
   TimePoint last_datagram_time;
   // The rest is for the owner of the table.
   TimePoint lookup_time{};
+  // Of the last renewal that found no pin to another server.
+  TimePoint verification_time{};
   TimePoint next_renewal_time{};
   // The switch's pin in `pin_epoch` lasts for the idle timeout after
   // `pinned_datagram_time`. The epoch is 0 if there may be no pin.

@@ -196,18 +196,19 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
   const Duration idle_timeout = options_.flows.idle_timeout;
   const bool is_throttled = now < throttling_end_time_;
   const Duration interval = idle_timeout / (is_throttled ? 2 : kRenewalsPerIdleTimeout);
-  if (flow.pin_epoch == balancer_.GetAllocation().GetEpoch() &&
+  const auto server = usable_servers_.find(flow.server.peer);
+  if (server == usable_servers_.end()) return;
+  const bool is_verified =
+      server->second.usable_since <= std::max(flow.lookup_time, flow.verification_time);
+  const bool is_pinned = flow.pin_epoch == balancer_.GetAllocation().GetEpoch();
+  if (is_pinned && is_verified &&
       (flow.pinned_datagram_time == flow.last_datagram_time ||
        now - flow.pinned_datagram_time < interval)) {
     return;
   }
   // Another proxy may have moved the flow. Only its next datagram shows which proxy has it now.
-  if (flow.pin_epoch != 0 && flow.pin_epoch != balancer_.GetAllocation().GetEpoch() &&
-      !HasStableServer(flow)) {
-    return;
-  }
-  const auto server = usable_servers_.find(flow.server.peer);
-  if (server == usable_servers_.end() || renewals_.size() >= kMaxPendingRenewalCount ||
+  if (flow.pin_epoch != 0 && !is_pinned && !is_verified) return;
+  if (renewals_.size() >= kMaxPendingRenewalCount ||
       now - last_switch_ready_time_ > kMaxUnobservedTime || !balancer_.IsSwitchReady()) {
     return;
   }
@@ -240,12 +241,14 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   if (!completion.IsOk()) return;
   const auto server = usable_servers_.find(flow->server.peer);
   const size_t state_index = completion.results.size() == services::kLookupResultCount ? 2 : 1;
+  if (server == usable_servers_.end() || completion.results.size() <= state_index) return;
   const bool is_new =
-      completion.results.size() > state_index &&
       completion.results[state_index] == static_cast<Word>(services::PinState::kNew);
-  if ((std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) &&
-      server != usable_servers_.end()) {
+  if (std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) {
     RecordNewPin(renewal.client, server->second.backend);
+  }
+  if (completion.results[state_index - 1] == server->second.backend) {
+    flow->verification_time = Clock::now();
   }
   flow->pinned_datagram_time = renewal.last_datagram_time;
 }

@@ -68,10 +68,16 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   // A whole batch can exceed the burst of a low packet rate.
   const uint32_t batch_size = retry_delay_ > Duration() ? 1 : kPinScanBatchSize;
   uint64_t position = progress_.next_position;
+  // The last capsule of a whole batch shows whether the tenant's other capsules are throttled too,
+  // as by a switch of release 0.2.0.
+  std::optional<uint64_t> foreground_position;
   for (uint32_t count = 0; count < batch_size && position < kEndPosition; ++count) {
+    if (count + 1 == kPinScanBatchSize) foreground_position = position;
     const Word hash = GetPositionHash(position);
-    const Request request = {
-        .arguments = {&hash, 1}, .tag = position, .idempotent = true, .is_background = true};
+    const Request request = {.arguments = {&hash, 1},
+                             .tag = position,
+                             .idempotent = true,
+                             .is_background = position != foreground_position};
     if (!channel.Submit(allocation, program, request)) break;
     position = GetRowEndPosition(position, progress_.row_count);
   }
@@ -82,7 +88,8 @@ std::optional<ScannedPins> PinScanner::ReadRows(const Allocation& allocation, Ch
   bool is_throttled = false;
   while (channel.GetPendingCount() > 0) {
     for (const Completion& completion : channel.Poll(std::chrono::seconds(1))) {
-      is_throttled |= completion.outcome == Outcome::kThrottled;
+      is_throttled |=
+          completion.outcome == Outcome::kThrottled && completion.tag == foreground_position;
       const std::optional<uint64_t> end_position = RecordReply(completion, send_time);
       has_failed |= !end_position;
       if (end_position) end_positions[completion.tag] = *end_position;

@@ -40,7 +40,7 @@ class PinScanner {
   uint64_t scan_number_ = 0;
   Progress progress_;
   TimePoint next_read_time_;
-  // Between reads. Grows when the switch throttles one, to leave the packet rate to the traffic.
+  // Between reads. Grows when the tenant's whole burst is used, to leave the rate to the traffic.
   Duration throttling_delay_{};
   // Doubles with each consecutive failure.
   Duration retry_delay_{};
