@@ -332,5 +332,59 @@ TEST(RelocationTest, EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFail
   for (const proto::Allocation& allocation : allocations) fleet.WaitUntilServing(allocation, 2);
 }
 
+TEST(RelocationTest, NoQueuedCreateTakesTheMemoryOfLostAllocations) {
+  for (const uint32_t allocation_count : {20, 160}) {
+    for (const bool is_replaced : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} allocations, is_replaced {}", allocation_count, is_replaced));
+      RunningFleet fleet({.switches_per_cell = 2});
+      fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+      std::vector<proto::Allocation> allocations(allocation_count);
+      for (proto::Allocation& allocation : allocations)
+        allocation = fleet.Create(kStageCount * kStageWords / allocation_count);
+      proto::CellRequest create = MakeCreate(100, 1, 2);
+      create.mutable_create()->set_queue_timeout_ms(10'000);
+      const auto call = fleet.Submit(create);
+      fleet.RunFor(milliseconds(500));
+
+      if (is_replaced) {
+        fleet.KillSupervisedSwitch(1);
+        fleet.RunFor(seconds(3));
+        fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 2));
+      } else {
+        fleet.RestartSwitch(1);
+      }
+
+      EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kResourceExhausted, "queue timeout"));
+      EXPECT_TRUE(std::ranges::all_of(fleet.List().allocations(), &proto::Allocation::switch_id));
+    }
+  }
+}
+
+TEST(RelocationTest, AllocationsThatFilledASwitchFitItsStagesAgainAfterAFailover) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    std::mt19937 random(seed);
+    std::vector<proto::Allocation> allocations(12);
+    for (proto::Allocation& allocation : allocations)
+      allocation = fleet.Create(1000, 1 + random() % 20);
+    // Growths give layouts that creates in ID order would not.
+    for (int index = 0; index < 300; ++index) {
+      proto::Allocation& allocation = allocations[random() % allocations.size()];
+      const uint32_t row_count = allocation.spec().tables(0).row_count() + random() % 4000;
+      const proto::CellResponse response = fleet.Run(MakeResize(allocation, {row_count}));
+      if (response.has_change()) allocation = response.change().allocation();
+    }
+
+    fleet.KillSupervisedSwitch(1);
+    fleet.RunFor(seconds(1));
+    fleet.RestartReplica(fleet.FindLeader().value_or(0));
+    fleet.RestartSwitch(1);
+    fleet.RunFor(seconds(5));
+
+    EXPECT_TRUE(std::ranges::all_of(fleet.List().allocations(), &proto::Allocation::switch_id))
+        << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

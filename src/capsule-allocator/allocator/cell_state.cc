@@ -169,6 +169,7 @@ void CellState::RecordChange(const Record& record) {
 }
 
 size_t CellState::ReleaseBlocks(const Record& record) {
+  ReleaseLostBlocks(record.id());
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
@@ -178,6 +179,10 @@ size_t CellState::ReleaseBlocks(const Record& record) {
 }
 
 size_t CellState::GrantBlocks(const Record& record) {
+  if (const auto former = FindFormerBlocks(record)) {
+    memory_.ReserveLostBlocks(record.id(), record.former_switch_id(),
+                              placement::CountByStage(former->blocks()));
+  }
   // An export, or an import that its source cell has cancelled.
   const bool leaves_cell =
       record.move().has_peer_cell() && (IsOwned(record) || record.move().cancel_at_destination());

@@ -97,6 +97,10 @@ class CellState {
   void RemoveReservation(AllocationId neighbor_id) {
     if (memory_.RemoveReservation(neighbor_id)) ++release_count_;
   }
+  // Until this call, a lost allocation keeps the room that it had on its former switch from others.
+  void ReleaseLostBlocks(AllocationId id) {
+    if (memory_.ReleaseLostBlocks(id)) ++release_count_;
+  }
   // Rises whenever a request that did not fit may fit now.
   uint64_t release_count() const { return release_count_; }
 

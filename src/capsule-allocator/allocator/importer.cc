@@ -185,6 +185,7 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
   *record.mutable_primary() = destination;
   record.clear_move();
   record.clear_revoked();
+  record.clear_former_layout();
   record.clear_forwarding_cell();
   record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
   record.set_results_complete_since_unix_ms(

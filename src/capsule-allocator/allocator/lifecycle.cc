@@ -66,6 +66,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     state_.EraseAllocation(record.id(), std::move(mutation));
   } else if (!record.revoked().empty()) {
     Record next = record;
+    if (IsVisible(record)) next.set_former_layout(GetFormerLayout(record));
     next.clear_revoked();
     state_.StoreAllocation(std::move(next));
   }

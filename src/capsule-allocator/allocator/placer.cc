@@ -178,6 +178,7 @@ absl::Status CheckSpecBytes(const CellState& state, const Record& record) {
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan) {
   record.set_last_version(record.last_version() + 1);
   record.set_version(record.last_version());
+  record.clear_former_layout();
   *record.mutable_primary() = state.MakeResidency(
       plan.switch_id, record.version(), EncodeLayout(record.spec().tables(), plan.layout));
 }

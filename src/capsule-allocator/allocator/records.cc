@@ -68,6 +68,27 @@ const char* FindCellConfinement(const Record& record) {
   return nullptr;
 }
 
+const std::string& GetFormerLayout(const Record& record) {
+  for (const proto::Residency& residency : record.revoked()) {
+    if (residency.host().switch_id() == record.former_switch_id()) return residency.layout();
+  }
+  return record.former_layout();
+}
+
+std::optional<placement::BlockLayout> FindFormerBlocks(const Record& record) {
+  if (record.has_primary() || !IsVisible(record) || GetFormerLayout(record).empty())
+    return std::nullopt;
+  const placement::BlockLayout former = DecodeBlocks(GetFormerLayout(record));
+  placement::BlockLayout layout;
+  for (const uint32_t block_count : CountArrayBlocks(record.spec().tables())) {
+    const auto blocks = former[layout.size()];
+    if (blocks.size() < block_count) return std::nullopt;
+    for (const placement::BlockId block : blocks.first(block_count)) layout.AppendBlock(block);
+    layout.EndArray();
+  }
+  return layout;
+}
+
 bool AwaitsPlacement(const Record& record) {
   return IsOwned(record) && record.state() == proto::ALLOCATION_STATE_LOST &&
          !record.has_primary() && !record.has_move() && record.revoked().empty();

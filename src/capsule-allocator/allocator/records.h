@@ -5,6 +5,7 @@
 #include <absl/status/status.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "allocator/encoded_layout.h"
@@ -42,6 +43,11 @@ bool HasUncheckedQuota(const Record& record);
 bool IsInRackGroup(const proto::AllocationSpec& spec);
 // What keeps the allocation in its cell. Null if nothing does.
 const char* FindCellConfinement(const Record& record);
+
+// The layout that the lost `record` had on its former switch. Empty if that is unknown.
+const std::string& GetFormerLayout(const Record& record);
+// The part of that layout which `record` needs now. Absent unless it is lost and has not grown.
+std::optional<placement::BlockLayout> FindFormerBlocks(const Record& record);
 
 // Lost, with every earlier epoch fenced, and without a switch.
 bool AwaitsPlacement(const Record& record);

@@ -7,6 +7,7 @@
 #include "allocator/lifecycle.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "placement/stage_fit.h"
 
 namespace capsule::allocator {
 namespace {
@@ -16,6 +17,20 @@ enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor, kOfferDe
 
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
+}
+
+bool AcceptsPlacements(const CellState& state, SwitchId switch_id) {
+  const placement::SwitchMemory* host = state.memory().switches().Find(switch_id);
+  return host != nullptr && host->accepts_placements;
+}
+
+uint64_t FindMaxFreeWords(const CellState& state) {
+  uint64_t block_count = 0;
+  for (const auto& [switch_id, host] : state.memory().switches()) {
+    if (host.accepts_placements)
+      block_count = std::max<uint64_t>(block_count, host.free_blocks.total_count());
+  }
+  return block_count * kBlockWords;
 }
 
 bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
@@ -34,10 +49,13 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
 
 void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
-  placement_budget_ = kMaxPlacementsPerTick;
   step_budget_ = kMaxRelocationStepsPerTick;
   RefuseCreatesInSilentCell();
-  PlaceLostAllocations();
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
+       count > 0 && !unplaced_ids.empty(); --count) {
+    Relocate(TakeLostId(lost_cursor_));
+  }
   std::erase_if(drains_, [&](const auto& entry) {
     return !state_.draining_switch_ids().contains(entry.first);
   });
@@ -55,12 +73,25 @@ void Relocator::Tick() {
 void Relocator::PlaceLostAllocations() {
   if (state_.cell().recovering()) return;
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
-  for (size_t count = unplaced_ids.size();
-       count > 0 && placement_budget_ > 0 && !unplaced_ids.empty(); --count) {
-    --placement_budget_;
-    Relocate(priority_ids_.empty() ? TakeNextIds(unplaced_ids, lost_cursor_, 1).front()
-                                   : priority_ids_.extract(priority_ids_.begin()).value());
+  uint64_t max_free_words = unplaced_ids.empty() ? 0 : FindMaxFreeWords(state_);
+  AllocationId cursor = lost_cursor_;
+  size_t failure_count = 0;
+  for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
+                                           !unplaced_ids.empty() &&
+                                           failure_count < kMaxPlacementsPerTick;) {
+    if (priority_ids_.empty()) --count;
+    const AllocationId id = TakeLostId(cursor);
+    const RecordPointer record = state_.allocations().Find(id);
+    if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
+    Relocate(id);
+    if (unplaced_ids.contains(id)) ++failure_count;
+    max_free_words = FindMaxFreeWords(state_);
   }
+}
+
+AllocationId Relocator::TakeLostId(AllocationId& cursor) {
+  return priority_ids_.empty() ? TakeNextIds(state_.allocations().unplaced_ids(), cursor, 1).front()
+                               : priority_ids_.extract(priority_ids_.begin()).value();
 }
 
 bool Relocator::MakeRoom(const placement::Demand& demand, std::function<void()> on_moved) {
@@ -130,6 +161,7 @@ void Relocator::Relocate(AllocationId id) {
   if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
   auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
+  if (AcceptsPlacements(state_, record->former_switch_id())) state_.ReleaseLostBlocks(id);
   // The first member to be placed decides the rack of all.
   if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
     return;
@@ -190,7 +222,12 @@ absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
   }
   placement::Demand preferred = demand;
   for (const SwitchId switch_id : preferred_ids) {
-    if (!state_.IsHealthy(switch_id)) continue;
+    if (!AcceptsPlacements(state_, switch_id)) continue;
+    const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
+    if (const auto former = FindFormerBlocks(record); former && demand.racks.Accepts(host.rack)) {
+      if (auto layout = placement::FitSameStages(host.free_blocks, *former))
+        return placement::Plan{switch_id, *std::move(layout), std::nullopt};
+    }
     preferred.switch_id = switch_id;
     if (auto plan = placement::PlanCreate(state_.memory(), preferred); plan.ok()) return plan;
   }

@@ -32,7 +32,8 @@ class Relocator {
   // Starts a bounded number of steps.
   void Tick();
 
-  // Tries to place some of the lost allocations whose earlier epochs are fenced.
+  // Gives freed memory to the lost allocations whose earlier epochs are fenced. Only the number of
+  // failed attempts is bounded, because requests get whatever this leaves.
   void PlaceLostAllocations();
 
   // Starts the next move within this cell that makes room for `demand`, and calls `on_moved` when
@@ -80,6 +81,8 @@ class Relocator {
   bool NeedsRelocation(const Record& record) const;
   bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
+  // Requires that an allocation awaits its placement.
+  AllocationId TakeLostId(AllocationId& cursor);
   void Relocate(AllocationId id);
   // Returns the refusal if no switch of this cell has room.
   absl::Status RelocateWithinCell(const Record& record, const placement::Demand& demand);
@@ -123,7 +126,6 @@ class Relocator {
   // By tenant ID and name: those that no rack had room for since the last cleanup.
   std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
   // What is left of this tick's work.
-  size_t placement_budget_ = 0;
   size_t step_budget_ = 0;
   // By then a new leader has heard every healthy switch.
   TimePoint heartbeat_deadline_ = TimePoint::max();

@@ -23,6 +23,7 @@ void CellMemory::SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_place
   SwitchMemory& memory = switches_.FindOrInsert(switch_id);
   memory.rack = rack;
   memory.accepts_placements = accepts_placements;
+  ApplyReservations(switch_id);
 }
 
 void CellMemory::RemoveSwitch(SwitchId switch_id) { switches_.Erase(switch_id); }
@@ -76,10 +77,30 @@ bool CellMemory::RemoveReservation(AllocationId neighbor_id) {
   return !node.empty();
 }
 
+void CellMemory::ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id,
+                                   const StageCounts& counts) {
+  lost_reservations_[allocation_id] = {switch_id, counts};
+  StageCounts& sums = lost_counts_[switch_id];
+  std::ranges::transform(sums, counts, sums.begin(), std::plus());
+  ApplyReservations(switch_id);
+}
+
+bool CellMemory::ReleaseLostBlocks(AllocationId allocation_id) {
+  const auto node = lost_reservations_.extract(allocation_id);
+  if (!node) return false;
+  const SwitchId switch_id = node.mapped().switch_id;
+  StageCounts& sums = lost_counts_.at(switch_id);
+  std::ranges::transform(sums, node.mapped().block_counts, sums.begin(), std::minus());
+  ApplyReservations(switch_id);
+  const SwitchMemory* memory = switches_.Find(switch_id);
+  return memory != nullptr && memory->accepts_placements;
+}
+
 void CellMemory::ApplyReservations(SwitchId switch_id) {
   SwitchMemory* memory = switches_.Find(switch_id);
   if (memory == nullptr) return;
-  StageCounts reserved_counts{};
+  const auto lost = lost_counts_.find(switch_id);
+  StageCounts reserved_counts = lost == lost_counts_.end() ? StageCounts{} : lost->second;
   for (const auto& [neighbor_id, reservation] : reservations_) {
     if (reservation.switch_id != switch_id) continue;
     const auto neighbor = memory->residents.find(neighbor_id);
@@ -117,8 +138,8 @@ std::optional<AllocationId> CellMemory::FindPendingRelease(SwitchId switch_id) c
 CellMemory CellMemory::CopySettled() const {
   CellMemory copy;
   copy.switches_ = switches_;
+  copy.lost_counts_ = lost_counts_;
   for (auto& [switch_id, memory] : copy.switches_) {
-    memory.free_blocks.SetReservedCounts({});
     for (const auto& [id, resident] : switches_.at(switch_id).residents) {
       if (resident.is_leaving) copy.RemoveResident(switch_id, id);
     }
@@ -128,12 +149,14 @@ CellMemory CellMemory::CopySettled() const {
         memory.free_blocks.Release(block);
       }
     }
+    copy.ApplyReservations(switch_id);
   }
   return copy;
 }
 
 CellMemory CellMemory::CopyWithoutResidents() const {
   CellMemory copy;
+  copy.lost_counts_ = lost_counts_;
   for (const auto& [id, memory] : switches_) {
     copy.switches_.FindOrInsert(id) = {memory.rack,          memory.accepts_placements,
                                        memory.packets_per_s, memory.core_share,

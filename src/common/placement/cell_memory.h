@@ -95,11 +95,16 @@ class CellMemory {
   void AddReservation(AllocationId neighbor_id, const Reservation& reservation);
   // Returns false if `neighbor_id` has none.
   bool RemoveReservation(AllocationId neighbor_id);
+  // Keeps free blocks from every plan, for an allocation that has lost them. That outlasts
+  // RemoveSwitch. The allocation must have no such reservation yet.
+  void ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id, const StageCounts& counts);
+  // Returns whether that makes blocks available to a plan.
+  bool ReleaseLostBlocks(AllocationId allocation_id);
   bool IsMovable(AllocationId allocation_id, const Resident& resident) const;
 
   // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.
   std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
-  // The memory as it will be if every change in progress succeeds, without the reservations.
+  // The memory as it will be if every change in progress succeeds, without reservations().
   CellMemory CopySettled() const;
   // For trying out several grants. The residents' blocks stay granted.
   CellMemory CopyWithoutResidents() const;
@@ -113,6 +118,9 @@ class CellMemory {
 
   SwitchTable<SwitchMemory> switches_;
   std::map<AllocationId, Reservation> reservations_;
+  // Those of ReserveLostBlocks, and their sums. A copy for planning has only the sums.
+  absl::flat_hash_map<AllocationId, Reservation> lost_reservations_;
+  absl::flat_hash_map<SwitchId, StageCounts> lost_counts_;
 };
 
 }  // namespace capsule::placement

@@ -213,4 +213,21 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
   return layout;
 }
 
+std::optional<BlockLayout> FitSameStages(FreeBlocks free_blocks, const BlockLayout& former) {
+  BlockLayout layout;
+  for (size_t array = 0; array < former.size(); ++array) {
+    for (BlockId block : former[array]) {
+      if (free_blocks.stage_counts()[GetStage(block)] == 0) return std::nullopt;
+      if (free_blocks.IsFree(block)) {
+        free_blocks.Grant(block);
+      } else {
+        block = free_blocks.GrantFromStage(GetStage(block), 1);
+      }
+      layout.AppendBlock(block);
+    }
+    layout.EndArray();
+  }
+  return layout;
+}
+
 }  // namespace capsule::placement

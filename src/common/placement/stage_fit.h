@@ -21,4 +21,7 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
                                      std::span<const uint32_t> block_counts,
                                      const BlockLayout& current);
 
+// Free blocks in the stages that the arrays of `former` had. Absent if a stage has too few.
+std::optional<BlockLayout> FitSameStages(FreeBlocks free_blocks, const BlockLayout& former);
+
 }  // namespace capsule::placement

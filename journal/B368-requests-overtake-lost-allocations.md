@@ -1,0 +1,20 @@
+# B368: creates took the memory of lost allocations
+
+**Found by** the independent tester of the operator's tools.
+
+**Symptom.** After a power loss, a recovery or the restart of one switch, new or queued creates were granted, and up to 91 acknowledged
+allocations stayed lost with every switch up.
+
+**Cause.** [B136](B136-waiter-overtakes.md)'s order held only for the first 64 lost allocations of a tick. A restarted switch was also free one commit before
+its lost allocations could be placed.
+
+**Fix.** A lost allocation reserves the room that it had on its former switch, until the leader has tried it there. Any other memory that is
+freed goes to all lost allocations that fit before a request runs. Only failed attempts are limited, to 64, and an allocation that is larger
+than any free room takes none.
+
+**Rejected.** Holding requests while any allocation is lost would stop a cell for one that cannot be fenced or placed.
+
+**Test.** `RelocationTest.NoQueuedCreateTakesTheMemoryOfLostAllocations` fails without the fix, for a restart and for a replacement.
+
+**Cost.** Reserved blocks show as used, and stay so while the allocation waits for the fencing of another switch. A record that a leader of
+release 0.2.0 has declared lost reserves nothing. One step of the leader can place more than 64 allocations.
