@@ -23,4 +23,4 @@ one whose hash is equal by chance, 1 in 65,535; its record still fences the pred
 the fix.
 
 **Cost.** `Serve` takes 5.6 s after a killed origin at the same address on another host or in another container. Two updates by other
-programs while the switch is silent end the origin's renewals at the allocators.
+programs while the switch is silent end the origin's renewals at the allocators, unless they [change only the metadata](B379-metadata-updates-fence-origin.md).

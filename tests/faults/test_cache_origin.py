@@ -217,22 +217,15 @@ def test_origin_does_not_count_its_own_late_lease_renewal():
     fleet = start_fleet(4)
     allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
     origin, _ = start_origin(fleet, allocation)
-
-    def get_metadata_version():
-        result = api.try_call("GetAllocation", allocation_id=allocation.id)
-        return result.ok and result.value.spec.metadata_version
-
-    version = get_metadata_version()
     fleet.pause(*fleet.allocators)
     fleet.kill(f"s{allocation.info.switch_id}")
     # After 2.5 s the origin asks the allocators for a lease, which would last until 7.5 s.
     time.sleep(8.5)
     origin.send_signal(signal.SIGSTOP)
     fleet.resume(*fleet.allocators)
-    wait_until(lambda: get_metadata_version() == version + 1)
-    # One update of another process does not show a successor.
-    api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"other")
     wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    # One update of another process does not show a successor, even if it changes nothing.
+    api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"")
     allocation.adopt_epoch(2)
     origin.send_signal(signal.SIGCONT)
 

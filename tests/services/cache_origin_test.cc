@@ -205,9 +205,11 @@ TEST(CacheLeaseTest, SuccessorWaitsFromItsRegistrationAsTheEndpoint) {
   // The earlier origin gets no completions, so it renews its lease at the allocator.
   ASSERT_TRUE(WaitUntil([&] {
     manual.origin->Maintain(*manual.channel);
-    return manual.simulated.allocation().GetInfo().spec.metadata_version >
-           info.spec.metadata_version;
+    return manual.simulated.GetRecordReadCount() > 0;
   }));
+  // The next maintenance applies the result of the read.
+  std::this_thread::sleep_for(CacheOrigin::kMaintenanceInterval);
+  manual.origin->Maintain(*manual.channel);
   manual.simulated.SetEndpoints({successor->GetAddress()});
   ASSERT_OK(serve_result.get());
 

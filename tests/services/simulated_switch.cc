@@ -61,6 +61,11 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
         lock.unlock();
         callback(absl::OkStatus());
       });
+  // The handle already has every change.
+  tracker->SetReadFunction([this, tracker = tracker.get()](AllocationId) {
+    tracker->MarkConfirmed(Clock::now());
+    ++record_read_count_;
+  });
   allocation_ = Allocation(tracker);
   const proto::Layout layout = MakeLayout(tables);
   pipeline::Access access;

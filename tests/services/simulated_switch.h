@@ -2,6 +2,7 @@
 // duplicate and reorder datagrams. The test controls the clock and each slice of a resize.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <map>
@@ -36,6 +37,7 @@ class SimulatedSwitch {
 
   void SetFaults(const NetworkFaults& faults);
   void SetEndpoints(std::vector<Address> endpoints);
+  uint64_t GetRecordReadCount() const { return record_read_count_; }
   void AdvanceTime(std::chrono::microseconds duration);
 
   // A resize to the row counts that GetRowCounts gives, in slices of a few rows.
@@ -66,6 +68,7 @@ class SimulatedSwitch {
   AllocationInfo info_;
   Allocation allocation_;
 
+  std::atomic<uint64_t> record_read_count_ = 0;
   std::mutex mutex_;
   pipeline::DatagramRecorder recorder_;
   pipeline::Pipeline pipeline_;

@@ -1,5 +1,6 @@
 capsule_add_library(capsule_services
-  SOURCES cache.cc cache_control.cc cache_key.cc cache_origin.cc cache_ownership.cc
+  SOURCES cache.cc cache_control.cc cache_key.cc cache_metadata_observer.cc
+          cache_origin.cc cache_ownership.cc
           cache_protocol.cc cache_read_operation.cc cache_reader.cc cache_row_planner.cc
           cache_server.cc cache_store.cc heavy_hitters.cc known_pins.cc
           load_balancer.cc pin_history.cc pin_scanner.cc pin_tracker.cc pool_assignment.cc

@@ -30,8 +30,8 @@ constexpr Word kMaxRandomAddend = kGenerationStep / 8;
 constexpr Word kMaxGeneration = Word{1} << 60;
 // With more inherited slots, an origin frees them and treats their writes as unregistered.
 constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotIndex - 16;
-// The updates with which an origin records its takeover at the allocators.
-constexpr uint32_t kTakeoverUpdateCount = 2;
+// For the record after a handover, during which the cache has no origin.
+constexpr std::chrono::milliseconds kHandoverRecordTimeout{200};
 
 constexpr int kHostTagShift = 48;
 
@@ -96,8 +96,9 @@ UpdateResult RaiseMetadataVersion(const Allocation& allocation, TimePoint deadli
 // changed. An origin renews no lease at the allocator after two updates; see TrackFirstEndpoint.
 // Returns false if the handle has no Client.
 absl::StatusOr<bool> RecordTakeoverAtAllocator(const Allocation& allocation,
-                                               const std::shared_ptr<OwnVersions>& own_versions) {
-  const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+                                               const std::shared_ptr<OwnVersions>& own_versions,
+                                               Duration timeout = kCacheControlTimeout) {
+  const TimePoint deadline = Clock::now() + timeout;
   for (uint32_t update_count = 0; update_count < kTakeoverUpdateCount;) {
     const auto [status, lacks_client] = RaiseMetadataVersion(allocation, deadline, own_versions);
     if (lacks_client) return false;
@@ -144,9 +145,10 @@ class TakeoverRun {
       if ((words_[kHolderIndex] & kReleasedBit) == 0) {
         CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
       } else if (!IsAnyOriginRecorded()) {
-        // A handover needs no allocator, and `is_recorded` covers a failure.
+        // A handover needs no allocator. After a failure, CacheOwnership completes the record.
         has_recorded_takeover_ =
-            RecordTakeoverAtAllocator(allocation_, result_.own_versions).value_or(false);
+            RecordTakeoverAtAllocator(allocation_, result_.own_versions, kHandoverRecordTimeout)
+                .value_or(false);
       }
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));

@@ -55,10 +55,14 @@ struct ControlWord {
   Word value = 0;
 };
 
+// The updates with which an origin records its takeover at the allocators.
+inline constexpr uint32_t kTakeoverUpdateCount = 2;
+
 // A compare-and-swap of one control word. Its result is the value that it found.
 CacheCapsule MakeControlSwap(const ControlSwap& swap);
 
-// The metadata versions that an origin's own updates have created. Thread-safe.
+// The metadata versions that show no successor: those of an origin's own updates, and those that
+// its MetadataObserver adds. Thread-safe.
 class OwnVersions {
  public:
   void AddVersion(uint64_t version);

@@ -247,13 +247,14 @@ void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
   const bool lacks_switch = !allocation_.IsSwitchAvailable() || HoldsLease(now);
   const bool needs_lease =
       is_registered && lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2);
-  // A cell that lacks half of its switches acknowledges no update, but answers a read. Only a
-  // handle without a Client is confirmed at once, which proves nothing.
+  // A read renews the lease, because an update whose answer is lost looks like a successor's. Only
+  // a handle without a Client is confirmed at once, which proves nothing.
   if (is_first_endpoint && needs_lease && !record_read_time_ && !allocation_.ConfirmRecord(now)) {
     record_read_time_ = now;
   }
+  const bool needs_record = !is_recorded() && info.spec.metadata_version < kTakeoverUpdateCount;
   const bool is_needed =
-      needs_lease || (forwarding_epoch_ != 0 && !MayRestoreTable(forwarding_epoch_, now));
+      needs_record || (forwarding_epoch_ != 0 && !MayRestoreTable(forwarding_epoch_, now));
   if (!is_first_endpoint || !is_needed || lease_->is_call_pending.exchange(true)) return;
   allocator_call_time_ = now;
   // An update that changes only the version proves that `info` is current.

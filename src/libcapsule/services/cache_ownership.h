@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "services/cache_control.h"
+#include "services/cache_metadata_observer.h"
 
 namespace capsule::services {
 
@@ -27,8 +28,10 @@ class CacheOwnership {
   Word generation() const { return generation_; }
   // Final.
   bool is_replaced() const { return is_replaced_; }
-  // See Takeover.
-  bool is_recorded() const { return takeover_.is_recorded; }
+  // See Takeover. A later record counts once the switch has shown that it is not a successor's.
+  bool is_recorded() const {
+    return takeover_.is_recorded || first_endpoint_version_ >= kTakeoverUpdateCount;
+  }
   bool HoldsLease(TimePoint now) const { return !is_replaced_ && now < lease_->end_time.load(); }
 
   // Records that a forward carried the generation `found` in `epoch`. Returns whether that makes it
@@ -184,6 +187,7 @@ class CacheOwnership {
   // 0 unless a repeat is pending.
   uint32_t resignation_repeat_count_ = 0;
   Takeover takeover_;
+  MetadataObserver metadata_observer_{allocation_, takeover_.own_versions};
   // Endpoint 0 as of the takeover, which it has been up to this metadata_version.
   std::string first_endpoint_;
   uint64_t first_endpoint_version_ = 0;

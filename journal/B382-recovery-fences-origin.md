@@ -1,0 +1,14 @@
+# B382: a recovery fences an origin that was never replaced
+
+**Found by** the independent reviewer of B343's fix, which caused it.
+
+**Symptom.** A recovery waited 6 s for one switch. Afterwards the origin refused every read and write until it called `Serve` again.
+
+**Cause.** The recovery raises `metadata_version`, which looks like a takeover, so the origin's lease ends before the new epoch serves.
+
+**Still open.** The record of a takeover may be among the lost writes, and the recovery erases the switch's record too. An origin without a
+lease therefore sees the same state whether it was replaced or not. Resuming, as it did before B343, can return overwritten values.
+
+**Rejected.** Ignoring the jump under the lease: the restored ledger can have renewed that lease although a successor at the same address has served.
+
+**Test.** `test_origin_without_a_lease_resumes_after_a_recovery` in `tests/faults/test_cache_availability.py` is the expected failure.

@@ -1,0 +1,169 @@
+"""A cache's origin that was never replaced keeps serving, and a handover needs no allocator."""
+
+import os
+import time
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    poll_until,
+    start_fleet,
+    try_call,
+    wait_until,
+)
+from harness.store import restore_backup, save_backup
+from test_cache_fencing import (
+    FIRST_ADDRESS,
+    SECOND_ADDRESS,
+    check_origin_is_fenced,
+    crash_switch,
+    create_cache,
+    start_origin,
+)
+from test_cache_lease import LEASE_DURATION_S
+
+import capsule
+
+
+def serve_cache_without_switch(fleet, **client_options):
+    """Only s1 can hold the cache, and it is killed."""
+    client = capsule.Client(fleet.profile, **client_options)
+    tables = capsule.Cache.make_tables(5000)
+    allocation = client.create_allocation(tables, endpoints=[FIRST_ADDRESS], allowed_racks=[0])
+    server = capsule.CacheServer(FIRST_ADDRESS)
+    server.serve(allocation, {b"key": b"value"})
+    fleet.kill("s1")
+    return client, server, allocation
+
+
+def restart_switch(fleet, allocation):
+    fleet.start("s1")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    return capsule.Cache(allocation, timeout=5)
+
+
+def check_origin_serves(cache):
+    check_promise(poll_until(lambda: try_call(cache.get, "key")[0] == b"value", 10), "no read")
+    check_promise(poll_until(lambda: try_call(cache.put, "key", "x")[1] is None, 10), "no write")
+
+
+def test_origin_outlasts_metadata_updates_without_its_switch():
+    fleet = start_fleet(3, allocator_count=1)
+    client, _server, allocation = serve_cache_without_switch(fleet)
+    api = fleet.connect_api()
+    for metadata in [b"1", b"2", b"3", b"4"]:
+        api.call("UpdateAllocation", allocation_id=allocation.id, metadata=metadata)
+        # Brings that version to the origin's handle.
+        client.open_allocation(allocation.id)
+    time.sleep(LEASE_DURATION_S + 1)
+
+    value, error = try_call(capsule.Cache(allocation, timeout=5).get, "key")
+    check_promise(value == b"value", f"the read failed: {error}")
+    check_origin_serves(restart_switch(fleet, allocation))
+
+
+@pytest.mark.parametrize("changes_endpoints", [False, True])
+def test_metadata_updates_do_not_hide_a_takeover(changes_endpoints):
+    fleet = start_fleet(3, allocator_count=1)
+    _client, _server, allocation = serve_cache_without_switch(fleet)
+    api = fleet.connect_api()
+    for address in [SECOND_ADDRESS, FIRST_ADDRESS]:
+        update = {"allocation_id": allocation.id, "metadata": address.encode()}
+        if changes_endpoints:
+            update["endpoints"] = {"addresses": [address]}
+        else:
+            # The repetition changes nothing, like an update of a takeover record.
+            api.call("UpdateAllocation", **update)
+        api.call("UpdateAllocation", **update)
+    time.sleep(LEASE_DURATION_S + 1)
+
+    check_origin_is_fenced(restart_switch(fleet, allocation))
+
+
+def test_origin_outlasts_renewals_that_time_out():
+    fleet = start_fleet(3, allocator_count=1)
+    _client, _server, allocation = serve_cache_without_switch(fleet, timeout=2)
+    api = fleet.connect_api()
+    update = {"allocation_id": allocation.id, "metadata": b""}
+    version = api.call("UpdateAllocation", **update).allocation.spec.metadata_version
+    time.sleep(LEASE_DURATION_S)
+    add_filter_rules("tcp sport 7400 drop")
+    time.sleep(LEASE_DURATION_S + 1)
+    clear_filter_rules()
+
+    # An update whose answer is lost could not be told from a successor's.
+    last_version = fleet.connect_api().get_allocation(allocation.id).spec.metadata_version
+    check_promise(last_version == version, f"renewals raised version {version} to {last_version}")
+    check_origin_serves(restart_switch(fleet, allocation))
+
+
+def test_handover_from_an_unrecorded_origin_needs_no_allocator():
+    fleet = start_fleet(2, allocator_count=1)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    start_origin(fleet, allocation, FIRST_ADDRESS, "--close-client")
+    server = capsule.CacheServer(SECOND_ADDRESS)
+    client.set_endpoints(allocation, [SECOND_ADDRESS])
+    fleet.kill("a1")
+
+    start_time = time.monotonic()
+    server.serve(allocation, {b"key": b"value"})
+    duration_s = time.monotonic() - start_time
+
+    check_promise(duration_s < 3, f"Serve took {duration_s:.1f} s")
+    check_origin_serves(capsule.Cache(allocation, timeout=5))
+    fleet.start("a1")
+    fleet.wait_until_ready()
+    api = fleet.connect_api()
+    wait_until(lambda: api.get_allocation(allocation.id).spec.metadata_version >= 2)
+
+
+@known_bug("B382")
+def test_origin_without_a_lease_resumes_after_a_recovery():
+    fleet = start_fleet(4, allocator_count=1)
+    allocation = create_cache(fleet.connect_client())
+    start_origin(fleet, allocation, FIRST_ADDRESS)
+    capsule.Cache(allocation, timeout=5).put("key", "value")
+    save_backup(fleet)
+    other_switch = f"s{allocation.info.switch_id % 4 + 1}"
+    fleet.pause(other_switch)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    time.sleep(2 * LEASE_DURATION_S)
+    fleet.resume(other_switch)
+    fleet.wait_until_ready()
+    api, client = fleet.connect_api(), fleet.connect_client()
+    wait_until(lambda: api.get_state(allocation.id) == "SERVING")
+
+    check_origin_serves(capsule.Cache(client.open_allocation(allocation.id), timeout=5))
+
+
+@pytest.mark.parametrize(("key_bytes", "prefix"), [(8, b""), (250, b"12345678"), (250, b"x" * 30)])
+def test_no_read_returns_an_older_value_after_digests_were_evicted(key_bytes, prefix):
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(3, allocator_count=1)
+    client, server = fleet.connect_client(), capsule.CacheServer()
+    tables = capsule.Cache.make_tables(1_000_000, key_bytes=key_bytes, value_bytes=8)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    crash_switch(fleet, allocation)
+    keys = [prefix + b"%d" % index for index in range(300_000)]
+    store = dict.fromkeys(keys, b"old")
+    server.serve(allocation, store)
+    cache = capsule.Cache(allocation, admission_probability=1, timeout=10)
+    for index in range(0, len(keys), 1000):
+        assert set(cache.get_many(keys[index : index + 1000])) == {b"old"}
+        time.sleep(0.01)
+    # As by late writes of a killed origin.
+    store.update(dict.fromkeys(keys, b"new"))
+
+    add_filter_rules("udp dport 7410 drop")
+    changed_keys = [key for key in keys[::75] if try_call(cache.get, key)[0] == b"new"]
+    clear_filter_rules()
+    wait_until(lambda: try_call(cache.put, "other", "x")[1] is None)
+
+    assert changed_keys
+    check_promise(set(cache.get_many(changed_keys)) == {b"new"}, "a read returned the older value")
