@@ -167,3 +167,23 @@ def test_command_does_not_stop_a_proxy_without_allocators(command):
         balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT + 1)
     names = query_servers(create_clients(30), SECOND_ADDRESS, timeout_s=5)
     check_promise(None not in names, f"{names.count(None)} of 30 new flows got no answer")
+
+
+@pytest.mark.parametrize(
+    "is_paused", [False, pytest.param(True, marks=known_bug("B385", is_deterministic=False))]
+)
+def test_open_flows_need_no_packet_rate_while_the_allocators_are_down(is_paused):
+    balancer = create_balancer(start_servers())
+    proxy = balancer.start_proxy(*PROXY_OPTIONS)
+    clients = create_clients(900)
+    wait_until(lambda: None not in query_servers(clients, timeout_s=3))
+    balancer.fleet.run_cli("tenant", "update", "games", "--max-rate", 200)
+    balancer.fleet.kill("a1")
+    if is_paused:
+        proxy.send_signal(signal.SIGSTOP)
+        time.sleep(1.2)
+        proxy.send_signal(signal.SIGCONT)
+    time.sleep(1)
+
+    names = query_servers(clients, timeout_s=8)
+    check_promise(None not in names, f"{names.count(None)} of 900 open flows got no answer")
