@@ -7,13 +7,18 @@ registered nor emptied.
 
 **Cause.** The recovery skipped each switch of the fleet file whose ID or address the backup had.
 
-**Fix.** A switch at its registered node address gets the fleet file's data address, unless it is behind a NAT or reports another.
+**Fix.** A switch gets the fleet file's data address once it reports that it has changed to it.
 Any other replacement is registered when its predecessor is removed during the recovery. That is automatic once the predecessor's exit is known.
 
 **Rejected.** Replacing a silent switch at once: it may be cut off and still serve. The first plan covered only forced removals, but the
 test showed that a reported exit ends the recovery without one.
 
-**Test.** `tests/faults/test_recovery_replaced_switch.py`. All but the case with a NAT fail without the fix.
+**Review.** The independent reviewer found that the first version trusted the fleet file too far. An allocator that had run since before
+a rollback put back a former address, and a backup of 0.2.0 lost the public address of a switch behind a NAT. A registration now has its
+time, and only a fleet file that was read later can replace it. A data address needs the switch's own report.
 
-**Cost and limits.** A change of only the rack or the cell is lost like any other. A replacement in another cell needs `switch add`.
-A backup of 0.2.0 does not show a NAT, so such a switch gets the fleet file's address and must be added again.
+**Test.** `tests/faults/test_recovery_replaced_switch.py`. The cases of a replacement fail without the fix, and the last test fails
+with its first version.
+
+**Cost and limits.** These changes since the backup are lost like any other, and need `switch remove` and `switch add`: the rack or the cell,
+a replacement in another cell or beside a predecessor that still runs, and a data address if the backup is of 0.2.0, which cannot tell that from a NAT.

@@ -1,15 +1,36 @@
 """Recoveries from a backup that precedes the replacement of a switch."""
 
 import shutil
+import signal
+import subprocess
+import time
 
 import pytest
-from harness import INCREMENT, check_promise, make_spec, poll_until, start_fleet, wait_until
+from harness import (
+    INCREMENT,
+    Fleet,
+    check_promise,
+    make_spec,
+    poll_until,
+    start_fleet,
+    start_process,
+    wait_until,
+)
 from harness.network import add_nft_rules
-from harness.store import restore_backup, save_backup
+from harness.store import list_halt_reasons, restore_backup, save_backup
 
 import capsule
 
 RACK = 3
+ETCD_ADDRESS = "127.77.1.1:2379"
+ETCD_SECRET = "secrets/allocator/etcd"
+EXTERNAL_ETCD_SETTINGS = f"""
+[external_etcd]
+endpoints = ["{ETCD_ADDRESS}"]
+ca_certificate = "{ETCD_SECRET}-ca.pem"
+certificate = "{ETCD_SECRET}.pem"
+private_key = "{ETCD_SECRET}.key"
+"""
 
 
 def remove_switch_after_backup():
@@ -90,3 +111,47 @@ def test_recovery_registers_the_replacement(switch_id, ip, is_exit_reported):
 
     check_rack_serves(fleet, ip)
     assert is_exit_reported or "switch 4 at 127.77.2.4:7411" in wait_reason
+
+
+def start_etcd(fleet, data_directory):
+    return start_process(
+        "etcd",
+        f"--data-dir={data_directory}",
+        f"--listen-client-urls=https://{ETCD_ADDRESS}",
+        f"--advertise-client-urls=https://{ETCD_ADDRESS}",
+        f"--cert-file={ETCD_SECRET}.pem",
+        f"--key-file={ETCD_SECRET}.key",
+        cwd=fleet.directory,
+        stderr=subprocess.DEVNULL,
+    )
+
+
+@pytest.mark.parametrize("field", ["host", "data_host"])
+def test_recovery_keeps_an_address_that_is_newer_than_the_allocator(field):
+    fleet = Fleet(4, allocator_count=1)
+    fleet.write_fleet_file()
+    fleet.settings = EXTERNAL_ETCD_SETTINGS
+    etcd = start_etcd(fleet, "external")
+    fleet.start_all()
+    fleet.run_cli("switch", "remove", 4)
+    fleet.kill("s4")
+    fleet.switches["s4"][field] = "127.77.3.4"
+    add_switch(fleet, 4)
+    etcd.send_signal(signal.SIGSTOP)
+    shutil.copytree(fleet.directory / "external", fleet.directory / "copy")
+    etcd.send_signal(signal.SIGCONT)
+    fleet.run_cli("alloc", "create")
+    etcd.kill()
+    etcd.wait()
+    fleet.kill("s4")
+    # After 2 s without a store, the next start is a cold start.
+    time.sleep(4)
+    start_etcd(fleet, "copy")
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+
+    fleet.run_cli("recover")
+    fleet.run_program("capsule-switch", "--fleet", fleet.fleet_path, "--id", 4, "--report-exit")
+    time.sleep(0.5)
+    fleet.start("s4")
+
+    check_rack_serves(fleet, "127.77.3.4")

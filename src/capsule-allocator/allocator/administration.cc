@@ -30,13 +30,12 @@ bool SharesIdOrAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& r
   return left.id() == right.id() || SharesAddress(left, right);
 }
 
-bool IsSameNode(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
-  return left.id() == right.id() && left.node_address() == right.node_address();
-}
-
-// `spec` can be added only after the removal of `registered`, for which it does not answer.
-bool IsReplacedBy(const proto::SwitchSpec& registered, const proto::SwitchSpec& spec) {
-  return SharesIdOrAddress(registered, spec) && !IsSameNode(registered, spec);
+bool IsSameNode(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) {
+  // The fleet file then has the bound addresses, and the ledger has the public ones.
+  const bool is_behind_nat = record.first_bound_data_address() == spec.data_address() &&
+                             record.spec().data_address() != spec.data_address();
+  return record.spec().id() == spec.id() &&
+         (record.spec().node_address() == spec.node_address() || is_behind_nat);
 }
 
 bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
@@ -123,7 +122,7 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   Mutation mutation;
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == Request::ACTION_REMOVE) {
-    RemoveSwitch(record->spec(), std::move(mutation));
+    RemoveSwitch(*record, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
                          switch_id, record->draining() ? "is being drained" : "was added");
@@ -199,30 +198,31 @@ void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
 }
 
 void Administration::RecoverSwitch(proto::SwitchRecord record) {
-  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-    if (!IsSameNode(spec, record.spec()) || !HasNewDataAddress(record, spec)) continue;
-    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
-                         spec.id(), spec.data_address());
-    *record.mutable_spec() = spec;
-    record.set_first_bound_data_address(spec.data_address());
-    record.clear_unregistered_data_address();
-  }
   // Its witnesses may have changed since the backup, so only its own confirmation fences it.
   record.clear_witness_sets();
   if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
   monitor_.DeclareDown(std::move(record));
 }
 
-bool Administration::HasNewDataAddress(const proto::SwitchRecord& record,
-                                       const proto::SwitchSpec& spec) const {
-  const std::string& address = spec.data_address();
-  // Behind a NAT, the fleet file has the bound address and the ledger has the public one.
-  if (address == record.spec().data_address() || address == record.first_bound_data_address()) {
-    return false;
+void Administration::AdoptDataAddresses() {
+  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    const proto::SwitchRecord* current = state_.FindSwitch(spec.id());
+    if (current == nullptr || current->unregistered_data_address() != spec.data_address()) continue;
+    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
+                         spec.id(), spec.data_address());
+    proto::SwitchRecord record = *current;
+    record.mutable_spec()->set_data_address(spec.data_address());
+    record.set_first_bound_data_address(spec.data_address());
+    record.clear_unregistered_data_address();
+    state_.StoreSwitch(std::move(record));
   }
-  // An allocator that has run since before a rollback may have read an outdated fleet file.
-  const std::string bound_address = monitor_.GetBoundDataAddress(spec.id());
-  return bound_address.empty() || bound_address == address;
+}
+
+bool Administration::IsReplacedBy(const proto::SwitchRecord& record,
+                                  const proto::SwitchSpec& spec) const {
+  // An allocator that has run since before a rollback may have read an older fleet file.
+  return record.registration_unix_ms() <= context_.options.fleet_file_unix_ms &&
+         SharesIdOrAddress(record.spec(), spec) && !IsSameNode(record, spec);
 }
 
 void Administration::RegisterDuringRecovery(const proto::SwitchSpec& spec) {
@@ -234,13 +234,13 @@ void Administration::RegisterDuringRecovery(const proto::SwitchSpec& spec) {
   RecoverSwitch(std::move(record));
 }
 
-void Administration::RemoveSwitch(const proto::SwitchSpec& spec, Mutation mutation) {
-  context_.RecordEvent("switch_removed", "switch {} was removed", spec.id());
-  state_.EraseSwitch(spec.id(), std::move(mutation));
-  if (state_.cell().recovering()) RegisterReplacements(spec);
+void Administration::RemoveSwitch(const proto::SwitchRecord& record, Mutation mutation) {
+  context_.RecordEvent("switch_removed", "switch {} was removed", record.spec().id());
+  state_.EraseSwitch(record.spec().id(), std::move(mutation));
+  if (state_.cell().recovering()) RegisterReplacements(record);
 }
 
-void Administration::RegisterReplacements(const proto::SwitchSpec& removed) {
+void Administration::RegisterReplacements(const proto::SwitchRecord& removed) {
   for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
     const auto conflicts_here = [&](const auto& entry) {
       return SharesIdOrAddress(spec, entry.second.spec());
@@ -256,15 +256,16 @@ void Administration::RegisterReplacements(const proto::SwitchSpec& removed) {
 }
 
 void Administration::ReplaceExitedSwitches() {
-  std::vector<proto::SwitchSpec> specs;
+  std::vector<proto::SwitchRecord> records;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (monitor_.HasExited(switch_id) &&
-        std::ranges::any_of(context_.options.initial_switches,
-                            std::bind_front(IsReplacedBy, std::cref(record.spec())))) {
-      specs.push_back(record.spec());
+        std::ranges::any_of(
+            context_.options.initial_switches,
+            std::bind_front(&Administration::IsReplacedBy, this, std::cref(record)))) {
+      records.push_back(record);
     }
   }
-  for (const proto::SwitchSpec& spec : specs) RemoveSwitch(spec, {});
+  for (const proto::SwitchRecord& record : records) RemoveSwitch(record, {});
 }
 
 void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
@@ -299,6 +300,7 @@ void Administration::Tick() {
 
 void Administration::AdvanceRecovery() {
   ReplaceExitedSwitches();
+  AdoptDataAddresses();
   if (!ListUnclearedSwitches().empty()) {
     recovery_.cleared_time.reset();
   } else if (!recovery_.cleared_time) {
@@ -362,11 +364,12 @@ std::string Administration::DescribeRecoveryWait() const {
         "them. If one is powered off for good, run `capsule switch remove ID --force`",
         fmt::join(ids, ", "));
     for (const SwitchId switch_id : ids) {
-      const proto::SwitchSpec& registered = state_.FindSwitch(switch_id)->spec();
+      const proto::SwitchRecord& registered = *state_.FindSwitch(switch_id);
       for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
         if (!IsReplacedBy(registered, spec)) continue;
         reason += fmt::format(". Removing switch {} at {} adds the fleet file's switch {} at {}",
-                              switch_id, registered.node_address(), spec.id(), spec.node_address());
+                              switch_id, registered.spec().node_address(), spec.id(),
+                              spec.node_address());
       }
     }
     return reason;
@@ -412,6 +415,9 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
   }
   proto::SwitchRecord record;
   *record.mutable_spec() = spec;
+  // The first leader takes its switches from the fleet file.
+  if (state_.cell().bootstrapped())
+    record.set_registration_unix_ms(context_.options.get_unix_time_ms());
   return record;
 }
 

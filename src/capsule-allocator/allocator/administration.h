@@ -71,13 +71,15 @@ class Administration {
   bool HasRecoveredSince(const proto::RecoveryStep& request) const;
   void RecoverSwitches(const proto::RecoveryStep& request);
   void RecoverSwitch(proto::SwitchRecord record);
-  // `spec` is the fleet file's entry for the ID and the node address of `record`.
-  bool HasNewDataAddress(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) const;
+  // Registers each new data address on which the switch itself and the fleet file agree.
+  void AdoptDataAddresses();
+  // The fleet file's `spec` is newer than `record`, and can be added only after its removal.
+  bool IsReplacedBy(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) const;
   void RegisterDuringRecovery(const proto::SwitchSpec& spec);
-  // `spec` must not refer to the stored record.
-  void RemoveSwitch(const proto::SwitchSpec& spec, Mutation mutation);
+  // `record` must be a copy of the stored one.
+  void RemoveSwitch(const proto::SwitchRecord& record, Mutation mutation);
   // Registers the switches of the fleet file that had an ID or an address in common with `removed`.
-  void RegisterReplacements(const proto::SwitchSpec& removed);
+  void RegisterReplacements(const proto::SwitchRecord& removed);
   // A replaced switch that is merely silent may still serve, so the operator has to remove it.
   void ReplaceExitedSwitches();
   void RecoverAllocation(Record record, uint64_t unix_us);

@@ -45,12 +45,6 @@ class SwitchMonitor {
   // This leader has admitted an incarnation of the switch other than its first.
   bool HasRestartedAfter(SwitchId switch_id, TimePoint time) const;
 
-  // Empty if the switch has not answered this leader, or runs release 0.2.0.
-  std::string GetBoundDataAddress(SwitchId switch_id) const {
-    const auto contact = contacts_.find(switch_id);
-    return contact == contacts_.end() ? "" : contact->second.heartbeat.bound_data_address();
-  }
-
   // The switch is responsive, but has answered no probe from `probe_counter` on.
   bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
 
