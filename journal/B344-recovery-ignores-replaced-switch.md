@@ -1,4 +1,4 @@
-# B344: a recovery ignored a switch that was replaced after the backup
+# B344: a recovery ignored a switch that was replaced after the backup (partly fixed)
 
 **Found by** the independent tester of the operator's tools.
 
@@ -18,7 +18,7 @@ a rollback put back a former address, and a backup of 0.2.0 lost the public addr
 time, and only a fleet file that was read later can replace it. A data address needs the switch's own report.
 
 **Test.** `tests/faults/test_recovery_replaced_switch.py`. The cases of a replacement fail without the fix, and the last test fails
-with its first version.
+with its first version. The case of a predecessor that still runs is expected to fail.
 
 **Cost and limits.** These changes since the backup are lost like any other, and need `switch remove` and `switch add`: the rack or the cell,
 a replacement in another cell or beside a predecessor that still runs, and a data address if the backup is of 0.2.0, which cannot tell that from a NAT.

@@ -10,6 +10,7 @@ from harness import (
     INCREMENT,
     Fleet,
     check_promise,
+    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -111,6 +112,21 @@ def test_recovery_registers_the_replacement(switch_id, ip, is_exit_reported):
 
     check_rack_serves(fleet, ip)
     assert is_exit_reported or "switch 4 at 127.77.2.4:7411" in wait_reason
+
+
+@known_bug("B344")
+def test_recovery_registers_the_replacement_of_a_switch_that_still_runs():
+    fleet = start_fleet(4)
+    save_backup(fleet)
+    fleet.run_cli("switch", "remove", 4)
+    fleet.processes["predecessor"] = fleet.processes.pop("s4")
+    fleet.ips["s4"] = "127.77.2.44"
+    add_switch(fleet, 4)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+
+    check_rack_serves(fleet, "127.77.2.44")
 
 
 def start_etcd(fleet, data_directory):
