@@ -22,3 +22,5 @@ A refusal after a name's last change is still forgotten. Sending refusals to the
 **Test.** `test_tenant_call_does_not_run_again_after_a_recovery` in `tests/faults/test_store_recovery.py` failed for both kinds of ID without the fix.
 
 **Cost.** About 40 bytes in each tenant record, and up to 512 more with custom IDs.
+
+The expected failure of the remaining case is in `tests/faults/test_requests_lost_by_restore.py`.

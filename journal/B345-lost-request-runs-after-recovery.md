@@ -14,3 +14,5 @@
 
 **Cost and limits.** A call that began before the recovery gets `UNKNOWN` even if it never ran. A custom ID has no time of its own,
 and the record of its first use is lost too. Nothing tells it from a new one, so it runs.
+
+The expected failure of the remaining case is in `tests/faults/test_requests_lost_by_restore.py`.
