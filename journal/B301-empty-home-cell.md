@@ -19,7 +19,8 @@ only replaces that switch.
 covers the delayed request and an allocator of release 0.2.0.
 
 **Cost.** Seven additive fields. The request that causes a transfer takes 0.3 s longer. Afterwards the tenant's confined creates take
-one more commit, and its quota is counted in all cells. The role does not return when the old cell gets a switch.
+one more commit, and its quota is counted in all cells.
 
 **Limit.** A forced removal can leave a lost member of a rack group in the empty cell. The transfer waits until that is deleted, since
-the member would otherwise return apart from its group.
+the member would otherwise return apart from its group. A create that is already queued when the last switch is removed starts no transfer,
+and one without a quota or a rack group still uses the queue of the empty cell. Both expire at their timeout.

@@ -156,3 +156,24 @@ def test_create_is_refused_while_no_cell_has_a_switch():
     assert api.try_call("CreateAllocation", spec=make_spec()).code == "RESOURCE_EXHAUSTED"
     add_switch(fleet, 2)
     check_create(api)
+
+
+@pytest.mark.parametrize("method", ["CreateAllocation", "ResizeAllocation", "MoveAllocation"])
+def test_home_cell_returns_once_its_switch_is_replaced(method):
+    fleet = start_fleet(2, cell_count=2)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 402_560))
+    fleet.connect_api().create_allocation(60_000, 20, rack=1)
+    remove_switches(fleet, 1)
+    allocation_id = check_create(api, array_count=20).id
+    assert api.try_call("CreateAllocation", spec=make_spec(20_000, 20)).code == "RESOURCE_EXHAUSTED"
+    add_switch(fleet, 1)
+    fields = {
+        "CreateAllocation": {"spec": make_spec(20_000, 20)},
+        "ResizeAllocation": {"allocation_id": allocation_id, "row_counts": [20_000]},
+        "MoveAllocation": {"allocation_id": allocation_id, "switch_id": 1},
+    }
+
+    result = api.try_call(method, **fields[method])
+
+    check_promise(result.ok, f"switch 1 is empty, but the call got {result}")
+    assert "has a quota of" in api.try_call("CreateAllocation", spec=make_spec(20_001, 20)).message

@@ -72,7 +72,8 @@ def test_repeat_finds_a_long_queued_create_in_a_transferred_home_cell():
     api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 1_000_000))
     former_switch_id = api.create_allocation().switch_id
     remove_switches(fleet, former_switch_id)
-    api.create_allocation()
+    # A rack group keeps the role from returning.
+    api.create_allocation(racks={"affinity_group": "group"})
     add_switch(fleet, former_switch_id)
     fillers = create_fillers(operator, 2)
     request = {"spec": make_spec(20000, 20), "request_id": make_request_id()}

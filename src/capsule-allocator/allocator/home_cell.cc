@@ -5,14 +5,14 @@
 namespace capsule::allocator {
 namespace {
 
-// Empty if a cell without switches may release the tenant.
+// Empty if the cell may release the tenant.
 std::string DescribeBlockedRelease(const Context& context, const CellState& state,
                                    uint32_t tenant_id) {
   // Release 0.2.0, which lacks that resize too, ignores the home generation.
   if (!context.options.allows_two_step_resize()) return "upgrade and start every allocator";
   for (const AllocationId id : state.allocations().GetTenantUsage(tenant_id).ids) {
     const RecordPointer record = state.allocations().Find(id);
-    // It would get the next switch of this cell, whatever the racks of members in another cell.
+    // It would keep or get a switch of this cell, whatever the racks of members in another cell.
     if (IsVisible(*record) && IsInRackGroup(record->spec()))
       return fmt::format("delete the lost allocation {:016x}, which is in a rack group", id);
   }
@@ -28,7 +28,8 @@ std::optional<proto::CellResponse> CheckHomeCell(const Context& context, CellSta
     return std::nullopt;
   }
   if (!state.policies().HasReleasedHomeCell(request)) {
-    if (!request.may_release_home_cell() || state.switches().size() > 0 ||
+    const bool is_due = state.switches().size() == 0 || request.returns_home_cell();
+    if (!request.may_release_home_cell() || !is_due ||
         !DescribeBlockedRelease(context, state, request.tenant().id()).empty()) {
       return std::nullopt;
     }

@@ -3,7 +3,8 @@
 // Only the home cell grants memory under a fleet-wide quota, or to a member of a rack group. A cell
 // without switches releases that role: it stores that it grants nothing more for the tenant's
 // current home generation. Only then does a front end store the next generation, with another
-// cell, so no two cells ever act as the home cell.
+// cell, so no two cells ever act as the home cell. The role returns in the same way once the
+// tenant's first home cell has a switch again.
 #pragma once
 
 #include <optional>

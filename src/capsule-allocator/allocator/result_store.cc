@@ -20,6 +20,10 @@ constexpr size_t kMaxResultsCopiedPerTick = 256;
 // result.
 std::string GetCaller(const std::string& key) { return key.substr(0, key.find('/')); }
 
+bool IsResultKey(const std::string& key) {
+  return GetCaller(key).find_first_not_of("0123456789") == std::string::npos;
+}
+
 }  // namespace
 
 absl::Status ResultStore::Load(std::vector<std::string> pages) {
@@ -57,8 +61,7 @@ void ResultStore::CopyRecentResults() {
     if (added_byte_count_ - entry.byte_offset < kMaxByteCount * 3 / 4) return;
     const std::string caller = GetCaller(entry.key);
     // An entry that says that a request has not run must be dropped before the request's result.
-    const bool is_result = caller.find_first_not_of("0123456789") == std::string::npos;
-    if (!is_result || context_.now >= entry.expiry_time ||
+    if (!IsResultKey(entry.key) || context_.now >= entry.expiry_time ||
         entry_numbers_.at(entry.key) != next_copy_number_ ||
         caller_byte_counts_.at(caller) > kMaxByteCount / 2 / caller_byte_counts_.size()) {
       continue;
@@ -72,6 +75,23 @@ void ResultStore::CopyRecentResults() {
   }
 }
 
+bool ResultStore::IsOldestPageExpired(int64_t now_unix_ms) const {
+  // The results of a page are older than the start of the next.
+  const std::chrono::milliseconds age(now_unix_ms - pages_[1].start_unix_ms);
+  if (age < kRetryWindow) return false;
+  if (age >= 2 * kRetryWindow) return true;
+  // A copy needs such a refusal to reach the result of a later attempt, which can wait for a move.
+  proto::CellResponse response;
+  for (size_t index = 0; index < pages_.front().entry_count; ++index) {
+    const Entry& entry = entries_[index];
+    if (IsResultKey(entry.key) && response.ParseFromString(ParseResult(entry).response()) &&
+        response.has_fallback()) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void ResultStore::Tick() {
   CopyRecentResults();
   const size_t min_byte_count =
@@ -80,9 +100,8 @@ void ResultStore::Tick() {
   if (byte_count_ <= min_byte_count) return;
   const int64_t now_unix_ms = context_.GetSteadyTimeMs();
   Mutation mutation;
-  // The results of a page are older than the start of the next.
   while (byte_count_ > min_byte_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
-         pages_[1].start_unix_ms + kRetryWindow.count() <= now_unix_ms) {
+         IsOldestPageExpired(now_unix_ms)) {
     DropOldestPage(mutation);
   }
   // Many deferred deletions would delay the next change by several transactions.

@@ -72,6 +72,8 @@ class ResultStore {
   void IndexPage(const proto::ResultPage& page);
   // `result` is in the newest page.
   void IndexResult(const proto::RequestResult& result);
+  // Requires two pages.
+  bool IsOldestPageExpired(int64_t now_unix_ms) const;
   void DropOldestPage(Mutation& mutation);
   // `entry` is the newest of its key.
   void EraseKey(const Entry& entry);

@@ -135,15 +135,15 @@ ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
 
 ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAllocationRequest request,
                                                              Caller caller) {
+  const bool is_confined = IsConfinedToHomeCell(caller) || allocator::IsInRackGroup(request.spec());
   return SendWithCurrentHomeCell(
-      router_, tenants_, std::move(caller),
-      std::bind_front(&AllocationApi::TryCreate, this, std::move(request)));
+      router_, tenants_, std::move(caller), is_confined,
+      std::bind_front(&AllocationApi::TryCreate, this, std::move(request), is_confined));
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::TryCreate(proto::CreateAllocationRequest request,
+                                                         bool is_confined_to_home_cell,
                                                          Caller caller) {
-  const bool is_in_rack_group = allocator::IsInRackGroup(request.spec());
-  const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || is_in_rack_group;
   // Every replica must choose the same route, also one whose fleet file lacks an added cell.
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell_count, co_await tenants_.GetFleetCellCount());
   if (is_confined_to_home_cell && !KnowsHomeCell(caller)) {
@@ -152,14 +152,6 @@ ResultTask<proto::ChangeResult> AllocationApi::TryCreate(proto::CreateAllocation
   proto::CellRequest first = MakeCellRequest(caller);
   first.set_cell(caller.tenant->home_cell() % cell_count);
   CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
-  if (is_in_rack_group && first.home_cell() != first.cell()) {
-    // The first cell stores the route for good, so a release by the home cell must precede that.
-    proto::CellRequest probe = first;
-    probe.set_cell(first.home_cell());
-    probe.mutable_list()->set_after_id(UINT64_MAX);
-    const auto response = co_await router_.Call(probe, caller.deadline);
-    CAPSULE_CO_RETURN_IF_ERROR(response.status());
-  }
   *first.mutable_create() = std::move(request);
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
                                 is_confined_to_home_cell ? 1 : cell_count);
@@ -169,7 +161,7 @@ ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
                                                       proto::ResizeAllocationRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
   auto resize =
-      SendWithCurrentHomeCell(router_, tenants_, std::move(caller),
+      SendWithCurrentHomeCell(router_, tenants_, caller, IsConfinedToHomeCell(caller),
                               std::bind_front(&AllocationApi::TryResize, this, std::move(request)));
   co_return co_await std::move(resize);
 }
@@ -187,6 +179,15 @@ ResultTask<proto::ChangeResult> AllocationApi::TryResize(proto::ResizeAllocation
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
                                                     proto::MoveAllocationRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
+  const bool is_confined = request.has_switch_id() && IsConfinedToHomeCell(caller);
+  auto move =
+      SendWithCurrentHomeCell(router_, tenants_, std::move(caller), is_confined,
+                              std::bind_front(&AllocationApi::TryMove, this, std::move(request)));
+  co_return co_await std::move(move);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::TryMove(proto::MoveAllocationRequest request,
+                                                       Caller caller) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
   if (request.has_switch_id() && router_.cell_count() > 1) {
     const auto cell = co_await switches_.FindCell(request.switch_id(), caller.deadline);

@@ -83,9 +83,11 @@ class AllocationApi {
 
   ResultTask<proto::ChangeResult> CreateInCells(proto::CreateAllocationRequest request,
                                                 Caller caller);
-  // These two use the home cell in `caller.tenant`.
-  ResultTask<proto::ChangeResult> TryCreate(proto::CreateAllocationRequest request, Caller caller);
+  // These use the home cell in `caller.tenant`.
+  ResultTask<proto::ChangeResult> TryCreate(proto::CreateAllocationRequest request,
+                                            bool is_confined_to_home_cell, Caller caller);
   ResultTask<proto::ChangeResult> TryResize(proto::ResizeAllocationRequest request, Caller caller);
+  ResultTask<proto::ChangeResult> TryMove(proto::MoveAllocationRequest request, Caller caller);
 
   CellRouter& router_;
   TenantDirectory& tenants_;

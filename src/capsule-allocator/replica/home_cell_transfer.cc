@@ -19,21 +19,49 @@ uint64_t CountFreeBlocks(const proto::CellStatus& cell) {
   return block_count;
 }
 
-// The cell with the most free memory. `current_cell` if no cell has a switch.
-ResultTask<uint32_t> ChooseHomeCell(CellRouter& router, uint32_t current_cell, TimePoint deadline) {
+// The tenant's first home cell if that has free memory, else the cell with the most. The current
+// home cell if no cell has a switch.
+ResultTask<uint32_t> ChooseHomeCell(CellRouter& router, TenantRecordPointer tenant,
+                                    TimePoint deadline) {
   const proto::CellRequest request = MakeStatusRequest();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
                               co_await router.CollectFromEveryCell(request, deadline));
-  uint32_t best_cell = current_cell;
+  uint32_t best_cell = GetCurrentHomeCell(*tenant);
   std::pair<uint64_t, int> best_rank;
   for (const proto::CellResponse& response : responses) {
     const proto::CellStatus& status = response.cell_status();
     const std::pair rank(CountFreeBlocks(status), status.switches_size());
+    if (status.cell() == tenant->home_cell() && rank.first > 0) co_return status.cell();
     if (rank <= best_rank) continue;
     best_rank = rank;
     best_cell = status.cell();
   }
   co_return best_cell;
+}
+
+// Lets a transferred home cell release the role. That must precede a create, whose first cell
+// stores the route for good. After any other error, the change itself gets the cell's answer.
+Task<bool> ReleaseTransferredHomeCell(CellRouter& router, Caller caller) {
+  const uint32_t first_cell = caller.tenant->home_cell();
+  const uint32_t cell = GetCurrentHomeCell(*caller.tenant);
+  if (cell == first_cell || std::max(cell, first_cell) >= router.cell_count() ||
+      caller.has_transferred_home_cell) {
+    co_return false;
+  }
+  proto::CellRequest request = MakeStatusRequest();
+  request.set_cell(first_cell);
+  const auto status =
+      co_await router.Call(request, std::min(caller.deadline, Clock::now() + kStatusTimeout));
+  request = MakeCellRequest(caller);
+  request.set_cell(cell);
+  request.set_home_cell(cell);
+  request.set_home_generation(caller.tenant->home_generation());
+  request.set_may_release_home_cell(true);
+  request.set_returns_home_cell(status.ok() && CountFreeBlocks(status->cell_status()) > 0);
+  request.mutable_list()->set_after_id(UINT64_MAX);
+  auto response =
+      co_await router.Call(request, std::min(caller.deadline, Clock::now() + kStatusTimeout));
+  co_return ConvertToResponse(std::move(response)).has_released_home_cell();
 }
 
 void SetHomeCell(proto::TenantRecord& record, uint32_t cell, uint32_t generation) {
@@ -66,15 +94,18 @@ ResultTask<proto::TenantRecord> TenantDirectory::TransferHomeCell(TenantRecordPo
 }
 
 ResultTask<proto::ChangeResult> SendWithCurrentHomeCell(
-    CellRouter& router, TenantDirectory& tenants, Caller caller,
+    CellRouter& router, TenantDirectory& tenants, Caller caller, bool needs_home_cell,
     std::function<ResultTask<proto::ChangeResult>(Caller)> send_change) {
   while (true) {
-    auto result = co_await send_change(caller);
-    if (result.ok() || !ConvertToResponse(result.status()).has_released_home_cell())
-      co_return result;
-    CAPSULE_CO_ASSIGN_OR_RETURN(
-        const uint32_t cell,
-        co_await ChooseHomeCell(router, GetCurrentHomeCell(*caller.tenant), caller.deadline));
+    bool is_released = false;
+    if (needs_home_cell) is_released = co_await ReleaseTransferredHomeCell(router, caller);
+    if (!is_released) {
+      auto result = co_await send_change(caller);
+      if (result.ok() || !ConvertToResponse(result.status()).has_released_home_cell())
+        co_return result;
+    }
+    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
+                                co_await ChooseHomeCell(router, caller.tenant, caller.deadline));
     const auto stored = co_await tenants.TransferHomeCell(caller.tenant, cell, caller.deadline);
     // Another copy of the request may run in the next home cell, so the outcome is unknown.
     if (!stored.ok()) co_return absl::UnavailableError(stored.status().message());

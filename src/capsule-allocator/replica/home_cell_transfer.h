@@ -9,8 +9,9 @@
 namespace capsule::replica {
 
 // Calls `send_change`, and again with the tenant's next home cell if the last has released it.
+// `needs_home_cell`: a quota or a rack group confines the change.
 ResultTask<proto::ChangeResult> SendWithCurrentHomeCell(
-    CellRouter& router, TenantDirectory& tenants, Caller caller,
+    CellRouter& router, TenantDirectory& tenants, Caller caller, bool needs_home_cell,
     std::function<ResultTask<proto::ChangeResult>(Caller)> send_change);
 
 }  // namespace capsule::replica
