@@ -1,7 +1,7 @@
 """A tenant whose home cell has no switch gets another, and keeps its quota and rack groups."""
 
 import pytest
-from harness import check_promise, make_request_id, make_spec, start_fleet, wait_until
+from harness import check_promise, known_bug, make_request_id, make_spec, start_fleet, wait_until
 
 QUOTA_OPTIONS = ["--quota-words", 100_000]
 GROUP = {"anti_affinity_group": "replicas"}
@@ -177,3 +177,24 @@ def test_home_cell_returns_once_its_switch_is_replaced(method):
 
     check_promise(result.ok, f"switch 1 is empty, but the call got {result}")
     assert "has a quota of" in api.try_call("CreateAllocation", spec=make_spec(20_001, 20)).message
+
+
+@known_bug("B301")
+@pytest.mark.parametrize("returns_home", [False, True], ids=["without_quota", "home_cell_returns"])
+def test_queued_create_gets_memory_that_is_freed_after_its_home_cell_was_emptied(returns_home):
+    fleet = start_fleet(2, cell_count=2)
+    quota_words = 10_000_000 if returns_home else 0
+    api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", quota_words))
+    operator = fleet.connect_api()
+    remove_switches(fleet, 1)
+    first = api.create_allocation(40_000, 20)
+    call = api.start_call("CreateAllocation", spec=make_spec(40_000, 20), queue_timeout_ms=10_000)
+    wait_until(lambda: operator.count_queued_requests() == 1)
+    if returns_home:
+        add_switch(fleet, 1)
+        wait_until(lambda: api.create_allocation().switch_id == 1)
+
+    api.call("DeleteAllocation", allocation_id=first.id)
+
+    result = call.wait_for_result()
+    check_promise(result.ok, f"switch 2 is empty, but the queued create got {result}")
