@@ -15,12 +15,13 @@ The time alone misses custom IDs, which get a new time once a restore has lost t
 **First attempt.** The time bound alone answered `UNKNOWN` 4 s after a success, and the tester's script still failed. It now passes.
 
 **Second case.** The independent reviewer repeated a refused call with a custom ID, and it ran. Each change now also records the refusals before it.
+At first they shared the list of the changes, and the next reviewer evicted a change with 64 refusals. They now have their own.
 A refusal after a name's last change is still forgotten. Sending refusals to the switches would let a job that repeats `tenant create` evict changes, as in B354.
 
 **Limit.** A record lists 64 digests. A custom ID from after the backup runs again if 64 more have changed the same tenant name since.
 
 **Test.** `test_tenant_call_does_not_run_again_after_a_recovery` in `tests/faults/test_store_recovery.py` failed for both kinds of ID without the fix.
 
-**Cost.** About 40 bytes in each tenant record, and up to 512 more with custom IDs.
+**Cost.** About 40 bytes in each tenant record, and up to 1 KiB more with custom IDs.
 
 The expected failure of the remaining case is in `tests/faults/test_requests_lost_by_restore.py`.

@@ -223,7 +223,11 @@ def test_tenant_call_does_not_run_again_after_a_recovery(is_custom_id, is_refill
     save_backup(fleet)
     request_id = "resume-acme" if is_custom_id else make_request_id()
     resumption = {"request_id": request_id, "name": "acme", "suspended": False}
-    fleet.connect_api().call("UpdateTenant", **resumption)
+    api = fleet.connect_api()
+    api.call("UpdateTenant", **resumption)
+    for index in range(64 if is_custom_id and is_refilled else 0):
+        refusal = api.try_call("CreateTenant", name="acme", request_id=f"create-{index}")
+        assert refusal.code == "ALREADY_EXISTS"
     fleet.connect_api().call("UpdateTenant", name="acme", suspended=True)
     if is_refilled:
         # The switches get only the newest record again.

@@ -91,7 +91,8 @@ absl::StatusOr<const requests::HistoryEntry*> FindStoredResult(const proto::Requ
 bool MayHaveBeenReplayed(const requests::HistoryEntry& request, const proto::TenantRecord& record) {
   return record.max_replayed_request_time_ms() != 0 &&
          (request.time_ms() <= record.max_replayed_request_time_ms() ||
-          std::ranges::count(record.custom_id_digests(), request.id_digest()) > 0);
+          std::ranges::count(record.custom_id_digests(), request.id_digest()) > 0 ||
+          std::ranges::count(record.refused_id_digests(), request.id_digest()) > 0);
 }
 
 // It names no field and only fetches the credential, so it must not evict a change from the
@@ -100,9 +101,10 @@ bool IsEmptyUpdate(const TenantChange& change) {
   return change.is_implicit && change.kind == Kind::kUpdate;
 }
 
-void RecordRequestId(const requests::HistoryEntry& request, proto::TenantRecord& record) {
+// `digests` is one of the two lists of `record`.
+void RecordRequestId(const requests::HistoryEntry& request, proto::TenantRecord& record,
+                     google::protobuf::RepeatedField<uint64_t>& digests) {
   record.set_max_request_time_ms(std::max(record.max_request_time_ms(), request.time_ms()));
-  auto& digests = *record.mutable_custom_id_digests();
   if (!request.has_custom_id() || std::ranges::count(digests, request.id_digest()) > 0) return;
   if (digests.size() == kRequestHistoryCapacity) digests.erase(digests.begin());
   digests.Add(request.id_digest());
@@ -113,8 +115,11 @@ void RecordSuccess(const requests::HistoryEntry& request, const proto::RequestHi
   record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
   *record.mutable_last_request() = request;
   // The switches get no copy for a refusal, so this one identifies the earlier refusals too.
-  for (const requests::HistoryEntry& entry : history.entries()) RecordRequestId(entry, record);
-  RecordRequestId(request, record);
+  for (const requests::HistoryEntry& entry : history.entries()) {
+    if (entry.status_code() != 0)
+      RecordRequestId(entry, record, *record.mutable_refused_id_digests());
+  }
+  RecordRequestId(request, record, *record.mutable_custom_id_digests());
 }
 
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a

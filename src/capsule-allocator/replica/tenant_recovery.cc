@@ -127,6 +127,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
         std::max(GetMaxRequestTimeMs(record), GetMaxRequestTimeMs(copy)));
     record.set_max_replayed_request_time_ms(record.max_request_time_ms());
     *record.mutable_custom_id_digests() = copy.custom_id_digests();
+    *record.mutable_refused_id_digests() = copy.refused_id_digests();
     // A repeated call applies the policy of its result to the tenant ID in it.
     if (is_id_unused || !copy.has_tenant()) {
       for (const requests::HistoryEntry& entry : copy.requests().entries()) {
