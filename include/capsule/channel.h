@@ -88,7 +88,7 @@ struct Request {
   // first or the record has changed, the capsule is treated as kIfLost. After a loss it completes
   // with Outcome::kLost if metadata_version has changed.
   std::optional<uint64_t> bypass_revision{};
-  // The switch throttles the capsule once the tenant has used half of its burst, which leaves the
+  // The switch throttles the capsule once the tenant has used 20% of its burst, which leaves the
   // packet rate to the tenant's other capsules.
   bool is_background = false;
 };
