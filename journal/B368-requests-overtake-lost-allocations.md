@@ -18,3 +18,7 @@ than any free room takes none.
 
 **Cost.** Reserved blocks show as used, and stay so while the allocation waits for the fencing of another switch. A record that a leader of
 release 0.2.0 has declared lost reserves nothing. One step of the leader can place more than 64 allocations.
+
+**Still open.** The independent reviewer of this fix found that a member of an affinity group gives up its room when it is tried while the
+group is in another rack. Keeping the reservation has not been tried: the plan for the whole group would have to see the room of every member,
+and a group that cannot return would hold it for good. The last test of `tests/faults/test_request_known_issues.py` is the expected failure.
