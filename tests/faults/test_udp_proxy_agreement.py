@@ -9,6 +9,7 @@ from harness import (
     check_promise,
     clear_filter_rules,
     known_bug,
+    poll_until,
     run_in_background,
     run_shell,
     wait_until,
@@ -87,7 +88,10 @@ def test_returning_proxy_follows_the_flows_that_have_left_a_server(fault, event)
     check_second_proxy_agrees(clients, names)
 
 
-def test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy():
+@pytest.mark.parametrize(
+    "crash_delay_s", [8, pytest.param(0.3, marks=known_bug("B388", is_deterministic=False))]
+)
+def test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy(crash_delay_s):
     servers = start_servers()
     balancer = create_balancer(servers[:2])
     proxy = balancer.start_proxy(*PROXY_OPTIONS)
@@ -99,7 +103,7 @@ def test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_pr
     time.sleep(1.5)
     proxy.send_signal(signal.SIGCONT)
     # A proxy visits each flow every 2 s.
-    time.sleep(8)
+    time.sleep(crash_delay_s)
 
     api = balancer.fleet.connect_api()
     node = f"s{api.list_allocations()[0].switch_id}"
@@ -187,3 +191,58 @@ def test_open_flows_need_no_packet_rate_while_the_allocators_are_down(is_paused)
 
     names = query_servers(clients, timeout_s=8)
     check_promise(None not in names, f"{names.count(None)} of 900 open flows got no answer")
+
+
+def run_memory_command(balancer, command, *arguments):
+    balancer.fleet.run_cli("alloc", command, "game", *arguments, profile=balancer.profile)
+
+
+@pytest.mark.parametrize("change", ["clear", "load"])
+def test_new_flows_open_after_a_memory_command_replaces_the_pool(change):
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    balancer.start_proxy(*PROXY_OPTIONS)
+    balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    run_memory_command(balancer, "snapshot", "-o", "earlier_pool")
+    balancer.change_server("add", servers[2])
+    # The first scans end.
+    time.sleep(3)
+    if change == "clear":
+        run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
+    else:
+        run_memory_command(balancer, "load", "earlier_pool")
+    time.sleep(1)
+
+    clients = create_clients(30)
+    names = query_servers(clients, timeout_s=10)
+    check_promise(None not in names, f"{names.count(None)} of 30 new flows got no answer")
+    has_pool = poll_until(lambda: "C" in query_servers(create_clients(30)), 20, interval_s=1)
+    check_promise(has_pool, "no new flow reached the added server")
+    check_second_proxy_agrees(clients, names)
+
+
+@pytest.mark.parametrize(
+    "clear_delay_s", [8, pytest.param(0, marks=known_bug("B388", is_deterministic=False))]
+)
+def test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear(clear_delay_s):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    second_proxy = balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    clients = create_clients(90)
+    assert set(query_servers(clients, timeout_s=10)) == set("ABC")
+    balancer.change_server("remove", servers[0])
+    wait_for_servers("BC", SECOND_ADDRESS)
+    names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    assert set(names) == set("BC")
+    balancer.change_server("add", servers[0])
+    # A proxy visits each flow every 2 s.
+    time.sleep(clear_delay_s)
+
+    run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
+    time.sleep(6)
+    # The pause makes the second proxy look up its open flows.
+    second_proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    second_proxy.send_signal(signal.SIGCONT)
+    check_second_proxy_agrees(clients, names)

@@ -177,6 +177,7 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
     if (flow == nullptr) return nullptr;
   }
   flow->lookup_time = Clock::now();
+  flow->next_renewal_time = {};
   flow->pin_epoch =
       usable_servers_.at(flow->server.peer).backend == lookup.backend ? lookup.epoch : 0;
   flow->pinned_datagram_time = lookup.start_time;
@@ -249,6 +250,9 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   }
   if (completion.results[state_index - 1] == server->second.backend) {
     flow->verification_time = Clock::now();
+  } else if (!HasStableServer(*flow)) {
+    // Another proxy has moved the flow. The lookup for its next datagram resumes the renewals.
+    flow->next_renewal_time = TimePoint::max();
   }
   flow->pinned_datagram_time = renewal.last_datagram_time;
 }

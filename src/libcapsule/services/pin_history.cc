@@ -18,7 +18,10 @@ void PinHistory::ApplyRecord(const AllocationInfo& info) {
     has_changed_memory = std::exchange(memory_change_count_, change_count) != change_count;
   }
   ApplyPool(info);
-  if (has_changed_memory && has_switch_) DiscardPins();
+  if (has_changed_memory && has_switch_) {
+    DiscardPins();
+    assumed_pool_version_ = pool_version_;
+  }
   if (std::pair(epoch_, pool_version_) != earlier_target) ++scan_number_;
 }
 

@@ -58,7 +58,7 @@ class PinHistory {
   uint64_t scan_number() const { return scan_number_; }
   // The metadata_version from which the stored pool is known not to have changed.
   uint64_t pool_version() const { return pool_version_; }
-  // Whether pool_version() follows a missed version, so that no process may be writing it.
+  // Whether pool_version() may have no writer, as after a missed version, a clear or a load.
   bool IsPoolVersionAssumed() const { return pool_version_ == assumed_pool_version_; }
 
  private:
