@@ -17,7 +17,9 @@ than any free room takes none.
 **Test.** `RelocationTest.NoQueuedCreateTakesTheMemoryOfLostAllocations` fails without the fix, for a restart and for a replacement.
 
 **Cost.** Reserved blocks show as used, and stay so while the allocation waits for the fencing of another switch. A record that a leader of
-release 0.2.0 has declared lost reserves nothing. One step of the leader can place more than 64 allocations.
+release 0.2.0 has declared lost reserves nothing. One step of the leader can place more than 64 allocations on a switch that replaces theirs.
+The first version did so for a returning switch too, which delayed other changes by 0.6 to 1.2 s with 5,000 allocations. Those with a
+reservation now wait for their tick, and the longest delay in one run was 38 ms.
 
 **Still open.** The independent reviewer of this fix found that a member of an affinity group gives up its room when it is tried while the
 group is in another rack. Keeping the reservation has not been tried: the plan for the whole group would have to see the room of every member,

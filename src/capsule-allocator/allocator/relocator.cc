@@ -83,6 +83,9 @@ void Relocator::PlaceLostAllocations() {
     const AllocationId id = TakeLostId(cursor);
     const RecordPointer record = state_.allocations().Find(id);
     if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
+    // No request can take its room, so it waits for its turn in a tick.
+    if (state_.memory().HasLostBlocks(id) && AcceptsPlacements(state_, record->former_switch_id()))
+      continue;
     Relocate(id);
     if (unplaced_ids.contains(id)) ++failure_count;
     max_free_words = FindMaxFreeWords(state_);

@@ -100,6 +100,7 @@ class CellMemory {
   void ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id, const StageCounts& counts);
   // Returns whether that makes blocks available to a plan.
   bool ReleaseLostBlocks(AllocationId allocation_id);
+  bool HasLostBlocks(AllocationId id) const { return lost_reservations_.contains(id); }
   bool IsMovable(AllocationId allocation_id, const Resident& resident) const;
 
   // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.
