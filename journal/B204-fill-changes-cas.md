@@ -16,7 +16,8 @@ without the fix. The tester's script exits with 0.
 `set` or `delete` does now. At first none did, and the independent reviewer showed that such a key was never cached again
 (`test_stale_item_is_cached_again_after_a_set_without_a_reply`). The case `malformed_set` of `test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply` fails without that.
 
-**Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write.
+**Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write. `replace` with `noreply` and
+`delete KEY 0 noreply` do not count.
 
 **Still open.** After a restart of the front end, the first fill of a stale item changes its cas value. The case `restart` of that test is
 the expected failure.

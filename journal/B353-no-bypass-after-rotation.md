@@ -11,4 +11,5 @@ accepted it together with the allocation's token.
 
 **Test.** `test_sender_bypasses_after_a_rotation_of_its_credential` in `tests/faults/test_balancer_bypass.py` fails without the fix.
 
-**Cost.** A new field of the request, which an allocator of 0.2.0 ignores.
+**Cost.** A new field of the request, which an allocator of 0.2.0 ignores. As for a watch, a deleted tenant's credential counts as a rotated one
+of a later tenant of that name. The reviewer read such a record, which needs that allocation's current token.

@@ -13,4 +13,4 @@ Whoever could forge that forward can already forge a bypass.
 
 **Limit.** It takes one forward after the rotation. An endpoint that has the new token refuses a bypass with the replaced one, whose deadline it does not know.
 
-**Test.** `test_origin_with_a_replaced_token_accepts_a_bypass` in `tests/faults/test_endpoint_delivery.py` fails without the fix.
+**Test.** `test_origin_with_a_replaced_token_accepts_a_bypass` in `tests/faults/test_endpoint_delivery.py` fails without the fix. Its case without a forward is an expected failure.

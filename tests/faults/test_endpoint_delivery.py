@@ -60,19 +60,27 @@ def cut_off_from_allocators(process):
     add_filter_rules(*(f"tcp sport 7400 tcp dport {port} drop" for port in ports))
 
 
-def check_read_without_the_switch(allocation):
+def open_cache_with_value(allocation):
     cache = capsule.Cache(allocation)
     cache.put("key", "value")
+    return cache
+
+
+def check_read_without_the_switch(cache):
     add_filter_rules("udp dport 7410 drop")
     value, error = try_call(cache.get, "key")
     check_promise(value == b"value", f"the read failed with {error!r}")
 
 
-def test_origin_with_a_replaced_token_accepts_a_bypass():
+@pytest.mark.parametrize("has_forward", [True, pytest.param(False, marks=known_bug("B372"))])
+def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward):
     client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    cache = open_cache_with_value(allocation)
     cut_off_from_allocators(origin)
     client.rotate_token(allocation, 60)
-    check_read_without_the_switch(allocation)
+    if has_forward:
+        cache = open_cache_with_value(allocation)
+    check_read_without_the_switch(cache)
 
 
 @pytest.mark.parametrize("ip", ["127.0.0.1", pytest.param("127.0.0.2", marks=known_bug("B373"))])
@@ -80,7 +88,7 @@ def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip):
     _, allocation, _ = start_endpoint(ORIGIN_SOURCE, f"{ip}:9000")
     # As a stateful firewall in front of the client would.
     add_filter_rules(f"ip saddr != {ip} udp sport 9000 udp dport != 7410 drop")
-    check_read_without_the_switch(allocation)
+    check_read_without_the_switch(open_cache_with_value(allocation))
 
 
 @pytest.mark.parametrize("delay_s", [0, pytest.param(7, marks=known_bug("B374"))])
