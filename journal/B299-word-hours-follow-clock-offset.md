@@ -13,7 +13,7 @@ so a step just before a failover, or during an outage of the allocators, was sti
 **Remaining.** If every allocator and the switches of the first cell to resume have restarted, only wall clocks know the length of the outage. Lost allocations
 are billed too, so a step ahead cannot be told from a longer outage, and is billed once.
 
-**Test.** `UsageTest.AClockThatStepsAheadDuringAnOutageAddsNoWordHours` and the last test of `tests/faults/test_wall_clock_steps.py` fail without the fix.
+**Test.** `UsageTest.AClockThatStepsAheadDuringAnOutageAddsNoWordHours` and `test_step_during_an_outage_of_the_allocators_is_not_billed` fail without the fix.
 `AClockThatStepsAheadWhileEveryNodeIsOffAddsNoWordHours` is the expected failure.
 
 **Cost.** One field in each page.

@@ -9,7 +9,11 @@ worked beyond its 7 s. A failover to a replica with another clock ended a queue 
 
 **Fix.** They use `SteadyClock`, as do the retention of results and the word-hours of [B299](B299-word-hours-follow-clock-offset.md). It starts at the wall
 clock, so stored times of 0.2.0 stay valid. Replicas share it in their heartbeats, and switches return it to allocators that have all restarted.
-If no node remembers it, it is derived from the fleet's clock by a stored offset.
+If no node remembers it, a replica derives it from its wall clock by its own stored offset.
+
+**Failed attempt.** At first only the fleet's clock served for that. After a corrected step it is ahead and stands still in an outage, so the independent
+reviewer's token outlived its grace period by the length of a power loss. A follower that booted 600 s ahead got that billed. The first repair failed 2 of 5 runs, until a replica
+repeated a conflicting write of its offset at once.
 
 **Rejected.** The fleet's clock jumps with any wall clock that steps ahead. A clock for each cell would need a conversion in each move between cells.
 

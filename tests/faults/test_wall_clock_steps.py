@@ -6,7 +6,8 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from harness import INCREMENT, Fleet, check_promise, get_program_path, try_call
+from harness import INCREMENT, Fleet, check_promise, get_program_path, start_fleet, try_call
+from harness.store import wait_for_members
 
 import capsule
 
@@ -18,15 +19,16 @@ def set_clock_offset(offset_s):
     os.truncate("clock", offset_s)
 
 
-def start_allocators(fleet):
+def start_allocators(fleet, *nodes):
     """Their wall clocks follow `set_clock_offset`."""
     variables = {
         "LD_PRELOAD": str(get_program_path("wall_clock")),
         "WALL_CLOCK_FILE": str(Path("clock").absolute()),
     }
     with mock.patch.dict(os.environ, variables):
-        fleet.start(*fleet.allocators)
-    fleet.wait_until_ready()
+        fleet.start(*nodes or fleet.allocators)
+    if not nodes:
+        fleet.wait_until_ready()
 
 
 def start_fleet_with_fake_clocks():
@@ -61,6 +63,12 @@ def test_grace_period_ignores_a_step(step_s, grace_period_s):
     check_promise(bool(error) == (grace_period_s < 8), f"the replaced token got {error or 'OK'}")
 
 
+def check_billed_time(fleet, min_s, start_time):
+    usage = fleet.connect_api(fleet.wait_for_leader()).call("GetTenant", name="acme").usage
+    billed_s = usage.word_hours * 3600 / usage.word_count
+    check_promise(min_s < billed_s < time.monotonic() - start_time, f"{billed_s} s were billed")
+
+
 def test_step_during_an_outage_of_the_allocators_is_not_billed():
     fleet = start_fleet_with_fake_clocks()
     start_time = time.monotonic()
@@ -72,6 +80,44 @@ def test_step_during_an_outage_of_the_allocators_is_not_billed():
     time.sleep(3)
     start_allocators(fleet)
 
-    usage = fleet.connect_api().call("GetTenant", name="acme").usage
-    billed_s = usage.word_hours * 3600 / usage.word_count
-    check_promise(3 < billed_s < time.monotonic() - start_time, f"{billed_s} s were billed")
+    check_billed_time(fleet, 3, start_time)
+
+
+def test_outage_of_every_node_counts_after_a_corrected_step():
+    fleet = start_fleet_with_fake_clocks()
+    set_clock_offset(0)
+    time.sleep(4)
+    start_time = time.monotonic()
+    fleet.connect_client(fleet.create_tenant("acme")).create_allocation([capsule.Table(8)])
+    fleet.run_cli("tenant", "show", "acme")
+
+    fleet.kill(*fleet.allocators, *fleet.switches)
+    time.sleep(15)
+    fleet.start(*fleet.switches)
+    start_allocators(fleet)
+
+    check_billed_time(fleet, 15, start_time)
+
+
+def test_follower_that_boots_with_a_wrong_clock_adds_no_word_hours():
+    fleet = start_fleet()
+    start_time = time.monotonic()
+    fleet.connect_api(profile=fleet.create_tenant("acme")).create_allocation()
+    wait_for_members(fleet)
+    time.sleep(3)
+    fleet.kill(*fleet.allocators, *fleet.switches)
+    fleet.start(*fleet.allocators)
+    wait_for_members(fleet)
+    follower = next(node for node in fleet.allocators if node != fleet.wait_for_leader())
+    fleet.kill(follower)
+    set_clock_offset(STEP_S)
+    start_allocators(fleet, follower)
+    wait_for_members(fleet)
+    # It advances the fleet's clock, and stops before it can lead.
+    time.sleep(3)
+    fleet.kill(follower)
+
+    fleet.start(*fleet.switches)
+    fleet.wait_until_ready()
+
+    check_billed_time(fleet, 6, start_time)

@@ -30,14 +30,23 @@ int64_t FleetClock::GetTimeMs() { return AdvanceTo(absl::ToUnixMillis(absl::Now(
 int64_t FleetClock::EstimateSteadyTimeMs() {
   const int64_t time_ms = GetTimeMs();
   const std::lock_guard lock(mutex_);
+  const int64_t wall_time_ms = absl::ToUnixMillis(absl::Now());
   // Release 0.2.0 stores times of the wall clock.
-  return steady_offset_ms_ ? time_ms + *steady_offset_ms_ : absl::ToUnixMillis(absl::Now());
+  if (!record_.has_steady_offset_ms()) return wall_time_ms;
+  // The fleet's time is the last resort: it follows any replica's wall clock ahead, and then stands
+  // still during an outage.
+  const auto offset = record_.wall_offsets_ms().find(replica_id_);
+  if (offset == record_.wall_offsets_ms().end()) return time_ms + record_.steady_offset_ms();
+  return std::max(record_.steady_time_ms(), wall_time_ms + offset->second);
 }
 
 Task<void> FleetClock::SynchronizeForever() {
   while (true) {
-    (co_await Synchronize()).IgnoreError();
-    co_await SleepFor(kClockSynchronizationInterval);
+    const absl::Status status = co_await Synchronize();
+    // At equal intervals, the same replica can lose every conflict.
+    const Duration delay =
+        absl::IsAborted(status) ? allocator::kTickInterval : kClockSynchronizationInterval;
+    co_await SleepFor(delay);
   }
 }
 
@@ -50,18 +59,30 @@ Task<absl::Status> FleetClock::Synchronize() {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::FleetClockRecord>(
                                                kClockKey, transaction.expected_value.value_or("")));
   AdvanceTo(record.time_ms());
-  if (record.has_steady_offset_ms()) {
+  {
     const std::lock_guard lock(mutex_);
-    steady_offset_ms_ = record.steady_offset_ms();
+    record_ = record;
   }
-  if (GetTimeMs() < record.time_ms() + kClockSynchronizationInterval.count())
+  bool has_new_offset = false;
+  if (const auto time_ms = steady_clock_->FindTimeMs(Clock::now())) {
+    const int64_t offset_ms = *time_ms - absl::ToUnixMillis(absl::Now());
+    auto& offsets = *record.mutable_wall_offsets_ms();
+    has_new_offset = !offsets.contains(replica_id_) || std::abs(offsets[replica_id_] - offset_ms) >
+                                                           kClockSynchronizationInterval.count();
+    offsets[replica_id_] = offset_ms;
+  }
+  if (!has_new_offset && GetTimeMs() < record.time_ms() + kClockSynchronizationInterval.count())
     co_return absl::OkStatus();
   record.set_time_ms(GetTimeMs());
   if (const auto time_ms = steady_clock_->FindTimeMs(Clock::now())) {
+    record.set_steady_time_ms(*time_ms);
     record.set_steady_offset_ms(*time_ms - record.time_ms());
   }
   transaction.puts.push_back({kClockKey, record.SerializeAsString()});
-  co_await Commit(store_, transaction);
+  const store::CommitResult result = co_await Commit(store_, transaction);
+  if (has_new_offset && result.outcome == store::CommitOutcome::kConflict) {
+    co_return absl::AbortedError("another replica has written the clock");
+  }
   co_return absl::OkStatus();
 }
 

@@ -5,9 +5,9 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "allocator/steady_clock.h"
+#include "capsule/store.pb.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
@@ -15,7 +15,8 @@ namespace capsule::replica {
 // The tasks run on the front-end thread only. The other functions are thread-safe.
 class FleetClock {
  public:
-  explicit FleetClock(store::StoreClient& store) : store_(store) {}
+  explicit FleetClock(store::StoreClient& store, uint32_t replica_id = 0)
+      : store_(store), replica_id_(replica_id) {}
 
   // Never decreases.
   int64_t GetTimeMs();
@@ -23,21 +24,23 @@ class FleetClock {
   int64_t AdvanceTo(int64_t time_ms);
 
   const std::shared_ptr<allocator::SteadyClock>& steady_clock() const { return steady_clock_; }
-  // For a fleet whose nodes have all restarted: the outage is measured on this clock.
+  // For a fleet whose nodes have all restarted: wall clocks measure the outage.
   int64_t EstimateSteadyTimeMs();
 
   // Start it once the store is initialized.
   Task<void> SynchronizeForever();
-  // Adopts the stored time if that is later, and otherwise replaces it.
+  // Adopts the stored time if that is later, and otherwise replaces it. ABORTED: a new offset of
+  // the wall clock is not stored yet.
   Task<absl::Status> Synchronize();
 
  private:
   store::StoreClient& store_;
+  const uint32_t replica_id_;
   const std::shared_ptr<allocator::SteadyClock> steady_clock_ =
       std::make_shared<allocator::SteadyClock>();
   std::mutex mutex_;
-  // See FleetClockRecord. Guarded by mutex_.
-  std::optional<int64_t> steady_offset_ms_;
+  // As last read. Guarded by mutex_.
+  proto::FleetClockRecord record_;
   // The fleet's time minus the monotonic clock. Guarded by mutex_.
   std::chrono::milliseconds offset_ = std::chrono::milliseconds::min();
 };

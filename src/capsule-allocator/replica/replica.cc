@@ -113,7 +113,7 @@ void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
   member_reports_.emplace(fleet, *bus_);
-  clock_.emplace(*store_);
+  clock_.emplace(*store_, options_.id);
   allocator::CellOptions cell_options;
   cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
   cell_options.steady_clock = clock_->steady_clock();
