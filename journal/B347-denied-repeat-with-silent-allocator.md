@@ -13,3 +13,6 @@ That also covers a closed client, and a denial that the allocator itself turns i
 `tests/faults/test_heavy_hitters.py` failed without the fix. The next test there checks that a dropped snapshot blocks no later reset.
 
 **Cost.** Those three messages must not change.
+
+**A race in the second test.** It failed once in CI. It reads the request ID from the audit log, and a probe under load found no record
+there yet, and three 1.5 s later. The test now waits for one. Its assertions are unchanged.

@@ -90,13 +90,18 @@ def test_next_reset_reports_the_counts_of_one_that_timed_out(is_repeat_denied, p
     check_promise(totals == [5000, 7, 0], f"the reports have the totals {totals}")
 
 
+def list_audited_clears(fleet):
+    audit_text = "".join(path.read_text() for path in fleet.directory.glob("a*/audit.jsonl"))
+    return [json.loads(line) for line in audit_text.splitlines() if '"clear"' in line]
+
+
 def test_reset_whose_snapshot_was_dropped_is_repeated_only_once():
     fleet = start_fleet(3)
     client, counter = lose_answer_of_reset(fleet)
-    audit_text = "".join(path.read_text() for path in fleet.directory.glob("a*/audit.jsonl"))
-    records = [json.loads(line) for line in audit_text.splitlines() if '"clear"' in line]
+    # The allocator's call, and so its audit record, can end after the client's timeout.
+    wait_until(lambda: list_audited_clears(fleet))
     allocation = client.open_allocation(client.list_allocations()[0].id)
-    for request_id in {record["request"]["request_id"] for record in records}:
+    for request_id in {record["request"]["request_id"] for record in list_audited_clears(fleet)}:
         options = ["--stored", "--request-id", request_id, "-o", "stored.snapshot"]
         fleet.run_cli("alloc", "snapshot", f"{allocation.id:016x}", *options)
     for _ in range(STORED_SNAPSHOT_COUNT):
