@@ -12,3 +12,6 @@
 (B123). A late renewal of the lease is still such an update: `test_origin_does_not_count_its_own_late_lease_renewal` fails without the fix.
 
 **Cost and limits.** An own update with an unknown outcome counts as foreign.
+
+**Since B380** a renewal is a read, so no late update occurs in that test. A reviewer showed that it now passes without this fix, which the
+updates of a restoration and of a late takeover record still need. No test covers those.

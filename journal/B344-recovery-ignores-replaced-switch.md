@@ -22,3 +22,6 @@ with its first version. The case of a predecessor that still runs is expected to
 
 **Cost and limits.** These changes since the backup are lost like any other, and need `switch remove` and `switch add`: the rack or the cell,
 a replacement in another cell or beside a predecessor that still runs, and a data address if the backup is of 0.2.0, which cannot tell that from a NAT.
+
+**Two more open cases.** The independent reviewer of the last repair found that a changed `data_host` is missed if the switch is off with its exit
+reported during the recovery, or had never run before the backup. No fix was tried.

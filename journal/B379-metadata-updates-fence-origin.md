@@ -19,3 +19,6 @@ in the allocation's record would cover the first case, and has not been tried.
 `test_metadata_updates_do_not_hide_a_takeover` checks the fence.
 
 **Cost.** One more lock for each record that a process with an origin receives.
+
+**Still open,** under B382 in the README. The independent reviewer of this fix fenced a connected origin with 20 sequential updates, probably because its
+handle skipped versions. Updates 20 ms apart did not.

@@ -18,3 +18,7 @@ or queued there, when the role returns is refused. The tenant still depends on i
 **Test.** `test_home_cell_returns_once_its_switch_is_replaced` in `tests/faults/test_empty_home_cell.py` fails without the fix.
 
 **Cost.** While the role is transferred, each request that needs it first reads both cells.
+
+**Regression, open.** The independent reviewer of this fix found that after the role returns, a quota tenant's allocation in the substitute cell
+cannot grow in place: it must move home, which `allowed_racks` or a full home cell prevents. After a transfer, its resizes also wait for a
+silent third cell. No fix was tried. The README lists this under B301. The fix stays, because without it the tenant could create nothing.

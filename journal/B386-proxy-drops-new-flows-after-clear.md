@@ -12,3 +12,6 @@ scan waited for the pool, which no process wrote. The tests of B292 restored the
 **Test.** `test_new_flows_open_after_a_memory_command_replaces_the_pool` in `tests/faults/test_udp_proxy_agreement.py` fails without the fix.
 
 **Cost.** New flows wait for about 1 s after a clear. A running sender replaces a loaded earlier pool by the stored one.
+
+**Still open.** The independent reviewer of this fix cleared every 0.7 s, and the proxy dropped all new flows: each clear restarts the scan before the
+pool is overdue. No fix was tried. `test_proxy_opens_flows_between_frequent_clears` is the expected failure.

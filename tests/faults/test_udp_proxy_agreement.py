@@ -246,3 +246,21 @@ def test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear(clear_dela
     time.sleep(1.5)
     second_proxy.send_signal(signal.SIGCONT)
     check_second_proxy_agrees(clients, names)
+
+
+@known_bug("B386", is_deterministic=False)
+def test_proxy_opens_flows_between_frequent_clears():
+    balancer = create_balancer(start_servers())
+    balancer.start_proxy(*PROXY_OPTIONS)
+    api = balancer.fleet.connect_api()
+    allocation_id = api.list_allocations()[0].id
+
+    def query_later():
+        time.sleep(1)
+        return query_servers(create_clients(30), timeout_s=5)
+
+    query = run_in_background(query_later)
+    while not query.done():
+        api.call("AccessMemory", allocation_id=allocation_id, epoch=1, clear=True)
+        time.sleep(0.5)
+    check_promise(None not in query.result(), "new flows got no answer")
