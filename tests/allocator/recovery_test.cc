@@ -63,6 +63,27 @@ TEST(RecoveryTest, RenewsAnAllocationFromEveryStepOfAMoveBetweenCells) {
   }
 }
 
+TEST(RecoveryTest, BillsNoTimeSinceABackupThatHasAnUnconfirmedExport) {
+  RunningFleet fleet(kTwoCells);
+  const proto::Allocation allocation = fleet.CreateOn(1, 1280);
+  fleet.cell_message_filter = [](const proto::CellMessage& message) {
+    return message.kind() != proto::CellMessage::KIND_COMMIT;
+  };
+  const auto move = fleet.Submit(MakeMoveToCellOne(allocation));
+  fleet.RunFor(milliseconds(200));
+  const MemoryStore backup = fleet.store;
+  fleet.cell_message_filter = nullptr;
+  ASSERT_OK(GetStatus(fleet.Wait(move)));
+  fleet.RunFor(seconds(30));
+
+  RestoreAndRecover(fleet, backup);
+  fleet.WaitUntilServing(allocation, 2);
+  proto::CellRequest request = MakeOperatorRequest(1);
+  request.mutable_tenant()->set_id(1);
+  request.mutable_usage();
+  EXPECT_LT(fleet.Run(request).tenant_usage(0).word_hours() * 3600 / 1280, 15);
+}
+
 TEST(RecoveryTest, ANewEpochWaitsForTheSwitchesOfOtherCells) {
   RunningFleet fleet(kTwoCells);
   const proto::Allocation allocation = fleet.CreateOn(1, 100);

@@ -119,6 +119,58 @@ TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
   EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
 }
 
+TEST(UsageTest, BillsTheWholeTimeOfMovesBetweenCells) {
+  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+  const proto::Allocation allocation = fleet.Create(1280);
+  const TimePoint start_time = fleet.now();
+  for (uint32_t round = 1; round <= 40; ++round) {
+    proto::CellRequest move = MakeMove(allocation);
+    move.set_destination_cell(round % 2);
+    const auto call = fleet.Submit(move);
+    if (round % 5 == 0) {
+      fleet.cell_message_filter = [](const proto::CellMessage& message) {
+        return message.kind() != proto::CellMessage::KIND_COMMIT;
+      };
+      fleet.RunFor(seconds(1));
+      fleet.RestartReplica(*fleet.FindLeader(round / 10 % 2));
+      fleet.cell_message_filter = nullptr;
+    }
+    ASSERT_OK(GetStatus(fleet.Wait(call)));
+  }
+  const std::chrono::duration<double> held_time = fleet.now() - start_time;
+  fleet.RunChange(MakeDelete(allocation));
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600 / 1280, held_time.count(), 0.02);
+}
+
+TEST(UsageTest, BillsARelayedExportOnceAcrossAFailover) {
+  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+  proto::CellRequest move = MakeMove(fleet.Create(1280));
+  move.set_destination_cell(1);
+  const TimePoint start_time = fleet.now();
+  const auto expect_whole_time = [&] {
+    const std::chrono::duration<double> held_time = fleet.now() - start_time;
+    EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600 / 1280, held_time.count(), 0.02);
+  };
+  fleet.cell_message_filter = [](const proto::CellMessage& message) {
+    return message.kind() != proto::CellMessage::KIND_COMMIT;
+  };
+  const auto call = fleet.Submit(move);
+  fleet.RunFor(seconds(1));
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_usage();
+  *request.mutable_unconfirmed_exports() = fleet.Run(request).unconfirmed_exports();
+  request.set_cell(1);
+  for (int round = 0; round < 3; ++round) {
+    fleet.Run(request);
+    expect_whole_time();
+    fleet.RestartReplica(*fleet.FindLeader(1));
+    if (round == 1) fleet.cell_message_filter = nullptr;
+    fleet.RunFor(seconds(3));
+    expect_whole_time();
+  }
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
 TEST(UsageTest, AFailoverToAReplicaWhoseClockIsAheadAddsNoWordHours) {
   RunningFleet fleet({.switches_per_cell = 1});
   const uint32_t leader_id = fleet.FindLeader().value_or(0);

@@ -1,11 +1,11 @@
 """Usage and refusals of an allocation that has left its creating cell."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import (
     add_filter_rules,
     check_promise,
-    known_bug,
     make_request_id,
     start_fleet,
     wait_until,
@@ -36,7 +36,6 @@ def block_cell_messages(fleet, source, destination):
     add_filter_rules(f"{addresses} tcp dport 7401 drop", f"{addresses} tcp sport 7401 drop")
 
 
-@known_bug("B377")
 def test_usage_includes_an_allocation_between_cells():
     fleet = start_fleet(6, 2)
     profile = fleet.create_tenant("acme")
@@ -62,3 +61,30 @@ def test_usage_includes_an_allocation_between_cells():
         first.word_count == 12800 and billed_s >= 0.98,
         f"the usage has {first.word_count} words, and {billed_s} s of 1 s were billed",
     )
+
+
+def test_usage_counts_allocations_once_while_they_change_cells():
+    fleet = start_fleet(6, 2)
+    profile = fleet.create_tenant("acme")
+    apis = [fleet.connect_api(node, profile) for node in fleet.allocators]
+    allocation_ids = [api.create_allocation(1280).id for api in apis]
+
+    def move_repeatedly(api, allocation_id):
+        for switch_id in [4, 1] * 30:
+            api.try_call("MoveAllocation", allocation_id=allocation_id, switch_id=switch_id)
+
+    operator = fleet.connect_api()
+    word_hours = 0
+    with ThreadPoolExecutor() as executor:
+        tasks = [
+            executor.submit(move_repeatedly, *pair)
+            for pair in zip(apis, allocation_ids, strict=True)
+        ]
+        while not all(task.done() for task in tasks):
+            usage = operator.call("GetTenant", name="acme").usage
+            check_promise(usage.word_count == 3840, f"the usage has {usage.word_count} words")
+            check_promise(usage.word_hours >= word_hours, "the word-hours decreased")
+            word_hours = usage.word_hours
+        for task in tasks:
+            task.result()
+    assert all(allocation.version > 30 for allocation in apis[0].list_allocations())

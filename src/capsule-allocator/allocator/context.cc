@@ -38,9 +38,9 @@ std::string Context::GenerateToken() const {
   return token;
 }
 
-int64_t Context::GetSteadyTimeMs() const {
-  const std::optional<int64_t> time_ms = options.steady_clock->FindTimeMs(now);
-  return time_ms ? *time_ms : options.estimate_steady_time_ms();
+int64_t Context::GetSteadyTimeUs() const {
+  const std::optional<int64_t> time_us = options.steady_clock->FindTimeUs(now);
+  return time_us ? *time_us : options.estimate_steady_time_ms() * 1000;
 }
 
 void Context::AppendEvent(std::string_view kind, std::string description) {

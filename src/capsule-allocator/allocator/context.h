@@ -38,7 +38,8 @@ struct Context {
   std::string GenerateToken() const;
 
   // See SteadyClock.
-  int64_t GetSteadyTimeMs() const;
+  int64_t GetSteadyTimeUs() const;
+  int64_t GetSteadyTimeMs() const { return GetSteadyTimeUs() / 1000; }
 
   template <typename... Arguments>
   void RecordEvent(std::string_view kind, fmt::format_string<Arguments...> format,

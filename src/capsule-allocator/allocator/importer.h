@@ -9,18 +9,20 @@
 #include "allocator/move_protocol.h"
 #include "allocator/relocator.h"
 #include "allocator/request_log.h"
+#include "allocator/usage_meter.h"
 
 namespace capsule::allocator {
 
 class Importer {
  public:
   Importer(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
-           Relocator& relocator)
+           Relocator& relocator, UsageMeter& usage)
       : context_(context),
         ledger_(ledger),
         state_(state),
         requests_(requests),
-        relocator_(relocator) {}
+        relocator_(relocator),
+        usage_(usage) {}
 
   // Tells the source cell about the destination, on a change and periodically. `record` is current
   // and is being imported.
@@ -54,6 +56,7 @@ class Importer {
   CellState& state_;
   RequestLog& requests_;
   Relocator& relocator_;
+  UsageMeter& usage_;
   std::map<AllocationId, LastReport> last_reports_;
   // By allocation and move version.
   std::map<std::pair<AllocationId, uint32_t>, TimePoint> delay_start_times_;

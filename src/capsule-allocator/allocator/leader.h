@@ -89,13 +89,13 @@ class Leader {
   RequestLog requests_;
   RollbackDetector detector_;
   Lifecycle lifecycle_;
+  UsageMeter usage_;
   MoveCoordinator moves_;
   Relocator relocator_;
   Importer importer_;
   Scheduler scheduler_;
   Maintenance maintenance_;
   SwitchFiller filler_;
-  UsageMeter usage_;
   Administration administration_;
   Verifier verifier_;
   PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_};

@@ -109,7 +109,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.has_status()) return DescribeCell(request);
   if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
-    usage_.Respond(handle, request.tenant().id());
+    usage_.Respond(handle, request, IsActive());
     return std::nullopt;
   }
   if (request.has_verify()) {

@@ -24,12 +24,13 @@ bool HasPhase(const Status* status, Status::Phase phase) {
 }  // namespace
 
 MoveCoordinator::MoveCoordinator(Context& context, Ledger& ledger, CellState& state,
-                                 RequestLog& requests, Lifecycle& lifecycle)
+                                 RequestLog& requests, Lifecycle& lifecycle, UsageMeter& usage)
     : context_(context),
       ledger_(ledger),
       state_(state),
       requests_(requests),
-      lifecycle_(lifecycle) {}
+      lifecycle_(lifecycle),
+      usage_(usage) {}
 
 void MoveCoordinator::Tick() {
   const AllocationIdSet& moving_ids = state_.allocations().moving_ids();
@@ -267,7 +268,9 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     record.set_forwarding_cell(record.move().peer_cell());
     record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
     *record.mutable_spec()->mutable_tables() = record.move().tables();
+    record.mutable_move()->set_commit_time_us(context_.GetSteadyTimeUs());
     state_.StoreAllocation(std::move(record));
+    usage_.StopBillingExport(owned.tenant().id());
     // After the record: without that, a later leader could still run those requests.
     return requests_.StorePendingRequests(owned);
   }

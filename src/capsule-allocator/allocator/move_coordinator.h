@@ -17,13 +17,14 @@
 
 #include "allocator/lifecycle.h"
 #include "allocator/move_protocol.h"
+#include "allocator/usage_meter.h"
 
 namespace capsule::allocator {
 
 class MoveCoordinator {
  public:
   MoveCoordinator(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
-                  Lifecycle& lifecycle);
+                  Lifecycle& lifecycle, UsageMeter& usage);
 
   // Wakes the moves in progress, and checks a few forwarding records for deleted allocations.
   void Tick();
@@ -66,6 +67,7 @@ class MoveCoordinator {
   CellState& state_;
   RequestLog& requests_;
   Lifecycle& lifecycle_;
+  UsageMeter& usage_;
   std::map<AllocationId, Progress> progress_;
   TimePoint revocation_time_;
   TimePoint forwarding_check_time_;

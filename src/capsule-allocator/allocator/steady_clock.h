@@ -19,10 +19,16 @@ namespace capsule::allocator {
 class SteadyClock {
  public:
   // Absent until a time has been observed or the clock has been started.
-  std::optional<int64_t> FindTimeMs(TimePoint now) const {
+  std::optional<int64_t> FindTimeUs(TimePoint now) const {
     const std::lock_guard lock(mutex_);
     if (!origin_) return std::nullopt;
-    return (now - *origin_) / std::chrono::milliseconds(1);
+    return (now - *origin_) / std::chrono::microseconds(1);
+  }
+
+  std::optional<int64_t> FindTimeMs(TimePoint now) const {
+    const std::optional<int64_t> time_us = FindTimeUs(now);
+    if (!time_us) return std::nullopt;
+    return *time_us / 1000;
   }
 
   void ObserveReplicaTime(TimePoint now, int64_t time_ms) {

@@ -9,6 +9,11 @@ namespace {
 // A tenant takes about 20 bytes for each switch that it has used.
 constexpr uint32_t kTenantsPerPage = 16;
 
+double ComputeWordHours(uint64_t word_count,
+                        std::chrono::duration<double, std::ratio<3600>> hours) {
+  return static_cast<double>(word_count) * hours.count();
+}
+
 }  // namespace
 
 void UsageMeter::Load(const LedgerSnapshot& snapshot) {
@@ -123,8 +128,54 @@ void UsageMeter::Tick() {
   WritePage(page_number);
 }
 
-void UsageMeter::Respond(RequestHandle handle, uint32_t tenant_id) {
+bool UsageMeter::StartBillingImport(AllocationId id, uint32_t move_version,
+                                    int64_t commit_time_us) {
+  const RecordPointer record = state_.allocations().Find(id);
+  if (commit_time_us == 0 || !record || record->ownership() != Record::OWNERSHIP_IMPORTING ||
+      record->move().version() != move_version || IsBilled(*record)) {
+    return false;
+  }
+  // The record goes first, so that no later leader adds the same time again.
+  Record next = *record;
+  next.mutable_move()->set_commit_time_us(commit_time_us);
+  state_.StoreAllocation(std::move(next));
+  const uint32_t tenant_id = record->tenant().id();
+  const std::chrono::microseconds elapsed_time(
+      std::max<int64_t>(context_.GetSteadyTimeUs() - commit_time_us, 0));
+  AccrueMemory(tenant_id, GetTotals(tenant_id),
+               ComputeWordHours(CountGrantedWords(record->spec().tables()), elapsed_time));
+  return true;
+}
+
+void UsageMeter::ListOverdueExports(uint32_t tenant_id, proto::CellResponse& response) const {
+  const int64_t max_commit_time_us =
+      context_.GetSteadyTimeUs() - kCellResendInterval / std::chrono::microseconds(1);
+  for (const AllocationId id : state_.allocations().moving_ids()) {
+    const RecordPointer record = state_.allocations().Find(id);
+    const int64_t commit_time_us = record->move().commit_time_us();
+    if (record->ownership() != Record::OWNERSHIP_EXPORTED || commit_time_us == 0 ||
+        commit_time_us > max_commit_time_us ||
+        (tenant_id != 0 && record->tenant().id() != tenant_id)) {
+      continue;
+    }
+    proto::UnconfirmedExport& entry = *response.add_unconfirmed_exports();
+    entry.set_allocation_id(id);
+    entry.set_move_version(record->move().version());
+    entry.set_commit_time_us(commit_time_us);
+  }
+}
+
+void UsageMeter::Respond(RequestHandle handle, const proto::CellRequest& request, bool is_active) {
+  const uint32_t tenant_id = request.tenant().id();
   proto::CellResponse response;
+  if (is_active) {
+    ListOverdueExports(tenant_id, response);
+    for (const proto::UnconfirmedExport& entry : request.unconfirmed_exports()) {
+      const AllocationId id = entry.allocation_id();
+      if (StartBillingImport(id, entry.move_version(), entry.commit_time_us()))
+        WritePage(state_.allocations().Find(id)->tenant().id() / kTenantsPerPage);
+    }
+  }
   if (tenant_id != 0) {
     const Totals& totals = GetTotals(tenant_id);
     WritePage(tenant_id / kTenantsPerPage);
@@ -154,15 +205,16 @@ void UsageMeter::RestartAccrualAfterRecovery() {
   }
 }
 
-void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
+void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals, double added_word_hours) {
+  RestartAccrualAfterRecovery();
   if (const auto time = std::exchange(totals.loaded_time, std::nullopt)) {
     totals.accrual_time = GetWriteTime(*time);
   }
-  const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
-  totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
+  totals.word_hours +=
+      ComputeWordHours(totals.word_count, context_.now - totals.accrual_time) + added_word_hours;
   totals.accrual_time = context_.now;
   const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
-  if (std::exchange(totals.word_count, word_count) == word_count) return;
+  if (std::exchange(totals.word_count, word_count) == word_count && added_word_hours == 0) return;
   proto::UsagePage page;
   proto::TenantUsage& usage = *page.add_entries()->mutable_usage();
   usage.set_tenant_id(tenant_id);
@@ -177,7 +229,6 @@ void UsageMeter::ScheduleWrite(uint32_t page_number) {
 }
 
 void UsageMeter::WritePage(uint32_t page_number) {
-  RestartAccrualAfterRecovery();
   proto::UsagePage page;
   for (auto& [tenant_id, totals] : pages_.at(page_number).tenants) {
     AccrueMemory(tenant_id, totals);

@@ -4,6 +4,10 @@
 // with the counts that it includes, so a new leader adds exactly the capsules that are missing.
 // Those pages are large and wait for seconds, so a small record for each switch has the newer
 // counts.
+//
+// An allocation that changes cells is billed by the source cell until MoveRecord.commit_time_us,
+// and by the destination cell from then on. That cell adds the time that passed before it learned
+// of it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,9 +33,16 @@ class UsageMeter {
   // Stores at most one page.
   void Tick();
 
+  // Call it once the record that exports an allocation of the tenant is stored.
+  void StopBillingExport(uint32_t tenant_id) { AccrueMemory(tenant_id, GetTotals(tenant_id)); }
+  // Bills the import of `move_version` from `commit_time_us`. Does nothing if that is 0, or if the
+  // import is billed already or has ended. Returns whether it has changed the totals.
+  bool StartBillingImport(AllocationId id, uint32_t move_version, int64_t commit_time_us);
+
   // Answers with stored totals only, so that no later answer has lower ones. Those of one tenant
-  // are first brought up to date. `tenant_id` 0: every tenant.
-  void Respond(RequestHandle handle, uint32_t tenant_id);
+  // are first brought up to date. Without `is_active` the ledger may be outdated, and the
+  // unconfirmed exports are ignored.
+  void Respond(RequestHandle handle, const proto::CellRequest& request, bool is_active);
 
  private:
   struct SwitchCount {
@@ -74,10 +85,11 @@ class UsageMeter {
   Totals& GetTotals(uint32_t tenant_id);
   void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                 uint64_t executed_count);
+  void ListOverdueExports(uint32_t tenant_id, proto::CellResponse& response) const;
   void WriteSwitchRecord(SwitchId switch_id);
   // After a restore or a rollback, nothing is known about the time since the pages were written.
   void RestartAccrualAfterRecovery();
-  void AccrueMemory(uint32_t tenant_id, Totals& totals);
+  void AccrueMemory(uint32_t tenant_id, Totals& totals, double added_word_hours = 0);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
   void AppendPage(std::string key, proto::UsagePage page);

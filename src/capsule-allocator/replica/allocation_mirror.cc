@@ -3,6 +3,7 @@
 #include <asio/redirect_error.hpp>
 #include <limits>
 
+#include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "replica/cell_list.h"
 
@@ -47,6 +48,7 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
   tenant = allocation.tenant();
   tenant_id = allocation.tenant_id();
   revision = allocation.revision();
+  granted_word_count = allocator::CountGrantedWords(allocation.spec().tables());
   token = ReadToken(allocation.token());
   is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
   needs_ttl_renewal =
@@ -169,11 +171,6 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& rou
       cells_(router.cell_count()) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { RenewWatchedTtls(); }));
-}
-
-const MirroredAllocation* AllocationMirror::Find(AllocationId id) const {
-  const auto found = entries_.find(id);
-  return found == entries_.end() ? nullptr : found->second.allocation.get();
 }
 
 std::vector<AllocationId> AllocationMirror::ListAllocationIds(uint32_t tenant_id) const {

@@ -33,6 +33,7 @@ struct MirroredAllocation {
   std::string tenant;
   uint32_t tenant_id = 0;
   uint64_t revision = 0;
+  uint64_t granted_word_count = 0;
   Token token{};
   bool is_deleted = false;
   // It is lost, and has a TTL.
@@ -119,7 +120,10 @@ class AllocationMirror {
   std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
 
   // Null when the mirror does not have the allocation. Valid until the next suspension.
-  const MirroredAllocation* Find(AllocationId id) const;
+  const MirroredAllocation* Find(AllocationId id) const {
+    const auto found = entries_.find(id);
+    return found == entries_.end() ? nullptr : found->second.allocation.get();
+  }
 
  private:
   // Tenant IDs start at 1.

@@ -26,9 +26,10 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
 }
 
 // By tenant ID.
-absl::flat_hash_map<uint32_t, proto::TenantUsage> SumUsage(
-    const std::vector<proto::CellResponse>& responses) {
-  absl::flat_hash_map<uint32_t, proto::TenantUsage> totals;
+using UsageTotals = absl::flat_hash_map<uint32_t, proto::TenantUsage>;
+
+UsageTotals SumUsage(const std::vector<proto::CellResponse>& responses) {
+  UsageTotals totals;
   for (const proto::CellResponse& response : responses) {
     for (const proto::TenantUsage& usage : response.tenant_usage()) {
       proto::TenantUsage& total = totals[usage.tenant_id()];
@@ -55,10 +56,28 @@ proto::SwitchClaims::Claim MakeClaim(const Caller& caller,
   return claim;
 }
 
-proto::CellRequest MakeUsageRequest(const Caller& caller) {
+ResultTask<UsageTotals> CollectUsage(CellRouter& router, const Caller& caller, TimePoint deadline) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_usage();
-  return request;
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
+                              co_await router.CollectFromEveryCell(request, deadline));
+  for (const proto::CellResponse& response : responses)
+    request.mutable_unconfirmed_exports()->MergeFrom(response.unconfirmed_exports());
+  // The leaders of two cells may be cut off from each other.
+  if (!request.unconfirmed_exports().empty()) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(responses, co_await router.CollectFromEveryCell(request, deadline));
+  }
+  co_return SumUsage(responses);
+}
+
+// The cells do not answer at one instant, so their sum can lack an allocation that changes cells,
+// or have it twice. The mirror has it once, but may lack the allocations of a halted cell.
+void RecountWords(const AllocationMirror& mirror, proto::Tenant& tenant) {
+  if (!mirror.CheckNoCellIsHalted().ok()) return;
+  uint64_t word_count = 0;
+  for (const AllocationId id : mirror.ListAllocationIds(tenant.id()))
+    word_count += mirror.Find(id)->granted_word_count;
+  tenant.mutable_usage()->set_word_count(word_count);
 }
 
 }  // namespace
@@ -209,21 +228,30 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
 ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenantRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
                               co_await tenants_.Find(request.name(), caller.deadline));
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await router_.CollectFromEveryCell(
-                                                        MakeUsageRequest(caller), caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(UsageTotals totals,
+                              co_await CollectUsage(router_, caller, caller.deadline));
   proto::Tenant tenant = caller.tenant->tenant();
-  *tenant.mutable_usage() = SumUsage(responses)[tenant.id()];
+  *tenant.mutable_usage() = totals[tenant.id()];
+  if (router_.cell_count() > 1) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
+    RecountWords(mirror_, tenant);
+  }
   co_return tenant;
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
   CAPSULE_CO_ASSIGN_OR_RETURN(proto::TenantList list, co_await tenants_.List());
-  const auto responses = co_await router_.CollectFromEveryCell(MakeUsageRequest(caller),
-                                                               Clock::now() + kStatusTimeout);
-  if (!responses.ok()) co_return list;
-  auto totals = SumUsage(*responses);
-  for (proto::Tenant& tenant : *list.mutable_tenants())
-    *tenant.mutable_usage() = totals[tenant.id()];
+  auto totals = co_await CollectUsage(router_, caller, Clock::now() + kStatusTimeout);
+  if (!totals.ok()) co_return list;
+  const bool has_several_cells = router_.cell_count() > 1;
+  if (has_several_cells && !mirror_.CheckFreshness().ok()) {
+    const absl::Status status = co_await mirror_.Synchronize();
+    if (!status.ok()) co_return list;
+  }
+  for (proto::Tenant& tenant : *list.mutable_tenants()) {
+    *tenant.mutable_usage() = (*totals)[tenant.id()];
+    if (has_several_cells) RecountWords(mirror_, tenant);
+  }
   co_return list;
 }
 
