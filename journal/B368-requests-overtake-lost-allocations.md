@@ -20,7 +20,16 @@ than any free room takes none.
 release 0.2.0 has declared lost reserves nothing. One step of the leader can place more than 64 allocations on a switch that replaces theirs.
 The first version did so for a returning switch too, which delayed other changes by 0.6 to 1.2 s with 5,000 allocations. Those with a
 reservation now wait for their tick, and the longest delay in one run was 38 ms.
+`LostReservationTest.AChangeDoesNotWaitForThePlacementsOnAReturningSwitch` fails without that.
 
-**Still open.** The independent reviewer of this fix found that a member of an affinity group gives up its room when it is tried while the
-group is in another rack. Keeping the reservation has not been tried: the plan for the whole group would have to see the room of every member,
-and a group that cannot return would hold it for good. The last test of `tests/faults/test_request_known_issues.py` is the expected failure.
+**Second case.** The independent reviewer of this fix found that a member of an affinity group gave up its room when it was tried while the
+group was in another rack. A member of an anti-affinity group did so while another held its rack. Either now keeps the reservation until every
+step has failed with no switch down, and a plan for the whole group counts that room as the member's. The one serving member of an affinity group
+moves back as soon as a returning switch lets the group fit, before any request runs. Three more tests of `LostReservationTest` and the last of
+`tests/faults/test_request_known_issues.py` fail without this. The cost is that the room can stay reserved for as long as a switch is down.
+Keeping it without a limit was rejected: two groups could each reserve the room that the other needs.
+
+**Still open.** A member that serves in another rack reserves nothing in its former one, so a request can take that room before the group
+fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. A group with two serving members cannot
+[change its rack](K18-blocked-drains.md) at all. Giving the second no switch would leave it lost beside free memory for the whole outage. In both cases
+a member stays lost until memory is freed. The last two tests of `LostReservationTest` are the expected failures.

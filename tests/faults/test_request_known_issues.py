@@ -51,7 +51,6 @@ def test_allocations_of_two_crashed_switches_return_on_two_other_switches(are_em
     check_promise(poll_until(lambda: count_new_epochs(api) == 5, 10), "one stays lost")
 
 
-@known_bug("B368")
 def test_queued_create_takes_no_room_of_an_affinity_group_whose_switches_return_in_turn():
     fleet = start_fleet(6, rack_count=3)
     api = fleet.connect_api()

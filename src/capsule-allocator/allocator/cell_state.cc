@@ -302,7 +302,10 @@ void CellState::UpdateAdmission(SwitchId switch_id) {
                                   record.unregistered_data_address().empty() &&
                                   healthy_switch_ids_.contains(switch_id);
   memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
-  if (accepts_placements) ++release_count_;
+  if (accepts_placements) {
+    ++release_count_;
+    ++admission_count_;
+  }
   if (record.state() == proto::SWITCH_STATE_UP && record.draining()) {
     draining_switch_ids_.insert(switch_id);
   } else {

@@ -103,6 +103,8 @@ class CellState {
   }
   // Rises whenever a request that did not fit may fit now.
   uint64_t release_count() const { return release_count_; }
+  // Rises whenever a switch may have begun to accept placements.
+  uint64_t admission_count() const { return admission_count_; }
 
   PolicyTable& policies() { return policies_; }
   void ApplyNewestPolicy(Record& record) const { policies_.ApplyNewest(record); }
@@ -168,6 +170,7 @@ class CellState {
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;
   std::set<SwitchId> draining_switch_ids_;
   uint64_t release_count_ = 0;
+  uint64_t admission_count_ = 0;
   AllocationIdSet woken_ids_;
   // Taken first, in the order of their index among their tenant's.
   std::set<std::pair<uint32_t, AllocationId>> woken_lost_ids_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -14,13 +15,27 @@ using GroupKind = AllocationIndex::GroupKind;
 struct Member {
   RecordPointer record;
   placement::Demand demand;
-  // Absent if it stays on its switch.
+  // Absent if it stays on its switch, or returns to its reserved blocks.
   std::optional<placement::Plan> plan = std::nullopt;
 };
 
 const AllocationIdSet& GetAffinityGroup(const CellState& state, const Record& record) {
   return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
                                       record.spec().racks().affinity_group());
+}
+
+// Absent unless exactly one member of the affinity group of `record` has a switch.
+std::optional<uint32_t> FindRackOfSoleServingMember(const CellState& state, const Record& record) {
+  std::optional<uint32_t> rack;
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    if (member->has_primary() && std::exchange(rack, member->primary().rack())) return std::nullopt;
+  }
+  return rack;
+}
+
+bool CanAffinityGroupMoveTo(const CellState& state, const Record& record, uint32_t rack) {
+  return FindRackOfSoleServingMember(state, record).value_or(rack) != rack;
 }
 
 // `record` and the rest of its affinity group, largest first.
@@ -52,6 +67,7 @@ bool PlanInRack(const placement::CellMemory& memory, std::vector<Member>& member
         host->accepts_placements) {
       continue;
     }
+    if (FindReservedRack(memory, *member.record) == rack) continue;
     placement::Demand demand = member.demand;
     demand.racks.allowed = {rack};
     absl::StatusOr<placement::Plan> plan = placement::PlanCreate(scratch, demand);
@@ -128,6 +144,40 @@ bool MoveAffinityGroup(CellState& state, const Record& record) {
          MoveToOneRack(state, record, std::nullopt);
 }
 
+std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory,
+                                         const Record& record) {
+  const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());
+  if (host == nullptr || !host->accepts_placements || !memory.HasLostBlocks(record.id()))
+    return std::nullopt;
+  return host->rack;
+}
+
+void MoveGroupsToReservedRacks(CellState& state) {
+  std::set<std::pair<uint32_t, std::string>> checked_groups;
+  size_t attempt_count = 0;
+  for (const AllocationId id : AllocationIdSet(state.allocations().unplaced_ids())) {
+    const RecordPointer record = state.allocations().Find(id);
+    const std::string& group = record->spec().racks().affinity_group();
+    const std::optional<uint32_t> rack = FindReservedRack(state.memory(), *record);
+    if (group.empty() || !rack ||
+
+        !checked_groups.emplace(record->tenant().id(), group).second ||
+        !CanAffinityGroupMoveTo(state, *record, *rack)) {
+      continue;
+    }
+    MoveAffinityGroup(state, *record);
+    if (++attempt_count == kMaxPlacementsPerTick) return;
+  }
+}
+
+bool AwaitsMoveOfMember(const CellState& state, const Record& record) {
+  const std::optional<uint32_t> rack = FindReservedRack(state.memory(), record);
+  if (!rack || !IsInRackGroup(record.spec())) return false;
+  const placement::Demand demand = MakeDemandWithoutAffinity(state, record, record.spec().tables());
+  return std::ranges::count(demand.racks.excluded, *rack) > 0 ||
+         CanAffinityGroupMoveTo(state, record, *rack);
+}
+
 bool IsAffinityGroupLost(const CellState& state, const Record& record) {
   const AllocationIdSet& ids = GetAffinityGroup(state, record);
   return ids.size() > 1 && std::ranges::none_of(ids, [&](AllocationId id) {
@@ -136,12 +186,7 @@ bool IsAffinityGroupLost(const CellState& state, const Record& record) {
 }
 
 absl::Status CheckLostMembersAllowRack(const CellState& state, const Record& record) {
-  std::optional<uint32_t> rack;
-  for (const AllocationId id : GetAffinityGroup(state, record)) {
-    const RecordPointer member = state.allocations().Find(id);
-    if (member->has_primary() && std::exchange(rack, member->primary().rack()))
-      return absl::OkStatus();
-  }
+  const std::optional<uint32_t> rack = FindRackOfSoleServingMember(state, record);
   if (!rack) return absl::OkStatus();
   for (const AllocationId id : GetAffinityGroup(state, record)) {
     const RecordPointer member = state.allocations().Find(id);

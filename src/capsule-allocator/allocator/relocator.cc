@@ -33,6 +33,12 @@ uint64_t FindMaxFreeWords(const CellState& state) {
   return block_count * kBlockWords;
 }
 
+bool IsAnySwitchDown(const CellState& state) {
+  return std::ranges::any_of(state.switches(), [](const auto& entry) {
+    return entry.second.state() == proto::SWITCH_STATE_DOWN;
+  });
+}
+
 bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
   const proto::SwitchRecord* host = state.FindSwitch(record.former_switch_id());
   return !record.has_primary() && host != nullptr && host->state() == proto::SWITCH_STATE_UP &&
@@ -84,12 +90,21 @@ void Relocator::PlaceLostAllocations() {
     const RecordPointer record = state_.allocations().Find(id);
     if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
     // No request can take its room, so it waits for its turn in a tick.
-    if (state_.memory().HasLostBlocks(id) && AcceptsPlacements(state_, record->former_switch_id()))
+    const auto search = searches_.find(id);
+    if (FindReservedRack(state_.memory(), *record) &&
+        (search == searches_.end() || !search->second.awaits_move_of_member)) {
       continue;
+    }
     Relocate(id);
     if (unplaced_ids.contains(id)) ++failure_count;
     max_free_words = FindMaxFreeWords(state_);
   }
+  if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
+    return;
+  // The serving member of an affinity group has no reservation in the rack that its lost members
+  // wait for, so it moves before a request can take the room of a returning switch.
+  blocked_affinity_groups_.clear();
+  MoveGroupsToReservedRacks(state_);
 }
 
 AllocationId Relocator::TakeLostId(AllocationId& cursor) {
@@ -164,7 +179,9 @@ void Relocator::Relocate(AllocationId id) {
   if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
   auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
-  if (AcceptsPlacements(state_, record->former_switch_id())) state_.ReleaseLostBlocks(id);
+  const bool awaits_move_of_member = AwaitsMoveOfMember(state_, *record);
+  if (AcceptsPlacements(state_, record->former_switch_id()) && !awaits_move_of_member)
+    state_.ReleaseLostBlocks(id);
   // The first member to be placed decides the rack of all.
   if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
     return;
@@ -179,10 +196,13 @@ void Relocator::Relocate(AllocationId id) {
   const auto [entry, is_new] = searches_.try_emplace(id);
   Search& search = entry->second;
   if (is_new && !record->has_primary()) search.retry_time = context_.now + kLostAllocationDelay;
+  search.awaits_move_of_member = awaits_move_of_member;
   if (!IsSearchDue(search)) return;
   --step_budget_;
   if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record)) {
     RecordBlockage(*record, refusal, search);
+    // No returning switch will make room for that member.
+    if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);
   }
 }
 

@@ -61,6 +61,8 @@ class Relocator {
     uint32_t refused_offer_count = 0;
     uint32_t neighbor_move_count = 0;
     std::optional<Export> pending_export;
+    // See AwaitsMoveOfMember. The allocation keeps its reserved blocks meanwhile.
+    bool awaits_move_of_member = false;
     // Set once every step has failed.
     std::string blocked_reason;
   };
@@ -113,6 +115,7 @@ class Relocator {
   CellState& state_;
   RequestLog& requests_;
   AllocationId lost_cursor_ = 0;
+  uint64_t seen_admission_count_ = 0;
   // By failed switch: the first empty switch that one of its allocations has got.
   std::map<SwitchId, SwitchId> replacement_switch_ids_;
   // Its other allocations, which are placed before any that could take their room.

@@ -1,0 +1,187 @@
+// The blocks that a returning switch keeps for its lost allocations.
+#include <gtest/gtest-spi.h>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator_limits/limits.h"
+
+namespace capsule::allocator {
+namespace {
+
+// `percent` is of each stage.
+proto::CellRequest MakeSizedCreate(uint32_t percent, const proto::RackConstraints& racks = {}) {
+  proto::CellRequest request =
+      MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount);
+  *request.mutable_create()->mutable_spec()->mutable_racks() = racks;
+  return request;
+}
+
+proto::RackConstraints MakeAffinity() {
+  proto::RackConstraints racks;
+  racks.set_affinity_group("group");
+  return racks;
+}
+
+class ReservationFleet : public RunningFleet {
+ public:
+  using RunningFleet::RunningFleet;
+
+  proto::Allocation CreateMember(SwitchId switch_id, uint32_t percent,
+                                 const proto::RackConstraints& racks = MakeAffinity()) {
+    const proto::Allocation created = RunChange(MakeSizedCreate(percent, racks)).allocation();
+    return RunChange(MakeMove(created, switch_id)).allocation();
+  }
+
+  proto::Allocation CreateConfinedToRack(SwitchId switch_id, uint32_t percent) {
+    proto::RackConstraints racks;
+    racks.add_allowed_racks(GetSwitch(switch_id).spec.rack());
+    return CreateMember(switch_id, percent, racks);
+  }
+
+  std::shared_ptr<Call> QueueCreate(uint32_t percent) {
+    proto::CellRequest request = MakeSizedCreate(percent);
+    request.mutable_create()->set_queue_timeout_ms(60'000);
+    auto call = Submit(request);
+    RunFor(milliseconds(200));
+    EXPECT_FALSE(call->response.has_value());
+    return call;
+  }
+
+  void CrashSwitches(const std::vector<SwitchId>& switch_ids) {
+    for (const SwitchId switch_id : switch_ids) KillSupervisedSwitch(switch_id);
+    RunFor(seconds(3));
+  }
+
+  int64_t CountLost() {
+    return std::ranges::count(List().allocations(), 0, &proto::Allocation::switch_id);
+  }
+};
+
+TEST(LostReservationTest, AChangeDoesNotWaitForThePlacementsOnAReturningSwitch) {
+  ReservationFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation bystander = fleet.CreateOn(2, 100);
+  constexpr int64_t kAllocationCount = 10 * kMaxPlacementsPerTick;
+  for (int64_t index = 0; index < kAllocationCount; ++index)
+    fleet.CreateInRack(fleet.GetSwitch(1).spec.rack(), 1);
+  fleet.CrashSwitches({1});
+
+  fleet.RestartSwitch(1);
+  ASSERT_TRUE(fleet.RunUntil([&] {
+    return std::ranges::any_of(fleet.watched_allocations,
+                               [](const auto& entry) { return entry.second.switch_id() == 1; });
+  }));
+  fleet.RunChange(MakeResize(bystander, {200}));
+
+  EXPECT_GT(fleet.CountLost(), kAllocationCount / 2);
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(fleet.CountLost(), 0);
+}
+
+TEST(LostReservationTest, AMemberKeepsItsBlocksUntilTheOtherSwitchOfItsGroupReturns) {
+  for (const bool has_failover : {false, true}) {
+    ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+    fleet.CreateMember(1, 20);
+    fleet.CreateMember(2, 90);
+    fleet.CreateConfinedToRack(1, 70);
+    fleet.CreateConfinedToRack(3, 75);
+    fleet.CrashSwitches({1, 2});
+    ASSERT_EQ(fleet.CountLost(), 2);
+    fleet.QueueCreate(28);
+
+    fleet.RestartSwitch(2);
+    fleet.RunFor(seconds(10));
+    if (has_failover) fleet.RestartReplica(fleet.FindLeader().value_or(0));
+    fleet.RunFor(seconds(3));
+    fleet.RestartSwitch(1);
+    fleet.RunFor(seconds(10));
+
+    EXPECT_EQ(fleet.CountLost(), 0) << has_failover;
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(LostReservationTest, AnAffinityGroupReturnsToItsSwitchBeforeAQueuedCreate) {
+  ReservationFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation first = fleet.CreateMember(1, 20);
+  fleet.CreateMember(1, 70);
+  fleet.CreateConfinedToRack(2, 75);
+  fleet.CrashSwitches({1});
+  ASSERT_EQ(fleet.Increment(fleet.WaitUntilServing(first, 2)), 1);
+  fleet.QueueCreate(28);
+
+  fleet.RestartSwitch(1);
+  fleet.RunFor(seconds(10));
+
+  EXPECT_EQ(fleet.CountLost(), 0);
+  EXPECT_EQ(fleet.Increment(fleet.Get(first)), 2);
+}
+
+TEST(LostReservationTest, AMemberKeepsItsBlocksUntilItsAntiAffinityGroupHasVacatedTheRack) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  proto::RackConstraints racks;
+  racks.set_anti_affinity_group("group");
+  fleet.CreateMember(1, 90, racks);
+  const proto::Allocation second = fleet.CreateMember(3, 20, racks);
+  for (const SwitchId switch_id : {2, 3}) fleet.CreateConfinedToRack(switch_id, 70);
+  fleet.CrashSwitches({1, 3});
+  ASSERT_EQ(fleet.WaitUntilServing(second, 2).switch_id(), 2);
+  fleet.QueueCreate(50);
+
+  for (const SwitchId switch_id : {1, 3}) {
+    fleet.RestartSwitch(switch_id);
+    fleet.RunFor(seconds(10));
+  }
+
+  EXPECT_EQ(fleet.CountLost(), 0);
+}
+
+TEST(LostReservationTest, AMemberThatWaitsForItsGroupGetsFreedMemoryBeforeAQueuedCreate) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  fleet.CreateMember(1, 20);
+  const proto::Allocation second = fleet.CreateMember(2, 60);
+  fleet.CreateConfinedToRack(2, 35);
+  const proto::Allocation blocker = fleet.CreateConfinedToRack(3, 75);
+  fleet.CreateConfinedToRack(1, 75);
+  fleet.CrashSwitches({1, 2});
+  fleet.QueueCreate(70);
+  fleet.RestartSwitch(2);
+  fleet.RunFor(seconds(3));
+
+  fleet.RunChange(MakeDelete(blocker));
+
+  EXPECT_EQ(fleet.WaitUntilServing(second, 2).switch_id(), 3);
+}
+
+// The second member stays lost, because the first no longer fits its former rack.
+TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchIsUp) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  fleet.CreateMember(1, 20);
+  fleet.CreateMember(2, 90);
+  fleet.CreateConfinedToRack(3, 75);
+  fleet.CrashSwitches({1, 2});
+  fleet.RestartSwitch(1);
+  fleet.RunFor(seconds(3));
+  fleet.CreateConfinedToRack(1, 90);
+  const auto call = fleet.QueueCreate(50);
+
+  fleet.RestartSwitch(2);
+
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+  // The expected failure of the known issue B368.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+}
+
+// The expected failure of the known issue B368.
+TEST(LostReservationTest, AMemberReturnsAfterTwoOthersHaveGotAnotherRack) {
+  ReservationFleet fleet({.switches_per_cell = 2});
+  for (const uint32_t percent : {10, 10, 70}) fleet.CreateMember(1, percent);
+  fleet.CreateConfinedToRack(2, 75);
+  fleet.CrashSwitches({1});
+
+  fleet.RestartSwitch(1);
+  fleet.RunFor(seconds(10));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+}
+
+}  // namespace
+}  // namespace capsule::allocator
