@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/file.h"
 #include "capsule/control.pb.h"
@@ -64,6 +65,25 @@ TEST(AuditLogTest, LeavesNoPartialLineAfterACrashOrAFailedWrite) {
   ASSERT_EQ(lines.size(), 3);
   EXPECT_EQ(nlohmann::json::parse(lines[1])["peer"], "x");
   EXPECT_EQ(nlohmann::json::parse(lines[2])["peer"], "xx");
+}
+
+// A busy machine can delay any one line, so the shortest delay counts.
+TEST(AuditLogTest, WritesALineWithin20Ms) {
+  constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "audit.jsonl";
+  const auto log = AuditLog::Open(path).value();
+  Duration delay = Duration::max();
+  for (int attempt = 0; attempt < 200 && delay > kMaxDelay; ++attempt) {
+    const uintmax_t file_size = std::filesystem::file_size(path);
+    const TimePoint start_time = Clock::now();
+    log->Append({"Call", "peer", std::nullopt, nullptr, {}, 0});
+    while (std::filesystem::file_size(path) == file_size) {
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+    delay = Clock::now() - start_time;
+  }
+  EXPECT_LE(delay, kMaxDelay);
 }
 
 TEST(AuditLogTest, OmitsMemoryContents) {
