@@ -1,8 +1,17 @@
 """Health checks and metrics describe the fleet as it is."""
 
 import re
+import time
 
-from harness import add_filter_rules, check_promise, poll_until, start_fleet, wait_until
+from harness import (
+    add_filter_rules,
+    check_promise,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    wait_until,
+)
+from harness.store import restore_backup
 
 
 def test_allocator_is_not_ready_while_its_etcd_member_is_cut_off():
@@ -59,3 +68,18 @@ def test_recovery_counts_as_one_loss():
 
     loss_count = wait_until(read_loss_count)
     check_promise(loss_count == 1, f"capsule_allocation_losses_total is {loss_count:.0f}")
+
+
+def test_recovery_outlasts_the_default_timeout_of_other_commands():
+    fleet = start_fleet()
+    save_backup(fleet)
+    restore_backup(fleet, "backup")
+
+    # The pause stands for the replay of thousands of tenant changes.
+    fleet.pause(*fleet.allocators)
+    command = run_in_background(fleet.run_program, "capsule", "--profile", fleet.profile, "recover")
+    time.sleep(12)
+    fleet.resume(*fleet.allocators)
+
+    check_promise(command.result().returncode == 0, command.result().stderr)
+    assert "recovered cells 0" in command.result().stdout

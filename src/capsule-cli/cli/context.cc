@@ -60,14 +60,19 @@ void Context::AddGlobalOptions(CLI::App& app) {
   app.add_option("--profile", profile_path_,
                  "Client profile (default: $CAPSULE_PROFILE, else ./.capsule/profile.toml)")
       ->type_name("FILE");
-  app.add_option("--timeout", timeout_s_, "Timeout of one control call with its retries")
-      ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 86400.0).description(""))
-      ->capture_default_str();
+  timeout_option_ =
+      app.add_option("--timeout", timeout_s_, "Timeout of one control call with its retries")
+          ->type_name("SECONDS")
+          ->check(CLI::Range(0.001, 86400.0).description(""))
+          ->capture_default_str();
 }
 
 void Context::SetAction(CLI::App& command, Action action) {
   command.callback([this, action = std::move(action)] { action_ = action; });
+}
+
+void Context::SetDefaultTimeout(std::chrono::duration<double> timeout) {
+  if (timeout_option_->empty()) timeout_s_ = timeout.count();
 }
 
 int Context::RunAction() {

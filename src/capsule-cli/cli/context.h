@@ -26,6 +26,8 @@ class Context {
   void AddGlobalOptions(CLI::App& app);
   // Runs `action` after parsing when `command` is selected. An error is printed and exits with 1.
   void SetAction(CLI::App& command, Action action);
+  // Does nothing if --timeout was given.
+  void SetDefaultTimeout(std::chrono::duration<double> timeout);
   // Runs the selected action and returns the exit code.
   int RunAction();
 
@@ -55,6 +57,7 @@ class Context {
   std::atomic<int> output_errno_ = 0;
   std::string profile_path_;
   double timeout_s_ = 10;
+  const CLI::Option* timeout_option_ = nullptr;
   Action action_;
 };
 

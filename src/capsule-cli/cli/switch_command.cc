@@ -312,6 +312,7 @@ absl::Status Verify(Context& context) {
 }
 
 absl::Status Recover(Context& context, bool keep_credentials) {
+  context.SetDefaultTimeout(kRecoverFleetTimeout);
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<uint32_t> cells,
                            client->RecoverFleet(keep_credentials));

@@ -23,6 +23,8 @@ inline constexpr uint32_t kMaxSourceHostMask = 0xffff;
 inline constexpr std::chrono::milliseconds kInterruptCheckInterval{100};
 inline constexpr std::chrono::milliseconds kSwitchPollInterval{100};
 inline constexpr std::chrono::seconds kJoinTimeout{10};
+// A recovery commits up to 16,384 lost tenant changes. Each attempt continues the previous one.
+inline constexpr std::chrono::seconds kRecoverFleetTimeout{300};
 
 // ---- Supervising nodes ----
 
