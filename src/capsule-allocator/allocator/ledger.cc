@@ -68,12 +68,14 @@ Ledger::Progress Ledger::HandleStoreResult(const StoreResult& result) {
   if (committed.head.term() != head_.term()) first_sequence_ = committed.head.sequence();
   head_ = std::move(committed.head);
   last_commit_time_ = context_.now;
+  last_commit_start_time_ = committed.start_time;
   for (const auto& callback : committed.commit_callbacks) callback();
   return head_.has_successor_id() ? Progress::kDeposed : Progress::kCommitted;
 }
 
 Ledger::Transaction Ledger::BuildTransaction() {
   Transaction transaction;
+  transaction.start_time = context_.now;
   std::map<std::string, std::optional<std::string>> values;
   size_t byte_count = 0;
   while (!mutations_.empty() && byte_count < kMaxTransactionBytes &&

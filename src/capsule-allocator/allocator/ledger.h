@@ -84,9 +84,12 @@ class Ledger {
   // The first sequence of the current term.
   uint64_t first_sequence() const { return first_sequence_; }
   TimePoint last_commit_time() const { return last_commit_time_; }
+  // When the last committed transaction was built. No other leader had taken over by then.
+  TimePoint last_commit_start_time() const { return last_commit_start_time_; }
 
  private:
   struct Transaction {
+    TimePoint start_time;
     StoreWrite write;
     proto::LedgerHead head;
     std::vector<std::function<void()>> commit_callbacks;
@@ -112,6 +115,7 @@ class Ledger {
   std::optional<Transaction> transaction_;
   TimePoint renewal_time_;
   TimePoint last_commit_time_;
+  TimePoint last_commit_start_time_ = last_commit_time_;
 };
 
 }  // namespace capsule::allocator

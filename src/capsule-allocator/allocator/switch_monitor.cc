@@ -335,6 +335,8 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
   if (const auto time_ms = context_.options.steady_clock->FindTimeMs(context_.now)) {
     probe.set_steady_time_ms(*time_ms);
+    const Duration ledger_age = context_.now - ledger_.last_commit_start_time();
+    probe.set_ledger_time_ms(*time_ms - ledger_age / std::chrono::milliseconds(1));
   }
   probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);

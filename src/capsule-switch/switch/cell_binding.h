@@ -2,7 +2,8 @@
 //
 // Terms, sequences and renewal counts are comparable only within a cell, so a switch neither obeys
 // nor answers another cell. It passes to one once its own cell has stopped probing it, as after a
-// removal, and it has no contents to lose.
+// removal, and it has no contents to lose. A switch is in one ledger at a time, so a probe from an
+// older ledger than its own cell's is a delayed one, or comes from a deposed leader.
 #pragma once
 
 #include <optional>
@@ -19,11 +20,14 @@ class CellBinding {
   Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_contents_to_lose) {
     if (!probe.has_cell()) return Result::kOwnCell;
     const bool is_other_cell = IsOtherCell(probe);
-    if (is_other_cell && (now < probe_time_ + kMaxPauseDuration || has_contents_to_lose)) {
+    const bool is_outdated = probe.has_ledger_time_ms() && probe.ledger_time_ms() < ledger_time_ms_;
+    if (is_other_cell &&
+        (now < probe_time_ + kMaxPauseDuration || has_contents_to_lose || is_outdated)) {
       return Result::kOtherCell;
     }
     cell_ = probe.cell();
     probe_time_ = now;
+    if (probe.has_ledger_time_ms()) ledger_time_ms_ = probe.ledger_time_ms();
     return is_other_cell ? Result::kChangedCell : Result::kOwnCell;
   }
 
@@ -36,6 +40,7 @@ class CellBinding {
   std::optional<uint32_t> cell_;
   // Of the last probe from `cell_`.
   TimePoint probe_time_;
+  int64_t ledger_time_ms_ = 0;
 };
 
 }  // namespace capsule::control
