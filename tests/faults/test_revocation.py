@@ -65,3 +65,28 @@ def test_rotation_ends_a_watch_that_has_no_changes():
         check_promise(error.code().name == "UNAUTHENTICATED", f"the watch ended with {error}")
     else:
         raise AssertionError("the watch ended without an error")
+
+
+def read_by_token(api, allocation):
+    """Returns the status codes of a get and of a watch."""
+    get = api.try_call("GetAllocation", allocation_id=allocation.id, token=allocation.token)
+    try:
+        next(api.open_watch(tokens=allocation.token))
+    except grpc.RpcError as error:
+        return [get.code, error.code().name]
+    return [get.code, "OK"]
+
+
+def test_credential_of_a_deleted_tenant_reads_nothing_of_a_later_tenant_with_its_name():
+    fleet = start_fleet(1)
+    operator, deleted = fleet.connect_api(), fleet.connect_api("a2", fleet.create_tenant("acme"))
+    operator.call("DeleteTenant", name="acme")
+    successor = fleet.connect_api("a2", fleet.create_tenant("acme"))
+    allocation = successor.create_allocation()
+
+    for _ in range(3):
+        codes = read_by_token(deleted, allocation)
+        check_promise(codes == ["UNAUTHENTICATED"] * 2, f"the deleted tenant gets {codes}")
+        operator.call("UpdateTenant", name="acme", rotate_credential=True)
+        codes = read_by_token(successor, allocation)
+        check_promise(codes == ["OK"] * 2, f"the rotated credential gets {codes}")

@@ -24,6 +24,17 @@ TEST(CredentialsTest, IdentifiesTheOperatorAndATenant) {
   EXPECT_EQ(identity.credential_nonce, 77);
 }
 
+TEST(CredentialsTest, ARotationByAnEarlierReleaseCountsOnlyForTheFirstTenantOfAName) {
+  proto::TenantRecord record;
+  record.set_credential_nonce(~uint64_t{77});
+  EXPECT_TRUE(IsNonceOfTenant(77, record));
+  record.set_deleted_tenant_id(1);
+  EXPECT_FALSE(IsNonceOfTenant(77, record));
+  record.set_credential_nonce(RotateNonce(77));
+  EXPECT_NE(record.credential_nonce(), 77);
+  EXPECT_TRUE(IsNonceOfTenant(77, record));
+}
+
 TEST(CredentialsTest, RefusesEveryChangedOrTruncatedCredential) {
   const AllocatorSecrets secrets = MakeSecrets('a');
   const std::string valid = "Bearer " + MakeTenantCredential(secrets, "alpha", 77);

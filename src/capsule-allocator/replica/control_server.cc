@@ -328,9 +328,9 @@ ResultTask<Caller> ControlServer::Authenticate(const Identity& identity, TimePoi
   if (caller.is_operator) co_return caller;
   const auto tenant = co_await parts_.tenants.Find(identity.tenant_name, deadline);
   caller.is_revoked = tenant.ok() && (*tenant)->credential_nonce() != identity.credential_nonce;
-  if (absl::IsNotFound(tenant.status()) || (caller.is_revoked && !accepts_revoked)) {
+  accepts_revoked &= tenant.ok() && IsNonceOfTenant(identity.credential_nonce, **tenant);
+  if (absl::IsNotFound(tenant.status()) || (caller.is_revoked && !accepts_revoked))
     co_return allocator::MakeRevokedCredentialError();
-  }
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
   co_return caller;
 }

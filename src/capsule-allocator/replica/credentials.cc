@@ -9,6 +9,21 @@
 #include "security/crypto.h"
 
 namespace capsule::replica {
+namespace {
+
+constexpr uint64_t kRotatedNonceMask = (uint64_t{1} << 40) - 1;
+
+}  // namespace
+
+uint64_t RotateNonce(uint64_t nonce) {
+  return nonce ^ (1 + GenerateRandomUint64() % kRotatedNonceMask);
+}
+
+bool IsNonceOfTenant(uint64_t nonce, const proto::TenantRecord& record) {
+  // Release 0.2.0 replaces all bits, so they are compared only if the name has had another tenant.
+  return record.deleted_tenant_id() == 0 ||
+         (nonce ^ record.credential_nonce()) <= kRotatedNonceMask;
+}
 
 std::string MakeTenantCredential(const AllocatorSecrets& secrets, const std::string& tenant_name,
                                  uint64_t nonce) {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "capsule/store.pb.h"
 #include "security/secrets.h"
 
 namespace capsule::replica {
@@ -19,6 +20,13 @@ struct Identity {
   std::string tenant_name;
   uint64_t credential_nonce = 0;
 };
+
+// A new tenant's nonce is random. A rotation keeps its highest 24 bits, which thus distinguish the
+// tenant from the others that have had its name.
+uint64_t RotateNonce(uint64_t nonce);
+
+// Whether `nonce`, of a credential with the name of `record`, was issued to the current tenant.
+bool IsNonceOfTenant(uint64_t nonce, const proto::TenantRecord& record);
 
 std::string MakeTenantCredential(const AllocatorSecrets& secrets, const std::string& tenant_name,
                                  uint64_t nonce);

@@ -3,8 +3,8 @@
 // The cells share the store, so a halt of one concerns all. Every cell is halted before the first
 // recovers. A cell that is not halted has then recovered, which its peers rely on.
 #include "allocator/administration.h"
+#include "replica/credentials.h"
 #include "replica/operator_api.h"
-#include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
@@ -79,7 +79,7 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::
   const auto executor = co_await asio::this_coro::executor;
   for (auto& [name, copy] : copies) {
     // Another copy of the call may have finished its revocation without having seen this record.
-    if (!keep_credentials) copy.set_credential_nonce(GenerateRandomUint64());
+    if (!keep_credentials) copy.set_credential_nonce(RotateNonce(copy.credential_nonce()));
     // A recovery of release 0.2.0 issued IDs again.
     const bool is_id_unused = names.try_emplace(copy.tenant().id(), name).first->second == name;
     const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();

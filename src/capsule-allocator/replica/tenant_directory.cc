@@ -9,6 +9,7 @@
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "capsule/limits.h"
+#include "replica/credentials.h"
 #include "replica/tenant_keys.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
@@ -154,7 +155,8 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
       change.rotate_credential ||
       !google::protobuf::util::MessageDifferencer::Equals(tenant, record.tenant());
   if (has_changed) record.set_revision(record.revision() + 1);
-  if (is_new || change.rotate_credential) record.set_credential_nonce(GenerateRandomUint64());
+  if (is_new) record.set_credential_nonce(GenerateRandomUint64());
+  if (change.rotate_credential) record.set_credential_nonce(RotateNonce(record.credential_nonce()));
   if (!allocator::HasFleetWideQuota(tenant)) record.set_may_span_cells(true);
   *record.mutable_tenant() = std::move(tenant);
   return has_changed && !is_new;

@@ -6,6 +6,7 @@
 
 #include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
+#include "replica/credentials.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
 
@@ -59,7 +60,7 @@ ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange&
       batches.back().preconditions.push_back({key, value});
     }
     byte_count += 2 * value.size();
-    record.set_credential_nonce(GenerateRandomUint64());
+    record.set_credential_nonce(RotateNonce(nonce));
     batches.back().puts.push_back({key, record.SerializeAsString()});
   }
   for (store::Transaction& batch : batches) {
