@@ -10,4 +10,4 @@
 
 **Test.** `test_switch_crash_does_not_revive_the_entries_of_an_outdated_proxy` in `tests/faults/test_udp_proxy_flows.py`.
 
-**Cost.** Such a flow has no pin while it stays idle, so another proxy would follow its hash.
+**Cost.** Such a flow had no pin while it stayed idle. Since [B388](B388-crash-soon-after-proxy-pause.md) it is pinned, and a newer entry replaces that pin.

@@ -10,8 +10,7 @@ an unpinned flow, until the flow was idle.
 
 **Fix.** After such a check, the proxy renews nothing for the flow until its client's next datagram.
 
-**Limit.** A clear before the first check, within about 2 s of the server's return, still lets the first proxy pin the flow. As in
-[B388](B388-crash-soon-after-proxy-pause.md), nothing then shows that the flow has moved.
+A clear before the first check still lets the first proxy pin the flow. The second then replaces that pin: see [B388](B388-crash-soon-after-proxy-pause.md).
 
 **Test.** `test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear` in `tests/faults/test_udp_proxy_agreement.py` fails without the fix.
 

@@ -1,4 +1,4 @@
-# B388: idle flows are not pinned after a crash soon after their proxy's pause (open)
+# B388: idle flows are not pinned after a crash soon after their proxy's pause (partly open)
 
 **Found by** the independent reviewer of the connectors. The fix of [B350](B350-returning-proxy-moves-flows-back.md) caused it.
 
@@ -6,10 +6,24 @@
 gave them other servers. A crash 4 s later moved none.
 
 **Cause.** After a pause, a proxy needs about 2 s to check which of its flows another proxy has moved. A crash erases the pins that show it.
-An unchecked flow is then pinned only by its next datagram through that proxy.
+An unchecked flow was then pinned only by its next datagram through that proxy.
 
-**Rejected.** Pinning the unchecked flows: it would send moved flows back, as in B350. No fix was tried.
+**Fix.** A pin's deadline is the time of a datagram plus the idle timeout, so it orders the proxies' entries without a new format. A proxy now pins
+an unchecked flow with the deadline of its client's last datagram. A proxy that has seen a later datagram of that client replaces such a pin, in
+the same capsule that reads it. The order in which they reach the switch no longer matters. A clear or a load now counts as a loss of the pins too.
 
-**Test.** `test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy[0.3]` in
-`tests/faults/test_udp_proxy_agreement.py` is an expected failure. So is `test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear[0]`,
-where a clear erases the pins before the check ([B387](B387-proxy-pins-moved-flows.md)).
+**Rejected, from reading.**
+
+- Pinning unchecked flows after a delay: a paused proxy with the newer entry would come second and lose, as in B234.
+- Ordering by the last datagram in either direction: a server that keeps sending on a flow that has left it would win it back.
+- Replacing older pins without a margin when no pin was lost: a capsule that waits in a paused switch would undo another proxy's move. The margin is 1 s.
+
+**Test.** The cases `0.3` of `test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy` and `0` of
+`test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear` in `tests/faults/test_udp_proxy_agreement.py` fail without the fix. So do
+three cases of `test_lost_pin_follows_the_proxy_that_the_client_used_last` in `tests/faults/test_udp_proxy_lost_pins.py`.
+
+**Still open.** The server's datagrams do not extend the pin of such a flow, so it ends one idle timeout after the client's last datagram.
+`test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause` is the expected failure. A row has no room for a second time.
+
+**Cost.** One capsule for each open flow after a clear or a load. Until the proxy with the newer entry has pinned the flow, a third proxy follows
+the older entry instead of the hash. A proxy of 0.2.0 does not compare deadlines.

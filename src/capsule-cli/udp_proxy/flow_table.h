@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "capsule/limits.h"
 #include "cli_limits/limits.h"
 #include "udp_proxy/packet_socket.h"
 
@@ -31,13 +32,20 @@ struct Flow {
   TimePoint last_datagram_time;
   // The rest is for the owner of the table.
   TimePoint lookup_time{};
+  TimePoint client_datagram_time{};
   // Of the last renewal that found no pin to another server.
   TimePoint verification_time{};
   TimePoint next_renewal_time{};
   // The switch's pin in `pin_epoch` lasts for the idle timeout after
   // `pinned_datagram_time`. The epoch is 0 if there may be no pin.
   uint32_t pin_epoch = 0;
+  // The pin was lost before a renewal had shown whether another proxy has moved the flow.
+  bool is_unverifiable = false;
   TimePoint pinned_datagram_time{};
+  // AllocationSpec::memory_change_count when the pin was sent.
+  uint64_t pin_change_count = 0;
+  // Not 0 if the switch may have refused the pin: a word of its pool, which the owner did not know.
+  Word unknown_pool_word = 0;
 };
 
 // Not thread-safe. A Flow is valid until the next AddFlow or RemoveIdleFlows.

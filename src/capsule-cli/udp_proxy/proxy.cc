@@ -16,8 +16,6 @@ using services::LoadBalancer;
 
 constexpr size_t kMaxPeriodsPerIdleScan = 200;
 
-uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
-
 size_t CountQueuedBytes(std::string_view payload) { return sizeof(std::string) + payload.size(); }
 
 }  // namespace
@@ -64,11 +62,15 @@ Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<C
       periodic_timer_(context) {}
 
 void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
-  CheckForPause(Clock::now());
+  const TimePoint now = Clock::now();
+  CheckForPause(now);
   Flow* const flow = flows_.FindFlow(client);
-  if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
+  if (flow != nullptr && HasStableServer(*flow)) {
+    flow->client_datagram_time = now;
+    return SendToServer(flow, payload);
+  }
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
-  if (Lookup lookup = {client, Clock::now()};
+  if (Lookup lookup = {client, now};
       !queued_payloads_.contains(client) && !SubmitLookup(client, lookup.start_time)) {
     if (!MustWait(lookup)) return SendToServer(AddFlow(lookup), payload);
     unfinished_lookups_.push_back({client, lookup.start_time});
@@ -82,17 +84,12 @@ bool Proxy::SubmitLookup(const Path& client, TimePoint start_time) {
   const Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
     // If the pin is lost, a plain lookup would pin the open flow to its hashed server.
-    const std::array<Word, 3> arguments = {
-        services::HashKey(GetFlowId(client)), usable_servers_.at(flow->server.peer).backend,
-        static_cast<Word>(options_.flows.idle_timeout / std::chrono::microseconds(1))};
-    if (!channel_->Submit(balancer_.GetAllocation(), services::GetPinIfAbsentProgram(),
-                          {.arguments = arguments, .tag = ++last_tag_, .idempotent = true})) {
-      return false;
-    }
+    const TimePoint now = Clock::now();
+    if (!SubmitPin(*flow, now + options_.flows.idle_timeout, now)) return false;
   } else if (!balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
     return false;
   }
-  lookups_[last_tag_] = {client, start_time};
+  lookups_[last_tag_] = {client, start_time, record_};
   ScheduleChannelPoll();
   return true;
 }
@@ -123,7 +120,7 @@ bool Proxy::MustWait(Lookup& lookup) {
   }
   // The switch may have named a server that this proxy has yet to learn of, even by a known index.
   if (lookup.backend &&
-      (lookup.pool_word >= services::GetPoolGeneration(metadata_version_ + 1) ||
+      (services::IsLaterPool(lookup.pool_word, record_.metadata_version) ||
        std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0) &&
       !allocation.ConfirmRecord(lookup.reply_time)) {
     return true;
@@ -180,7 +177,9 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
   flow->next_renewal_time = {};
   flow->pin_epoch =
       usable_servers_.at(flow->server.peer).backend == lookup.backend ? lookup.epoch : 0;
-  flow->pinned_datagram_time = lookup.start_time;
+  flow->is_unverifiable = false;
+  flow->client_datagram_time = flow->pinned_datagram_time = lookup.start_time;
+  RecordPinVersion(*flow, lookup.record, lookup.pool_word);
   if (!lookup.backend && unpinned_clients_.size() < kMaxFlowCount) {
     unpinned_clients_.push_back(lookup.client);
   }
@@ -190,85 +189,6 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
 bool Proxy::HasStableServer(const Flow& flow) const {
   const auto server = usable_servers_.find(flow.server.peer);
   return server != usable_servers_.end() && server->second.usable_since <= flow.lookup_time;
-}
-
-void Proxy::RenewPin(Flow& flow, TimePoint now) {
-  if (now < std::max(flow.next_renewal_time, renewal_resume_time_)) return;
-  const Duration idle_timeout = options_.flows.idle_timeout;
-  const bool is_throttled = now < throttling_end_time_;
-  const Duration interval = idle_timeout / (is_throttled ? 2 : kRenewalsPerIdleTimeout);
-  const auto server = usable_servers_.find(flow.server.peer);
-  if (server == usable_servers_.end()) return;
-  const bool is_verified =
-      server->second.usable_since <= std::max(flow.lookup_time, flow.verification_time);
-  const bool is_pinned = flow.pin_epoch == balancer_.GetAllocation().GetEpoch();
-  if (is_pinned && is_verified &&
-      (flow.pinned_datagram_time == flow.last_datagram_time ||
-       now - flow.pinned_datagram_time < interval)) {
-    return;
-  }
-  // Another proxy may have moved the flow. Only its next datagram shows which proxy has it now.
-  if (flow.pin_epoch != 0 && !is_pinned && !is_verified) return;
-  if (renewals_.size() >= kMaxPendingRenewalCount ||
-      now - last_switch_ready_time_ > kMaxUnobservedTime || !balancer_.IsSwitchReady()) {
-    return;
-  }
-  const uint64_t flow_id = GetFlowId(flow.client);
-  // A rare renewal also covers the datagrams until the next one.
-  const TimePoint end_time =
-      flow.last_datagram_time + idle_timeout + (is_throttled ? interval : Duration());
-  const Word lifetime_us = (end_time - now) / std::chrono::microseconds(1);
-  const std::array<Word, 3> arguments = {services::HashKey(flow_id), server->second.backend,
-                                         lifetime_us};
-  const Request request = {.arguments = arguments, .tag = ++last_tag_, .idempotent = true};
-  const Program& program = HasStableServer(flow) ? pin_program_ : services::GetPinIfAbsentProgram();
-  if (!channel_->Submit(balancer_.GetAllocation(), program, request)) return;
-  renewals_[request.tag] = {flow.client, flow.lookup_time, flow.last_datagram_time};
-  flow.next_renewal_time = now + std::min<Duration>(interval / 2, kRenewalRetryInterval);
-  ScheduleChannelPoll();
-}
-
-void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) {
-  if (completion.outcome == Outcome::kThrottled) {
-    throttling_end_time_ = Clock::now() + kThrottledIdleTimeoutCount * options_.flows.idle_timeout;
-    renewal_resume_time_ = Clock::now() + kLookupTimeout / 2;
-  }
-  Flow* const flow = flows_.FindFlow(renewal.client);
-  if (flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
-  if (flow->pin_epoch == 0 &&
-      (completion.outcome == Outcome::kTimeout || completion.outcome == Outcome::kUnavailable)) {
-    unpinned_clients_.push_back(renewal.client);
-  }
-  if (!completion.IsOk()) return;
-  const auto server = usable_servers_.find(flow->server.peer);
-  const size_t state_index = completion.results.size() == services::kLookupResultCount ? 2 : 1;
-  if (server == usable_servers_.end() || completion.results.size() <= state_index) return;
-  const bool is_new =
-      completion.results[state_index] == static_cast<Word>(services::PinState::kNew);
-  if (std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) {
-    RecordNewPin(renewal.client, server->second.backend);
-  }
-  if (completion.results[state_index - 1] == server->second.backend) {
-    flow->verification_time = Clock::now();
-  } else if (!HasStableServer(*flow)) {
-    // Another proxy has moved the flow. The lookup for its next datagram resumes the renewals.
-    flow->next_renewal_time = TimePoint::max();
-  }
-  flow->pinned_datagram_time = renewal.last_datagram_time;
-}
-
-void Proxy::PinUnpinnedFlows(TimePoint now) {
-  while (!unpinned_clients_.empty() && renewals_.size() < kMaxPendingRenewalCount &&
-         now >= renewal_resume_time_ && balancer_.IsSwitchReady()) {
-    Flow* const flow = flows_.FindFlow(unpinned_clients_.back());
-    unpinned_clients_.pop_back();
-    if (flow == nullptr || flow->pin_epoch != 0 ||
-        now >= flow->last_datagram_time + options_.flows.idle_timeout) {
-      continue;
-    }
-    flow->next_renewal_time = {};
-    RenewPin(*flow, now);
-  }
 }
 
 void Proxy::CheckForPause(TimePoint now) {
@@ -407,8 +327,8 @@ void Proxy::ReadPool() {
   if (std::exchange(revision_, revision) == revision) return;
   const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
   // The skipped versions may have removed a server and added it again.
-  if (spec.metadata_version > metadata_version_ + 1) InvalidateLookups(Clock::now());
-  metadata_version_ = spec.metadata_version;
+  if (spec.metadata_version > record_.metadata_version + 1) InvalidateLookups(Clock::now());
+  record_ = {spec.metadata_version, spec.memory_change_count};
   std::vector<Backend> backends = balancer_.ListBackends();
   if (const auto pool = services::ParseStoredPool(spec.metadata)) {
     pool_slots_ = services::AssignPoolSlots(pool->weights);

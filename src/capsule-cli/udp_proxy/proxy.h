@@ -36,9 +36,15 @@ class Proxy {
   Address GetAddress() const { return {options_.listen_address.ip, socket_.GetPort()}; }
 
  private:
+  // The fields of the AllocationSpec that this proxy had when it sent a capsule.
+  struct RecordVersion {
+    uint64_t metadata_version = 0;
+    uint64_t memory_change_count = 0;
+  };
   struct Lookup {
     Path client;
     TimePoint start_time;
+    RecordVersion record{};
     // From the switch's reply.
     std::optional<uint32_t> backend{};
     TimePoint reply_time{};
@@ -54,6 +60,7 @@ class Proxy {
     // Identifies the flow among those of `client`.
     TimePoint lookup_time;
     TimePoint last_datagram_time;
+    RecordVersion record;
   };
   struct Server {
     uint32_t backend = 0;
@@ -63,6 +70,10 @@ class Proxy {
 
   Proxy(asio::io_context& context, services::LoadBalancer balancer,
         std::unique_ptr<Channel> channel, const ProxyOptions& options);
+
+  static uint64_t GetFlowId(const Path& client) {
+    return uint64_t{client.peer.ip} << 16 | client.peer.port;
+  }
 
   void HandleClientDatagram(const Path& client, std::string_view payload);
   // Returns false when the switch cannot be asked.
@@ -77,6 +88,16 @@ class Proxy {
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.
   Flow* AddFlow(const Lookup& lookup);
+  // Pins `flow` to its server, which must be usable, until `end_time`. Without HasStableServer, a
+  // pin that has been used since the client's last datagram through this proxy keeps its server.
+  // The capsule has last_tag_. Returns false if the channel is full.
+  bool SubmitPin(const Flow& flow, TimePoint end_time, TimePoint now);
+  // Whether a new epoch, a clear or a load may have erased the pin of `flow`.
+  bool IsPinLost(const Flow& flow) const;
+  // Whether no other proxy has moved `flow`, whose server must be usable, as far as is known.
+  bool IsVerified(const Flow& flow) const;
+  // For the reply, with `pool_word`, to a capsule of `flow` that was sent with `record`.
+  static void RecordPinVersion(Flow& flow, RecordVersion record, Word pool_word);
   // Makes the switch's pin follow the server and the idle timeout of `flow`, if that is due.
   void RenewPin(Flow& flow, TimePoint now);
   void FinishRenewal(const Renewal& renewal, const Completion& completion);
@@ -120,7 +141,7 @@ class Proxy {
 
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
-  uint64_t metadata_version_ = 0;
+  RecordVersion record_;
   std::vector<services::Backend> backends_;
   // As in the switch, regardless of health.
   services::PoolSlots pool_slots_{};

@@ -34,4 +34,8 @@ constexpr Word GetPoolGeneration(uint64_t metadata_version) {
   return (Word{1} << 62) + metadata_version * kGenerationUnit;
 }
 
+constexpr bool IsLaterPool(Word pool_word, uint64_t metadata_version) {
+  return pool_word >= GetPoolGeneration(metadata_version + 1);
+}
+
 }  // namespace capsule::services

@@ -43,16 +43,17 @@ constexpr std::string_view kRouteSource = R"(
       jne       owner, flow, find_second
       fetch_max old, first_deadline[index], deadline
       jlt       old, now, assign_first
-      swap_lt   backend, first_backend[index], {min_kept_backend}, choice
+      {compare}
+      swap_lt   backend, first_backend[index], {min_kept_backend}, {stored_choice}
       jeq       backend, 0, assigned         ; The flow's backend was removed.
       sub       backend, backend, 1
       {finish}
     assign_first:
-      write     first_backend[index], choice
+      write     first_backend[index], {stored_choice}
       jump      assigned
 
     find_second:
-      add       word, deadline, 0x100000     ; Rounds the deadline up.
+      add       word, {claim_end}, 0x100000  ; Rounds the deadline up.
       shl       word, word, 12
       and       word, word, 0xffffffff00000000
       and       row_hash, row_hash, LOW_HALF
@@ -66,7 +67,8 @@ constexpr std::string_view kRouteSource = R"(
       jlt       old, now, assign_second
       read      owner, second_flow[second_index]
       jne       owner, flow, unpinned
-      swap_lt   backend, second_backend[second_index], {min_kept_backend}, choice
+      {compare}
+      swap_lt   backend, second_backend[second_index], {min_kept_backend}, {stored_choice}
       jeq       backend, 0, assigned
       sub       backend, backend, 1
       {finish}
@@ -74,7 +76,7 @@ constexpr std::string_view kRouteSource = R"(
       write     second_deadline[second_index], deadline
     assign_second:
       write     second_flow[second_index], flow
-      write     second_backend[second_index], choice
+      write     second_backend[second_index], {stored_choice}
 
     assigned:
       mov       state, NEW
@@ -94,8 +96,13 @@ struct RouteVariant {
   std::string_view prologue{};
   std::string choose =
       fmt::format("read choice, pool[slot]\nand choice, choice, {}\n", kPoolBackendMask);
+  std::string_view stored_choice = "choice";
+  // Until then no other flow takes the flow's row in the second way.
+  std::string_view claim_end = "deadline";
+  // Runs for a live pin, whose deadline is in `old`.
+  std::string_view compare{};
   // A row with a lower backend word gets the chosen one.
-  Word min_kept_backend = 1;
+  std::string_view min_kept_backend = "1";
   std::string_view finish = "reply";
 };
 
@@ -106,7 +113,8 @@ const Program& GetRouteProgram(const RouteVariant& variant) {
       fmt::arg("lifetime_us", variant.lifetime_us), fmt::arg("arguments", variant.arguments),
       fmt::arg("results", variant.results), fmt::arg("prologue", variant.prologue),
       fmt::arg("choose", variant.choose), fmt::arg("min_kept_backend", variant.min_kept_backend),
-      fmt::arg("finish", variant.finish)));
+      fmt::arg("stored_choice", variant.stored_choice), fmt::arg("claim_end", variant.claim_end),
+      fmt::arg("compare", variant.compare), fmt::arg("finish", variant.finish)));
 }
 
 }  // namespace
@@ -150,19 +158,27 @@ const Program& GetLookupProgram(std::chrono::microseconds idle_timeout) {
 
 const Program& GetPinProgram() {
   return GetRouteProgram({.lifetime_us = "lifetime_us",
-                          .arguments = "flow, new_backend, lifetime_us",
-                          .choose = "add choice, new_backend, 1",
-                          .min_kept_backend = UINT64_MAX});
-}
-
-const Program& GetPinIfAbsentProgram() {
-  static const Program& program =
-      GetRouteProgram({.lifetime_us = "lifetime_us",
-                       .arguments = "flow, new_backend, lifetime_us",
-                       .results = "flow_copy, backend, state, pool_word",
-                       .prologue = "mov flow_copy, flow",
-                       .choose = "read pool_word, pool[slot]\nadd choice, new_backend, 1"});
-  return program;
+                          .arguments = "flow, new_backend, lifetime_us, claim_lifetime_us, "
+                                       "min_kept_lifetime_us, next_generation",
+                          .results = "flow_copy, backend, state, pool_word",
+                          .prologue = R"(
+      mov    flow_copy, flow
+      mov    is_replaced, 0)",
+                          .choose = R"(
+      read   pool_word, pool[slot]
+      lt     is_known_pool, pool_word, next_generation
+      add    choice, new_backend, 1
+      select stored_choice, is_known_pool, choice, 0
+      add    claim_end, now, claim_lifetime_us
+      add_sat min_kept_deadline, now, min_kept_lifetime_us)",
+                          .stored_choice = "stored_choice",
+                          .claim_end = "claim_end",
+                          .compare = R"(
+      lt     is_replaced, old, min_kept_deadline
+      and    is_replaced, is_replaced, is_known_pool
+      select min_kept_backend, is_replaced, -1, 1)",
+                          .min_kept_backend = "min_kept_backend",
+                          .finish = "select backend, is_replaced, new_backend, backend\nreply"});
 }
 
 }  // namespace capsule::services

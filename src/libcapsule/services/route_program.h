@@ -20,11 +20,16 @@ const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
 // The last result is the flow's word of the pool, which has the pool's generation.
 inline constexpr size_t kLookupResultCount = 4;
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
-// Replaces the flow's backend. The further arguments are the new backend and the pin's lifetime in
-// microseconds.
+// Pins a flow to a given backend, and has the results of GetLookupProgram. The further arguments:
+//
+// new_backend
+// lifetime_us           The pin lasts at least this long.
+// claim_lifetime_us     The same for its row in the second way. A capsule can shorten that, so it
+//                       must also cover a pin that is kept.
+// min_kept_lifetime_us  An existing pin that lasts at least this long keeps its backend.
+// next_generation       A pool of this or a later generation may have removed new_backend. Under
+//                       it an existing pin is kept, and a missing one is reported but not stored.
 const Program& GetPinProgram();
-// Has the arguments of GetPinProgram, and the results of GetLookupProgram. Keeps an existing pin.
-const Program& GetPinIfAbsentProgram();
 
 // GetForwardProgram, but a flow without a pin gets `backend`. That does not apply if the switch has
 // a later pool than that of `metadata_version`, which may have removed it.
