@@ -30,6 +30,7 @@ of pins: many writes a second for as long as a server is down.
 **Test.** In `tests/faults/test_udp_proxy_flows.py`, `test_second_proxy_follows_pins_that_are_newer_than_its_scan` fails with the first fix alone.
 `test_new_flows_bypass_again_after_a_server_has_recovered` shows that the mark ends.
 `test_proxy_follows_an_override_that_is_newer_than_its_scan` in `tests/faults/test_udp_proxy_failover.py` is the expected failure.
+In its case `unseen_failure` the flows are open in a proxy whose health checks miss the failure. That proxy asks the switch nothing about them.
 
 **Cost.** For about 7 s after a server recovers, new flows wait up to 2.5 s for a silent switch. While it is down, a proxy reads the record 8 times a second.
 The first scan starts 0.5 s later.

@@ -13,4 +13,4 @@ cannot tell that from a change of the servers, and waits.
 in the versions that it has not seen, and a pool word has no room for that in a form that 0.2.0 orders correctly. Not waiting would bring B321 back.
 
 **Test.** The case `show` of `test_command_does_not_stop_a_proxy_without_allocators` in `tests/faults/test_udp_proxy_agreement.py` fails without
-the fix. The case `serve` is the expected failure.
+the fix. The cases `serve` and `drain`, a change that the proxy misses, are the expected failures.

@@ -11,7 +11,9 @@ scan waited for the pool, which no process wrote. The tests of B292 restored the
 
 **Test.** `test_new_flows_open_after_a_memory_command_replaces_the_pool` in `tests/faults/test_udp_proxy_agreement.py` fails without the fix.
 
-**Cost.** New flows wait for about 1 s after a clear. A running sender replaces a loaded earlier pool by the stored one.
+**Cost.** A running sender replaces a loaded earlier pool by the stored one.
 
-**Still open.** The independent reviewer of this fix cleared every 0.7 s, and the proxy dropped all new flows: each clear restarts the scan before the
-pool is overdue. No fix was tried. `test_proxy_opens_flows_between_frequent_clears` is the expected failure.
+**Second fix.** The independent reviewer of this fix cleared every 0.7 s, and the proxy dropped all new flows: each clear restarted the scan before the
+pool was overdue. A process now restores the pool as soon as it sees a new `memory_change_count`. A clear can then interrupt a restore, which
+the check of [B392](B392-loaded-pool-stays.md) repairs. `test_proxy_opens_flows_between_frequent_clears` fails without this fix. Each clear or load costs
+each process up to about 4,000 capsules.

@@ -88,9 +88,7 @@ def test_returning_proxy_follows_the_flows_that_have_left_a_server(fault, event)
     check_second_proxy_agrees(clients, names)
 
 
-@pytest.mark.parametrize(
-    "crash_delay_s", [8, pytest.param(0.3, marks=known_bug("B388", is_deterministic=False))]
-)
+@pytest.mark.parametrize("crash_delay_s", [8, 0.3])
 def test_open_flows_are_pinned_in_an_epoch_that_starts_after_a_pause_of_their_proxy(crash_delay_s):
     servers = start_servers()
     balancer = create_balancer(servers[:2])
@@ -154,7 +152,10 @@ def test_flow_that_opened_in_a_silence_is_pinned_when_the_switch_answers():
     check_second_proxy_agrees(clients, names)
 
 
-@pytest.mark.parametrize("command", ["show", pytest.param("serve", marks=known_bug("B351"))])
+@pytest.mark.parametrize(
+    "command",
+    ["show", *(pytest.param(name, marks=known_bug("B351")) for name in ["serve", "drain"])],
+)
 def test_command_does_not_stop_a_proxy_without_allocators(command):
     servers = start_servers()
     balancer = create_balancer(servers)
@@ -167,6 +168,8 @@ def test_command_does_not_stop_a_proxy_without_allocators(command):
 
     if command == "show":
         balancer.change_server("show")
+    elif command == "drain":
+        balancer.change_server("drain", servers[0])
     else:
         balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT + 1)
     names = query_servers(create_clients(30), SECOND_ADDRESS, timeout_s=5)
@@ -221,9 +224,7 @@ def test_new_flows_open_after_a_memory_command_replaces_the_pool(change):
     check_second_proxy_agrees(clients, names)
 
 
-@pytest.mark.parametrize(
-    "clear_delay_s", [8, pytest.param(0, marks=known_bug("B388", is_deterministic=False))]
-)
+@pytest.mark.parametrize("clear_delay_s", [8, 0])
 def test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear(clear_delay_s):
     servers = start_servers()
     balancer = create_balancer(servers)
@@ -248,7 +249,6 @@ def test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear(clear_dela
     check_second_proxy_agrees(clients, names)
 
 
-@known_bug("B386", is_deterministic=False)
 def test_proxy_opens_flows_between_frequent_clears():
     balancer = create_balancer(start_servers())
     balancer.start_proxy(*PROXY_OPTIONS)

@@ -85,7 +85,7 @@ def test_new_flows_are_served_after_a_server_recovers_in_a_silence():
 
 
 @known_bug("B243", is_deterministic=False)
-@pytest.mark.parametrize("trigger", ["long_silence", "no_mark"])
+@pytest.mark.parametrize("trigger", ["long_silence", "no_mark", "unseen_failure"])
 def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
     servers = start_servers()
     balancer = create_balancer(servers[:2])
@@ -94,11 +94,14 @@ def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
     start_isolatable_proxy(balancer, *PROXY_OPTIONS)
     # The first scans end.
     time.sleep(5)
+    # The first proxy sees no failure of their server, so it keeps its entries for them.
+    open_clients = create_clients(60 if trigger == "unseen_failure" else 0)
+    query_servers(open_clients, timeout_s=10)
     if trigger == "no_mark":
         isolate_proxy(balancer, keeps_switch=True)
     servers[1].stop()
     wait_until(lambda: set(query_servers(create_clients(30), SECOND_ADDRESS)) == {"A"})
-    clients = create_clients(60)
+    clients = open_clients or create_clients(60)
     assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == {"A"}
     servers[1].start()
     wait_until(lambda: "B" in query_servers(create_clients(8)))

@@ -423,6 +423,14 @@ TEST_F(LoadBalancerTest, FirstPacketOfAnEpochFindsItsPinOrElseFollowsItsHash) {
   ASSERT_TRUE(WaitUntil([&] { return idle_balancer.IsSwitchReady(); }));
 }
 
+TEST_F(LoadBalancerTest, OutdatedHandleWithoutAClientKeepsALaterPool) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  const Allocation outdated_handle(switch_.allocation().GetInfo());
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  ASSERT_OK(LoadBalancer::Open(outdated_handle).status());
+  EXPECT_EQ(RouteFlow(1), Route(1, PinState::kNew));
+}
+
 TEST_F(LoadBalancerTest, FlowWithTheHashZeroIsAFlowOfItsOwn) {
   ASSERT_OK(balancer_.SetPool({{1}}));
   EXPECT_EQ(balancer_.Route(*channel_, UnhashKey(0)).value().flow, UnhashKey(0));

@@ -75,9 +75,10 @@ class LoadBalancer {
   // The tables of the largest balancer within `word_count` words, with at least one row in each of
   // its two ways. The pool takes kPoolSlotCount + 1 words and a row takes 4.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
-  // Fails unless the tables of `allocation` came from MakeTables. Makes one round trip to check
-  // that the switch has the stored pool, and restores the pool if not. Afterwards, and after each
-  // change of the pool, a background thread reads the pins with one capsule for each row of a way.
+  // Fails unless the tables of `allocation` came from MakeTables. Makes two round trips to check
+  // that the switch has the stored pool, and restores the pool if not. If the memory has ever been
+  // cleared or loaded, the check reads every slot. Afterwards, and after each change of the pool, a
+  // background thread reads the pins with one capsule for each row of a way.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
   // The entry for `flow` in AllocationChange::evicted_key_hashes has one of these, by way, as its

@@ -99,6 +99,8 @@ inline constexpr std::chrono::seconds kLaterPoolTimeout{2};
 inline constexpr uint32_t kMaxPendingCapsules = 128;
 inline constexpr uint32_t kMaxScanRestarts = 50;
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
+// Leaves some of the tenant's packet rate to its traffic.
+inline constexpr std::chrono::milliseconds kThrottledUpdateDelay{1};
 // A process reads this many rows of pins in each interval, for all of its balancers together.
 inline constexpr uint32_t kPinScanBatchSize = 32;
 inline constexpr Duration kPinScanInterval = std::chrono::milliseconds(1);

@@ -4,5 +4,5 @@ capsule_add_library(capsule_services
           cache_protocol.cc cache_read_operation.cc cache_reader.cc cache_row_planner.cc
           cache_server.cc cache_store.cc heavy_hitters.cc known_pins.cc
           load_balancer.cc pin_history.cc pin_scanner.cc pin_tracker.cc pool_assignment.cc
-          pool_changes.cc pool_update.cc route_program.cc stored_pool.cc tables.cc
+          pool_changes.cc pool_repair.cc pool_update.cc route_program.cc stored_pool.cc tables.cc
   DEPENDS capsule_client capsule_isa absl::random_random absl::synchronization PkgConfig::sodium)

@@ -54,6 +54,7 @@ class PinHistory {
   bool MayHaveBeenRemoved(uint32_t backend) const { return removed_backends_[backend]; }
 
   uint32_t epoch() const { return epoch_; }
+  uint64_t memory_change_count() const { return memory_change_count_; }
   // Rises when the rows that a scan has read so far may be outdated.
   uint64_t scan_number() const { return scan_number_; }
   // The metadata_version from which the stored pool is known not to have changed.

@@ -21,6 +21,10 @@ struct TrackedBalancer {
   // Those of the trackers.
   std::vector<const Allocation*> handles;
   PinHistory history;
+  // The memory_change_count after which the pool was last restored, or is about to be by Open.
+  uint64_t restored_change_count = 0;
+  // When that is repeated after a failure.
+  TimePoint next_restore_time = TimePoint::max();
   // Only the scanning thread uses it, partly without the lock.
   std::shared_ptr<PinScanner> scanner;
   std::shared_ptr<std::atomic<TimePoint>> last_bypass_time =
@@ -46,6 +50,7 @@ struct ScanStep {
   std::shared_ptr<PinScanner> scanner;
   uint64_t scan_number = 0;
   bool is_pool_version_assumed = false;
+  bool follows_memory_change = false;
 };
 
 // Returns nothing if no history needs a scan. The scanning thread must then end.
@@ -59,9 +64,15 @@ std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
     if (!steps) steps.emplace();
     if (balancer.scanner == nullptr) balancer.scanner = std::make_shared<PinScanner>();
     balancer.scanner->SetTarget(history.epoch(), history.pool_version(), history.scan_number());
-    if (allocation.IsSwitchAvailable() &&
-        Clock::now() >=
-            std::max(balancer.scanner->next_read_time(), history.earliest_scan_time())) {
+    if (!allocation.IsSwitchAvailable()) continue;
+    const uint64_t change_count = history.memory_change_count();
+    if (std::exchange(balancer.restored_change_count, change_count) != change_count ||
+        Clock::now() >= balancer.next_restore_time) {
+      balancer.next_restore_time = TimePoint::max();
+      steps->push_back(
+          {.allocation = allocation, .scanner = balancer.scanner, .follows_memory_change = true});
+    } else if (Clock::now() >=
+               std::max(balancer.scanner->next_read_time(), history.earliest_scan_time())) {
       steps->push_back(
           {allocation, balancer.scanner, history.scan_number(), history.IsPoolVersionAssumed()});
     }
@@ -70,7 +81,16 @@ std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
   return steps;
 }
 
+void RestoreStoredPool(TrackerTable& table, const Allocation& allocation) {
+  const absl::StatusOr<LoadBalancer> balancer = LoadBalancer::Open(allocation);
+  if (!balancer.ok() || balancer->IsSwitchReady()) return;
+  const std::scoped_lock lock(table.mutex);
+  table.balancers.at(allocation.GetHandleHash()).next_restore_time =
+      Clock::now() + kMaxPinScanInterval;
+}
+
 void RunStep(TrackerTable& table, const ScanStep& step, Channel& channel) {
+  if (step.follows_memory_change) return RestoreStoredPool(table, step.allocation);
   const std::optional<ScannedPins> pins = step.scanner->ReadRows(step.allocation, channel);
   if (step.is_pool_version_assumed && step.scanner->IsPoolOverdue()) {
     // Open writes the stored pool to the switch, with the current version.
@@ -119,10 +139,12 @@ void StartScanningThread(TrackerTable& table) {
 PinTracker::PinTracker(Allocation allocation) : allocation_(std::move(allocation)) {
   client::SetRecordObserver(&ApplyRecord);
   TrackerTable& table = GetTrackerTable();
+  const uint64_t change_count = allocation_.GetInfo().spec.memory_change_count;
   {
     const std::scoped_lock lock(table.mutex);
     const uint32_t handle_hash = allocation_.GetHandleHash();
     TrackedBalancer& balancer = table.balancers.try_emplace(handle_hash, handle_hash).first->second;
+    if (balancer.handles.empty()) balancer.restored_change_count = change_count;
     balancer.handles.push_back(&allocation_);
     last_bypass_time_ = balancer.last_bypass_time;
   }

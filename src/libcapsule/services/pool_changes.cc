@@ -6,6 +6,7 @@
 #include "base/timing.h"
 #include "capsule/services/load_balancer.h"
 #include "client_limits/limits.h"
+#include "services/pool_repair.h"
 #include "services/pool_state.h"
 #include "services/stored_pool.h"
 
@@ -165,6 +166,9 @@ absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer
 absl::Status LoadBalancer::RestorePool() const {
   const uint32_t epoch = allocation_.GetEpoch();
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
+  if (ParseStoredPool(allocation_.GetInfo().spec.metadata)) {
+    CAPSULE_RETURN_IF_ERROR(RepairPool(allocation_, *channel));
+  }
   CAPSULE_ASSIGN_OR_RETURN(const auto update, PoolUpdate::Start(*this, *channel, 0));
   while (true) {
     bool is_throttled = false;
@@ -176,8 +180,7 @@ absl::Status LoadBalancer::RestorePool() const {
       if (status->ok() || absl::IsAborted(*status)) state_->ready_epoch = epoch;
       return *status;
     }
-    // Leaves some of the tenant's packet rate to its traffic.
-    if (is_throttled) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    if (is_throttled) std::this_thread::sleep_for(kThrottledUpdateDelay);
   }
 }
 

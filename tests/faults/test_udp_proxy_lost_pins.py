@@ -1,0 +1,154 @@
+"""The pins and the pool of a balancer after a crash, a clear, a load or a removal."""
+
+import signal
+import time
+
+import pytest
+from harness import check_promise, known_bug, poll_until, wait_until
+from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
+from test_udp_proxy_agreement import run_memory_command, wait_for_servers
+from test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
+from test_udp_proxy_flows import (
+    SECOND_PORT,
+    check_second_proxy_agrees,
+    isolate_proxy,
+    start_isolatable_proxy,
+    start_servers,
+)
+
+THIRD_ADDRESS = ("127.0.0.1", SECOND_PORT + 1)
+
+
+def erase_pins(balancer, loss):
+    if loss == "clear":
+        run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
+        return
+    api = balancer.fleet.connect_api()
+    [record] = api.list_allocations()
+    balancer.fleet.kill(f"s{record.switch_id}")
+    balancer.fleet.start(f"s{record.switch_id}")
+    wait_until(
+        lambda: all(item.epoch > record.epoch and item.switch_id for item in api.list_allocations())
+    )
+
+
+def send_updates(servers, duration_s):
+    for _ in range(2 * duration_s):
+        for server in servers:
+            for peer in list(server.peers):
+                server.send_reply(b"update", peer)
+        time.sleep(0.5)
+
+
+def check_new_proxy_agrees(balancer, clients, expected, options=PROXY_OPTIONS):
+    balancer.start_proxy(*options, port=THIRD_ADDRESS[1])
+    names = query_servers(clients, THIRD_ADDRESS, timeout_s=10)
+    check_promise(names == expected, f"a new proxy chose {names} instead of {expected}")
+
+
+@pytest.mark.parametrize("first_to_resume", ["outdated", "current"])
+@pytest.mark.parametrize("loss", ["crash", "clear"])
+def test_lost_pin_follows_the_proxy_that_the_client_used_last(loss, first_to_resume):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    outdated_proxy = balancer.start_proxy(*PROXY_OPTIONS)
+    current_proxy = balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    clients = create_clients(60)
+    assert set(query_servers(clients, timeout_s=10)) == set("ABC")
+    outdated_proxy.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    balancer.change_server("remove", servers[0])
+    wait_for_servers("BC", SECOND_ADDRESS)
+    names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    assert set(names) == set("BC")
+    balancer.change_server("add", servers[0])
+    current_proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+
+    erase_pins(balancer, loss)
+    proxies = [outdated_proxy, current_proxy]
+    for proxy in proxies if first_to_resume == "outdated" else reversed(proxies):
+        proxy.send_signal(signal.SIGCONT)
+        # A proxy visits each flow every 2 s. Meanwhile A sends on the flows that have left it.
+        send_updates(servers[:1], 8)
+    check_new_proxy_agrees(balancer, clients, names)
+    check_second_proxy_agrees(clients, names)
+
+
+@pytest.mark.parametrize("loss", ["crash", "clear"])
+def test_idle_flows_are_pinned_after_a_loss_during_a_pause_of_their_proxy(loss):
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    proxy = balancer.start_proxy(*PROXY_OPTIONS)
+    clients = create_clients(60)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[2])
+    proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    erase_pins(balancer, loss)
+    proxy.send_signal(signal.SIGCONT)
+    # A proxy visits each flow every 2 s.
+    time.sleep(8)
+    check_new_proxy_agrees(balancer, clients, names)
+
+
+@known_bug("B388", is_deterministic=False)
+def test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause():
+    servers = start_servers()
+    balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 8]
+    proxy = balancer.start_proxy(*options)
+    clients = create_clients(30)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[1])
+    proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    erase_pins(balancer, "crash")
+    proxy.send_signal(signal.SIGCONT)
+    send_updates(servers, 10)
+    check_new_proxy_agrees(balancer, clients, names, options)
+
+
+def test_outdated_proxy_does_not_pin_flows_to_the_index_of_a_removed_server():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    proxy = balancer.start_proxy()
+    start_isolatable_proxy(balancer)
+    clients = create_clients(60)
+    assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == set("ABC")
+    isolate_proxy(balancer, keeps_switch=True)
+    # The second proxy renews the pins for these datagrams 6 to 8 s after the first ones.
+    query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    balancer.change_server("remove", servers[0])
+    wait_for_servers("BC")
+    names = query_servers(clients, timeout_s=10)
+    assert set(names) == set("BC")
+    balancer.change_server("add", UdpServer("D", 7004))
+    # Its own next renewal would repair the pins.
+    proxy.kill()
+    time.sleep(8)
+    check_new_proxy_agrees(balancer, clients, names, options=[])
+
+
+@pytest.mark.parametrize("is_serving", [False, True])
+@pytest.mark.parametrize("extra_change_count", [0, 5])
+def test_stored_pool_replaces_the_loaded_pool_of_another_balancer(extra_change_count, is_serving):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    for _ in range(1 + extra_change_count):
+        balancer.change_server("drain", servers[2])
+    run_memory_command(balancer, "snapshot", "-o", "other_pool")
+    run_memory_command(balancer, "delete")
+    balancer.change_server("create", *servers)
+    balancer.change_server("drain", servers[0])
+    if is_serving:
+        balancer.start_proxy()
+    run_memory_command(balancer, "load", "other_pool")
+    if not is_serving:
+        balancer.start_proxy()
+
+    has_pool = poll_until(
+        lambda: set(query_servers(create_clients(30))) == set("BC"), 20, interval_s=1
+    )
+    check_promise(has_pool, "new flows follow the loaded pool")
+    balancer.change_server("remove", servers[1])
+    wait_for_servers("C")
