@@ -124,6 +124,19 @@ TEST_P(CacheTakeoverTest, ReplacedOriginAnswersNothingUntilItServesAgain) {
   EXPECT_OK(cache_.Put(*channel_, "k", "v"));
 }
 
+TEST_P(CacheTakeoverTest, ReplacedOriginAnswersOnlyDelayedReadsOfItsOwnGeneration) {
+  for (const bool is_own_generation : {true, false}) {
+    ManualOrigin manual(GetParam(), *store_);
+    ASSERT_OK(manual.cache.SubmitRead(*write_channel_, "k", 0));
+    const Forward forward = manual.ReceiveForward(*write_channel_);
+    if (!is_own_generation) manual.origin = manual.Open(*store_);
+    manual.origin->Close(*manual.channel);
+    manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+    EXPECT_EQ(manual.origin->GetCounters().reads, 1);
+    EXPECT_EQ(manual.origin->GetCounters().failed_reads, is_own_generation ? 0 : 1);
+  }
+}
+
 TEST_P(CacheTakeoverTest, KeyIsNotCachedUntilTheEarlierOriginsWriteEnds) {
   StartBlockedWrite();
   ReplaceOrigin(*successor_, store_);
@@ -396,7 +409,10 @@ TEST_P(CacheTakeoverTest, StaysLinearizableWhileOriginsAreReplacedUnderNetworkFa
     CacheWorkload workload(switch_.allocation(), *store_, 20, /*options=*/{});
     for (int round = 0; round < 6; ++round) {
       ReplaceOrigin(*servers.emplace_back(CacheServer::Start(kAnyLoopbackPort).value()), store_);
+      const TimePoint serve_time = Clock::now();
       workload.WaitForProgress(1500);
+      // Only a read that spans the whole term of this origin may fail in the next takeover.
+      if (round < 5) workload.AllowFencedReads(serve_time);
     }
     EXPECT_GT(workload.hit_count(), 200);
   }

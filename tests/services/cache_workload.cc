@@ -86,7 +86,7 @@ void CacheWorkload::CheckCompletion(const Completion& completion) {
     return;
   }
   const bool is_fenced = completion.payload.starts_with("another origin has replaced");
-  if (completion.IsOk() && !(is_fenced && allows_fenced_reads_)) {
+  if (completion.IsOk() && !(is_fenced && operation.submit_time < fenced_read_end_time_.load())) {
     ASSERT_OK_AND_ASSIGN(const CacheRead read,
                          steps ? steps->GetResult() : Cache::ParseRead(completion));
     const std::optional<std::string> value(read.value);

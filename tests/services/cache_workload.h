@@ -41,8 +41,8 @@ class CacheWorkload : public Workload {
                 const CacheOptions& options = {.admission_probability = 0.5});
   ~CacheWorkload() override;
 
-  // A read may then end with the error of a replaced origin.
-  void AllowFencedReads() { allows_fenced_reads_ = true; }
+  // A read that was submitted before `end_time` may then end with the error of a replaced origin.
+  void AllowFencedReads(TimePoint end_time = TimePoint::max()) { fenced_read_end_time_ = end_time; }
 
   uint64_t hit_count() const { return hit_count_; }
   // Hits of values that take several rows.
@@ -57,6 +57,7 @@ class CacheWorkload : public Workload {
     std::optional<absl::Status> status{};
     // Absent for the single-capsule interface.
     std::optional<CacheReadOperation> steps{};
+    TimePoint submit_time = Clock::now();
   };
 
   void Submit(Channel& channel) override;
@@ -71,7 +72,7 @@ class CacheWorkload : public Workload {
   uint64_t next_tag_ = 0;
   // By tag. Writes stay, to be checked again for late duplicates.
   std::map<uint64_t, Operation> operations_;
-  std::atomic<bool> allows_fenced_reads_ = false;
+  std::atomic<TimePoint> fenced_read_end_time_ = TimePoint::min();
   std::atomic<uint64_t> hit_count_ = 0;
   std::atomic<uint64_t> wide_hit_count_ = 0;
 };
