@@ -37,8 +37,8 @@ class ReservationFleet : public RunningFleet {
     return CreateMember(switch_id, percent, racks);
   }
 
-  std::shared_ptr<Call> QueueCreate(uint32_t percent) {
-    proto::CellRequest request = MakeSizedCreate(percent);
+  std::shared_ptr<Call> QueueCreate(uint32_t percent, const proto::RackConstraints& racks = {}) {
+    proto::CellRequest request = MakeSizedCreate(percent, racks);
     request.mutable_create()->set_queue_timeout_ms(60'000);
     auto call = Submit(request);
     RunFor(milliseconds(200));
@@ -49,6 +49,12 @@ class ReservationFleet : public RunningFleet {
   void CrashSwitches(const std::vector<SwitchId>& switch_ids) {
     for (const SwitchId switch_id : switch_ids) KillSupervisedSwitch(switch_id);
     RunFor(seconds(3));
+  }
+
+  void RestartUntilFirstPlacement(SwitchId switch_id) {
+    RestartSwitch(switch_id);
+    const auto is_placed = [&](const auto& entry) { return entry.second.switch_id() == switch_id; };
+    ASSERT_TRUE(RunUntil([&] { return std::ranges::any_of(watched_allocations, is_placed); }));
   }
 
   int64_t CountLost() {
@@ -64,11 +70,7 @@ TEST(LostReservationTest, AChangeDoesNotWaitForThePlacementsOnAReturningSwitch) 
     fleet.CreateInRack(fleet.GetSwitch(1).spec.rack(), 1);
   fleet.CrashSwitches({1});
 
-  fleet.RestartSwitch(1);
-  ASSERT_TRUE(fleet.RunUntil([&] {
-    return std::ranges::any_of(fleet.watched_allocations,
-                               [](const auto& entry) { return entry.second.switch_id() == 1; });
-  }));
+  fleet.RestartUntilFirstPlacement(1);
   fleet.RunChange(MakeResize(bystander, {200}));
 
   EXPECT_GT(fleet.CountLost(), kAllocationCount / 2);
@@ -149,6 +151,38 @@ TEST(LostReservationTest, AMemberThatWaitsForItsGroupGetsFreedMemoryBeforeAQueue
   fleet.RunChange(MakeDelete(blocker));
 
   EXPECT_EQ(fleet.WaitUntilServing(second, 2).switch_id(), 3);
+}
+
+TEST(LostReservationTest, NoCreateTakesTheRackOfALostMemberOfItsAntiAffinityGroup) {
+  ReservationFleet fleet({.switches_per_cell = 3});
+  proto::RackConstraints racks;
+  racks.set_anti_affinity_group("group");
+  for (const SwitchId switch_id : {1, 2, 3}) fleet.CreateMember(switch_id, 1, racks);
+  fleet.CrashSwitches({1});
+  const auto call = fleet.QueueCreate(1, racks);
+
+  fleet.RestartSwitch(1);
+  fleet.RunFor(seconds(3));
+
+  EXPECT_EQ(fleet.CountLost(), 0);
+  EXPECT_FALSE(call->response.has_value());
+}
+
+TEST(LostReservationTest, NoCreateTakesALostAffinityGroupAwayFromItsReturningSwitch) {
+  ReservationFleet fleet({.switches_per_cell = 2});
+  // Their placements delay that of the member by some ticks.
+  for (size_t index = 0; index < 5 * kMaxPlacementsPerTick; ++index)
+    fleet.CreateInRack(fleet.GetSwitch(1).spec.rack(), 1);
+  const proto::Allocation member = fleet.CreateMember(1, 70);
+  fleet.CreateConfinedToRack(2, 75);
+  fleet.CrashSwitches({1});
+  fleet.RestartUntilFirstPlacement(1);
+  ASSERT_EQ(fleet.watched_allocations.at(member.id()).switch_id(), 0);
+
+  for (int index = 0; index < 2; ++index) fleet.Submit(MakeSizedCreate(10, MakeAffinity()));
+  fleet.RunFor(seconds(3));
+
+  EXPECT_EQ(fleet.CountLost(), 0);
 }
 
 // The second member stays lost, because the first no longer fits its former rack.

@@ -144,14 +144,6 @@ bool MoveAffinityGroup(CellState& state, const Record& record) {
          MoveToOneRack(state, record, std::nullopt);
 }
 
-std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory,
-                                         const Record& record) {
-  const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());
-  if (host == nullptr || !host->accepts_placements || !memory.HasLostBlocks(record.id()))
-    return std::nullopt;
-  return host->rack;
-}
-
 void MoveGroupsToReservedRacks(CellState& state) {
   std::set<std::pair<uint32_t, std::string>> checked_groups;
   size_t attempt_count = 0;

@@ -10,10 +10,6 @@ namespace capsule::allocator {
 // false if no rack will do, and true, with nothing started, while a member is busy.
 bool MoveAffinityGroup(CellState& state, const Record& record);
 
-// The rack of the former switch of the lost `record`, if that accepts placements and has blocks
-// reserved for it.
-std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory, const Record& record);
-
 // Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
 // FindReservedRack of another.
 void MoveGroupsToReservedRacks(CellState& state);

@@ -19,33 +19,40 @@ bool IsChangingRack(const Record& record) {
          record.move().destination().rack() != record.primary().rack();
 }
 
-absl::Status ApplyAffinity(const AllocationIndex& index, const Record& record,
+absl::Status ApplyAffinity(const CellState& state, const Record& record,
                            placement::RackFilter& filter) {
+  const AllocationIndex& index = state.allocations();
   const std::string& group = record.spec().racks().affinity_group();
+  std::optional<uint32_t> rack;
   for (const AllocationId id : index.GetGroup(record.tenant().id(), GroupKind::kAffinity, group)) {
     const RecordPointer member = index.Find(id);
+    // A create must not choose another rack for a lost group that is about to return.
+    if (record.id() == 0 && !rack) rack = FindReservedRack(state.memory(), *member);
     if (id == record.id() || !member->has_primary()) continue;
-    const uint32_t rack = member->primary().rack();
     if (IsChangingRack(*member)) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "affinity group '{}' is moving to another rack; retry", group);
     }
-    if (!filter.Accepts(rack)) {
-      return MakeError(
-          absl::StatusCode::kResourceExhausted,
-          "affinity group '{}' is in rack {}, which the other rack constraints exclude", group,
-          rack);
-    }
     // Every member with a switch is in this rack.
-    filter.allowed = {rack};
+    rack = member->primary().rack();
     break;
   }
+  if (!rack) return absl::OkStatus();
+  if (!filter.Accepts(*rack)) {
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "affinity group '{}' is in rack {}, which the other rack constraints exclude",
+                     group, *rack);
+  }
+  filter.allowed = {*rack};
   return absl::OkStatus();
 }
 
-void ApplyAntiAffinity(const AllocationIndex& index, const Record& record,
+void ApplyAntiAffinity(const CellState& state, const Record& record,
                        placement::RackFilter& filter) {
+  const AllocationIndex& index = state.allocations();
   const std::string& group = record.spec().racks().anti_affinity_group();
+  const std::optional<uint32_t> own_rack =
+      record.has_primary() ? record.primary().rack() : FindReservedRack(state.memory(), record);
   for (const AllocationId id :
        index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group)) {
     if (id == record.id()) continue;
@@ -54,6 +61,8 @@ void ApplyAntiAffinity(const AllocationIndex& index, const Record& record,
     if (member->move().has_destination()) {
       filter.excluded.push_back(member->move().destination().rack());
     }
+    const std::optional<uint32_t> reserved_rack = FindReservedRack(state.memory(), *member);
+    if (reserved_rack && reserved_rack != own_rack) filter.excluded.push_back(*reserved_rack);
   }
 }
 
@@ -97,15 +106,23 @@ placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record
   demand.packets_per_s = state.GetPacketRate(record);
   const auto& allowed_racks = record.spec().racks().allowed_racks();
   demand.racks.allowed.assign(allowed_racks.begin(), allowed_racks.end());
-  ApplyAntiAffinity(state.allocations(), record, demand.racks);
+  ApplyAntiAffinity(state, record, demand.racks);
   return demand;
 }
 
 absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
                                              const Tables& tables) {
   placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
-  CAPSULE_RETURN_IF_ERROR(ApplyAffinity(state.allocations(), record, demand.racks));
+  CAPSULE_RETURN_IF_ERROR(ApplyAffinity(state, record, demand.racks));
   return demand;
+}
+
+std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory,
+                                         const Record& record) {
+  const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());
+  if (host == nullptr || !host->accepts_placements || !memory.HasLostBlocks(record.id()))
+    return std::nullopt;
+  return host->rack;
 }
 
 std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const Record& record) {

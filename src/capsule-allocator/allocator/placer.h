@@ -20,6 +20,10 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
                                             const Tables& tables);
 
+// The rack of the former switch of the lost `record`, if that accepts placements and has blocks
+// reserved for it.
+std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory, const Record& record);
+
 // Another member of the anti-affinity group of `record`, which excludes two racks while it moves.
 std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const Record& record);
 
