@@ -109,6 +109,45 @@ TEST_P(ExpiryTest, MemoryCommandsAreActivity) {
   ExpectExpiryOnlyAfterIdling(fleet, 2);
 }
 
+void SetMostSwitchesPaused(RunningFleet& fleet, bool is_paused) {
+  for (const SwitchId id : {3, 4, 5}) fleet.GetSwitch(id).is_paused = is_paused;
+}
+
+TEST_P(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
+  RunningFleet fleet({.switches_per_cell = 5});
+  fleet.node_message_filter = FilterMessage;
+  const proto::Allocation allocation = CreateWithTtl(fleet, 3);
+  ASSERT_EQ(allocation.switch_id(), 1);
+  SetMostSwitchesPaused(fleet, true);
+  fleet.RunFor(seconds(1));
+  proto::CellRequest growth = MakeResize(allocation, {200});
+  growth.mutable_resize()->set_queue_timeout_ms(60'000);
+  const auto call = fleet.Submit(growth);
+  fleet.RunFor(seconds(15));
+  ASSERT_FALSE(call->response.has_value());
+
+  SetMostSwitchesPaused(fleet, false);
+
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+  ExpectExpiryOnlyAfterIdling(fleet, 3);
+}
+
+TEST(MemoryChangeTest, OnlyItsRecordIsAnsweredWithoutTheQuorumOfTheCell) {
+  RunningFleet fleet({.switches_per_cell = 5});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  SetMostSwitchesPaused(fleet, true);
+  fleet.RunFor(seconds(8));
+
+  proto::CellRequest request = MakeUpdate(allocation);
+  request.mutable_update()->set_records_memory_change(true);
+  EXPECT_EQ(fleet.RunChange(request).allocation().spec().memory_change_count(), 1);
+
+  request = MakeUpdate(allocation);
+  request.mutable_update()->set_records_memory_change(true);
+  request.mutable_update()->set_metadata("metadata");
+  EXPECT_EQ(GetStatus(fleet.Run(request)).code(), StatusCode::kFailedPrecondition);
+}
+
 TEST_P(ExpiryTest, GetsOfAnUpgradedReplicaAreNoActivityBesideAnOldReplica) {
   RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
   fleet.node_message_filter = FilterMessage;

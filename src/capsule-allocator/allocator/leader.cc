@@ -54,6 +54,8 @@ void Leader::Tick() {
   scheduler_.Tick();
   if (!IsActive()) return;
   RefuseWaitingChanges();
+  // The changes that CheckQuorum holds back wait in their replicas, unknown to the Scheduler.
+  if (LacksQuorum()) maintenance_.RestartIdleTimes();
   administration_.Tick();
   relocator_.Tick();
   maintenance_.Tick();

@@ -41,6 +41,7 @@ void Maintenance::RestartIdleEstimate(AllocationId id) {
 }
 
 bool Maintenance::IsIdleFor(AllocationId id, Duration duration) {
+  if (context_.now - idle_start_time_ < duration) return false;
   const Traffic& traffic = state_.GetAllocationTraffic(id);
   if (traffic.IsIdleFor(context_.now, duration)) return true;
   const IdleEstimator* estimator = state_.FindIdleEstimator(id);

@@ -20,6 +20,8 @@ class Maintenance {
 
   // Restarts the idle time of an allocation, unless its switch measures that.
   void RenewTtl(AllocationId id);
+  // Restarts the idle time of every allocation that has a switch.
+  void RestartIdleTimes() { idle_start_time_ = context_.now; }
   // `request` has a get body, which may show that its allocation is in use.
   void HandleGet(const proto::CellRequest& request);
 
@@ -41,6 +43,7 @@ class Maintenance {
   CellState& state_;
   const Scheduler& scheduler_;
   absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
+  TimePoint idle_start_time_;
   TimePoint next_lost_expiry_time_;
 };
 
