@@ -10,11 +10,16 @@ filled the old value. The write was acknowledged, and reads kept returning the o
 **Fix.** An origin that is not on record invalidates again after each store write, before it replies. A successor to which such an origin,
 or one of release 0.2.0, hands over now makes the record.
 
-**Still open.** After a clear, the successor does not wait for that origin's lease and keeps no digests. No node has a trace of the origin.
-Refusing a handle without a `Client` would end programs that work with 0.2.0, and waiting in every first `Serve` would cost each new cache
-5.6 s. A flag in the allocation's record that a clear sets would close the gap, and has not been tried.
+**Second fix.** After a clear, the successor still did not wait for that origin's lease and kept no digests. The first clear or load of an
+allocation with one endpoint now raises `memory_change_count` before it runs, and an origin is the first only while that is 0.
 
-**Test.** `test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear` in `tests/faults/test_cache_fencing.py` fails without the
-fix. The case `closed_client_and_clear` there is the expected failure.
+**Rejected.** Refusing every handle without a `Client` would end programs that work with 0.2.0. Waiting in every first `Serve` would cost
+each new cache 5.6 s. Counting without an endpoint would delay other services' clears for an origin that gets no request.
 
-**Cost.** Each write of such an origin takes a second round trip, and does not refill its row.
+**Still open.** A successor without a `Client` cannot see a count that is newer than its handle. An allocator of 0.2.0 does not count.
+
+**Test.** In `tests/faults/test_cache_fencing.py`, `test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear` fails without the
+first fix, and `test_successor_after_a_clear_waits_for_an_origin_without_a_client` without the second. Its case `before_clear` is the expected failure.
+
+**Cost.** Each write of such an origin takes a second round trip, and does not refill its row. The first clear or load takes an update.
+A cache that is cleared before its first `Serve` is treated as after a crash of its switch.

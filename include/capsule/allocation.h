@@ -66,7 +66,8 @@ struct AllocationSpec {
   std::string metadata{};
   // Rises by 1 with each update that sets `metadata` or changes `endpoints`.
   uint64_t metadata_version = 0;
-  // With several endpoints, rises before each clear or load and again before its answer.
+  // With several endpoints, rises before each clear or load and again before its answer. With one,
+  // it rises only before the first.
   uint64_t memory_change_count = 0;
 };
 

@@ -20,6 +20,7 @@ from harness import (
 )
 from harness.network import Host, create_lan
 from harness.processes import run_shell
+from test_cache_lease import LEASE_DURATION_S
 
 import capsule
 
@@ -120,13 +121,7 @@ def test_origin_that_gets_a_floating_address_back_is_fenced(crashes_first, servi
 
 @pytest.mark.parametrize(
     "history",
-    [
-        "first_origin",
-        "switch_crash",
-        "clear",
-        "closed_client",
-        pytest.param("closed_client_and_clear", marks=known_bug("B358", is_deterministic=False)),
-    ],
+    ["first_origin", "switch_crash", "clear", "closed_client", "closed_client_and_clear"],
 )
 def test_replaced_origin_does_not_resume_after_a_clear(history):
     fleet = start_fleet(3, allocator_count=1)
@@ -156,6 +151,34 @@ def test_replaced_origin_does_not_resume_after_a_clear(history):
     client.set_endpoints(allocation, [FIRST_ADDRESS])
 
     check_origin_is_fenced(cache)
+
+
+@pytest.mark.parametrize(
+    "successor_handle",
+    ["with_client", "without_client", pytest.param("before_clear", marks=known_bug("B358"))],
+)
+def test_successor_after_a_clear_waits_for_an_origin_without_a_client(successor_handle):
+    fleet = start_fleet(2, allocator_count=1)
+    client, successor_client = fleet.connect_client(), fleet.connect_client()
+    allocation = create_cache(client)
+    start_origin(fleet, allocation, FIRST_ADDRESS, "--close-client").send_signal(signal.SIGSTOP)
+    client.set_endpoints(allocation, [SECOND_ADDRESS])
+    if successor_handle != "before_clear":
+        client.clear_memory(allocation)
+    handle = successor_client.open_allocation(allocation.id)
+    if successor_handle != "with_client":
+        successor_client.close()
+    client.clear_memory(allocation)
+    assert fleet.connect_api().get_allocation(allocation.id).spec.memory_change_count <= 1
+
+    start_time = time.monotonic()
+    _, error = try_call(capsule.CacheServer(SECOND_ADDRESS).serve, handle)
+    duration_s = time.monotonic() - start_time
+
+    if successor_handle == "with_client":
+        assert error is None
+    is_refused = "without an open Client" in str(error)
+    check_promise(is_refused or duration_s > LEASE_DURATION_S, f"Serve took {duration_s:.1f} s")
 
 
 def test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear():

@@ -35,6 +35,14 @@ bool IsDeleted(const proto::CellResponse& authorization) {
   return authorization.allocation().state() == proto::ALLOCATION_STATE_DELETED;
 }
 
+// See AllocationSpec.memory_change_count.
+bool CountsEachMemoryChange(const proto::AllocationSpec& spec) { return spec.endpoints_size() > 1; }
+
+bool CountsNextMemoryChange(const proto::AllocationSpec& spec) {
+  return CountsEachMemoryChange(spec) ||
+         (spec.endpoints_size() == 1 && spec.memory_change_count() == 0);
+}
+
 // Makes a request with `stored_snapshot` count as a snapshot, whose answer can be large.
 absl::Status PrepareStoredSnapshotRequest(proto::AccessMemoryRequest& request) {
   if (!request.stored_snapshot()) return absl::OkStatus();
@@ -75,7 +83,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
         absl::UnavailableError("the allocation has no switch yet");
     const bool must_record_change = lookup.has_memory_change() && response.has_peer() &&
                                     !IsDeleted(response) &&
-                                    response.allocation().spec().endpoints_size() > 1;
+                                    CountsNextMemoryChange(response.allocation().spec());
     // Also before the command, which may run although this replica never gets its result.
     if (must_record_change && !has_recorded_change) {
       const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
@@ -107,7 +115,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       may_have_run = true;
       result = absl::UnavailableError(GetMessage(result.status()));
     }
-    if (must_record_change && result.ok()) {
+    if (must_record_change && result.ok() && CountsEachMemoryChange(response.allocation().spec())) {
       may_have_run = true;
       const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
       if (!failure.ok()) result = failure;

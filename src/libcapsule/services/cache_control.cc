@@ -60,7 +60,7 @@ bool IsInterfaceIp(uint32_t ip) {
 Word ComputeHostTag() {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  struct stat status{};
+  struct stat status {};
   const bool is_known = !boot_id.empty() && stat("/proc/thread-self/ns/net", &status) == 0;
   return 1 + (is_known ? ComputeDigest(boot_id, status.st_ino)[0] : std::random_device()()) %
                  UINT16_MAX;
@@ -135,9 +135,11 @@ class TakeoverRun {
       // A clear empties the table too, so the first origin leaves a record for its successors.
       CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
                                RecordTakeoverAtAllocator(allocation_, result_.own_versions));
-      const uint64_t version = allocation_.GetInfo().spec.metadata_version;
-      is_first_origin_ =
-          result_.own_versions->CountForeignVersions(0, version) < kTakeoverUpdateCount;
+      // An origin without a Client, or of release 0.2.0, leaves none, but the clear is counted.
+      const AllocationSpec spec = allocation_.GetInfo().spec;
+      is_first_origin_ = spec.memory_change_count == 0 &&
+                         result_.own_versions->CountForeignVersions(0, spec.metadata_version) <
+                             kTakeoverUpdateCount;
     }
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
