@@ -91,7 +91,7 @@ def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip):
     check_read_without_the_switch(open_cache_with_value(allocation))
 
 
-@pytest.mark.parametrize("delay_s", [0, pytest.param(7, marks=known_bug("B374"))])
+@pytest.mark.parametrize("delay_s", [0, 7])
 def test_first_forward_is_delivered_long_after_a_move(delay_s):
     client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
     call = run_in_background(try_call, capsule.Channel(timeout=15).call, allocation, FORWARD)

@@ -137,6 +137,8 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   const wire::RequestHeader& header = *request.header;
   AllocationEntry* entry = allocations_.Find(request.target->allocation_id);
   if (entry == nullptr) [[unlikely]] {
+    // An endpoint can read a forward long after the allocation has moved away.
+    if (AnswerClockQuery(request, nullptr, client)) return nullptr;
     ++counters_.rejected;
     AnswerUnauthenticated(request, ReplyStatus::kUnknownAllocation, client);
     return nullptr;

@@ -220,6 +220,9 @@ class Pipeline {
   bool RepeatOutput(const wire::RequestView& request, const AllocationEntry* entry, Address client);
   void HandleEndpointRequest(const wire::RequestView& request, AllocationEntry& entry,
                              Address endpoint);
+  // `entry` is null if the switch no longer has the allocation. Returns false unless `request` is a
+  // clock query for a stream that this switch has issued.
+  bool AnswerClockQuery(const wire::RequestView& request, AllocationEntry* entry, Address endpoint);
   void RefuseVersion1(const wire::Datagram& datagram);
   // Takes a token for an answer that the tenant's packet rate does not count.
   bool TryAcquireOverhead(AllocationEntry* entry);

@@ -150,14 +150,26 @@ bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEn
   return false;
 }
 
+bool Pipeline::AnswerClockQuery(const wire::RequestView& request, AllocationEntry* entry,
+                                Address endpoint) {
+  if (request.header->type != wire::RecordType::kClockQuery || request.arguments.size() != 1 ||
+      !senders_.HasIssuedStream(request.arguments[0])) {
+    return false;
+  }
+  if (TryAcquireOverhead(entry)) {
+    SendReply(MakeReplyHeader(*request.header, ReplyStatus::kOk),
+              std::array{request.arguments[0], GetClockNs()}, entry, endpoint);
+  }
+  return true;
+}
+
 void Pipeline::HandleEndpointRequest(const wire::RequestView& request, AllocationEntry& entry,
                                      Address endpoint) {
   const std::span<const Word> arguments = request.arguments;
-  wire::ReplyHeader reply = MakeReplyHeader(*request.header, ReplyStatus::kOk);
   if (request.header->type == wire::RecordType::kClockQuery) {
     if (arguments.size() != 1) return Count(&entry, &CapsuleCounts::malformed);
-    if (!senders_.HasIssuedStream(arguments[0]) || !TryAcquireOverhead(&entry)) return;
-    return SendReply(reply, std::array{arguments[0], GetClockNs()}, &entry, endpoint);
+    AnswerClockQuery(request, &entry, endpoint);
+    return;
   }
   if (arguments.size() < wire::kRelayPrefixWords ||
       arguments.size() > wire::kRelayPrefixWords + kMaxResultWords ||
@@ -167,6 +179,7 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   const Address client = wire::UnpackAddress(arguments[0]);
   if (!entry.bounds.IsAllowedAddress(client)) return Count(&entry, &CapsuleCounts::rejected);
   if (!MayForward(entry.bounds, now_) || !TryAcquireOverhead(&entry)) return;
+  wire::ReplyHeader reply = MakeReplyHeader(*request.header, ReplyStatus::kOk);
   reply.flags = (request.header->flags & ~wire::kTraceFlag) | wire::kEndpointFlag;
   reply.epoch = request.target->epoch;
   reply.version = arguments[1];
