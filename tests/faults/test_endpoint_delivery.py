@@ -103,9 +103,7 @@ def test_first_forward_is_delivered_long_after_a_move(delay_s):
     check_promise(error is None, f"the capsule failed with {error!r}")
 
 
-@pytest.mark.parametrize(
-    "rotation_count", [1, pytest.param(40, marks=known_bug("B375", is_deterministic=False))]
-)
+@pytest.mark.parametrize("rotation_count", [1, 40, 256])
 def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count):
     client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
     print(file=endpoint.stdin, flush=True)

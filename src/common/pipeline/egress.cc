@@ -114,7 +114,8 @@ bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsu
 }
 
 Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeader& request,
-                           const Origin& origin, const PublishedBounds& bounds, Word client) {
+                           const Origin& origin, const PublishedBounds& bounds, Word client,
+                           uint64_t replaced_secret) {
   const std::span<const Word> arguments = wire::GetArguments(request);
   const auto [forward, words] = outbox_->AddRecord<wire::ForwardHeader>(
       stored.endpoint, arguments.size() + stored.header.result_count, wire::GetPayload(request),
@@ -131,8 +132,9 @@ Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeade
   forward.client_ip = wire::UnpackAddress(client).ip;
   forward.secrets = {bounds.forward_secret, bounds.forward_secret};
   if (bounds.has_replaced_tokens) [[unlikely]] {
-    forward.secrets[1] =
-        bounds.ChooseReplacedSecret(now_, (request.flags & wire::kResentFlag) != 0);
+    forward.secrets[1] = replaced_secret != 0 ? replaced_secret
+                                              : bounds.ChooseReplacedSecret(
+                                                    now_, (request.flags & wire::kResentFlag) != 0);
   }
   forward.stream_id = origin.stream_id;
   forward.number = stored.number;

@@ -262,12 +262,14 @@ class Pipeline {
   void EmitReply(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
                  ReplyStatus status, std::span<const TraceStep> trace);
   // Returns where the caller writes the results.
+  // A `replaced_secret` of 0 stands for the result of ChooseReplacedSecret.
   Word* AddForward(const StoredForward& stored, const wire::RequestHeader& request,
-                   const Origin& origin, const PublishedBounds& bounds, Word client);
+                   const Origin& origin, const PublishedBounds& bounds, Word client,
+                   uint64_t replaced_secret = 0);
   uint64_t GetClockNs() const { return std::chrono::nanoseconds(now_.time_since_epoch()).count(); }
   void EmitRepliesOfAnyStatus(const InFlightGroup& group, LaneMask endpoint_fault_lanes);
   // Adds one to `counter`, for the switch and for the allocation.
-  void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
+  void Count(AllocationEntry* entry, uint64_t CapsuleCounts::*counter) {
     ++(counters_.*counter);
     ++(entry->counters.*counter);
   }

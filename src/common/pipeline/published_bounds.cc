@@ -51,4 +51,23 @@ uint64_t PublishedBounds::ChooseReplacedSecret(TimePoint now, bool is_resent) co
   return forward_secret;
 }
 
+void PublishedBounds::RecordEndpointSecret(uint64_t secret) {
+  const std::vector<ReplacedToken>& tokens = access->replaced_tokens;
+  // Every forward has the secret of a single replaced token.
+  if (tokens.size() <= 1) return;
+  const size_t index =
+      std::ranges::find(tokens, secret, &ReplacedToken::forward_secret) - tokens.begin();
+  if (index < std::min(tokens.size(), is_endpoint_token.size())) is_endpoint_token.set(index);
+}
+
+uint64_t PublishedBounds::ChooseEndpointSecret(TimePoint now) const {
+  if (!has_replaced_tokens || is_endpoint_token.none()) return 0;
+  size_t skipped_count =
+      now.time_since_epoch() / std::chrono::microseconds(1) % is_endpoint_token.count();
+  size_t index = 0;
+  while (!is_endpoint_token[index] || skipped_count-- > 0) ++index;
+  const ReplacedToken& replaced = access->replaced_tokens[index];
+  return now < replaced.expiry ? replaced.forward_secret : 0;
+}
+
 }  // namespace capsule::pipeline

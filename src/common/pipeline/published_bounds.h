@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <span>
 
@@ -44,6 +45,10 @@ struct PublishedBounds : Bounds {
   // A forward has room for the secret of one replaced token. That is the newest, but the forwards
   // of retransmissions vary it, and so reach an endpoint that has missed several rotations.
   uint64_t ChooseReplacedSecret(TimePoint now, bool is_resent) const;
+  // An endpoint has authenticated itself with `secret`.
+  void RecordEndpointSecret(uint64_t secret);
+  // One of the recorded secrets of replaced tokens, which varies with `now`, or 0.
+  uint64_t ChooseEndpointSecret(TimePoint now) const;
 
   wire::Token token = {};
   // Contains no address if there are no allowed networks.
@@ -58,6 +63,8 @@ struct PublishedBounds : Bounds {
   std::array<ArrayBounds, kMaxArrays> arrays = {};
   // Address{} is an unused index.
   std::array<Address, kMaxEndpoints> endpoints = {};
+  // By index in Access::replaced_tokens, which the allocator limits to this many.
+  std::bitset<256> is_endpoint_token;
 };
 
 }  // namespace capsule::pipeline

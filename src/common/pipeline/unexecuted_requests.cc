@@ -8,7 +8,7 @@ namespace capsule::pipeline {
 namespace {
 
 // Returns the counter for a request that was not executed.
-uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
+uint64_t CapsuleCounts::*GetCounter(ReplyStatus status) {
   switch (status) {
     case ReplyStatus::kBusy:
     case ReplyStatus::kMoved:
@@ -143,8 +143,12 @@ bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEn
         std::ranges::count(entry->bounds.endpoints, wire::UnpackAddress(forward.endpoint)) > 0 &&
         request.arguments.size() <= kMaxArgumentWords &&
         request.payload.size() <= kMaxPayloadBytes) {
-      CopyWords(results, AddForward(forward, *request.header, origin_, entry->bounds,
-                                    wire::PackAddress(client)));
+      const auto add_copy = [&](uint64_t replaced_secret) {
+        CopyWords(results, AddForward(forward, *request.header, origin_, entry->bounds,
+                                      wire::PackAddress(client), replaced_secret));
+      };
+      add_copy(0);
+      if (const uint64_t secret = entry->bounds.ChooseEndpointSecret(now_)) add_copy(secret);
     }
   }
   return false;

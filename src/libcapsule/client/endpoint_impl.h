@@ -55,6 +55,7 @@ class Endpoint::Impl {
   struct AcceptedAllocation {
     Allocation allocation;
     Admission admission;
+    TimePoint next_token_report_time{};
   };
 
   // The forwards of one stream that wait for its switch's clock.
@@ -75,7 +76,10 @@ class Endpoint::Impl {
   // Sets last_admission_. Returns false unless the allocation is accepted.
   bool LoadAdmission(AllocationId id);
   void RecordNextSecret(const wire::ForwardHeader& header);
-  bool IsAuthentic(const wire::ForwardHeader& header);
+  // Tells the switch of last_admission_ which token this endpoint has, with a clock query that gets
+  // no answer.
+  void ReportToken(TimePoint now);
+  bool IsAuthentic(const wire::ForwardHeader& header, TimePoint now);
   // Returns false if the forward must wait for the switch's clock.
   bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);
   void SetReplyTarget(const wire::ForwardHeader& header, Address source,

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
 // A query that was delayed on its way proves less than a prompt one, so a forward gets several.
 constexpr uint32_t kMaxClockAnswerCount = 4;
+// A switch forgets a report with each change of the allocation.
+constexpr std::chrono::milliseconds kTokenReportInterval{5};
+constexpr Word kNoStreamId = 0;
 
 std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
   const size_t byte_count = wire::GetRecordBytes<wire::ForwardHeader>(
@@ -87,7 +90,20 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   allocations_.at(header.allocation_id).admission.next_secret = header.secrets[0];
 }
 
-inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header) {
+[[gnu::noinline]] void Endpoint::Impl::ReportToken(TimePoint now) {
+  const AllocationId id = last_admission_.allocation_id;
+  if (!LoadAdmission(id)) return;
+  TimePoint& report_time = allocations_.at(id).next_token_report_time;
+  // The source of the forward is unauthenticated, so it must not get the secret.
+  const Address switch_address = last_admission_.route->Load().GetSwitchAddress();
+  if (now < report_time || switch_address.port == 0) return;
+  report_time = now + kTokenReportInterval;
+  outbox_.AddControlRequest(switch_address, {.type = wire::RecordType::kClockQuery},
+                            FindTarget(id).value_or(wire::Target()), std::array{kNoStreamId});
+  has_urgent_output_ = true;
+}
+
+inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header, TimePoint now) {
   const Admission& admission = last_admission_;
   const bool is_loaded = admission.change_count == change_count_ &&
                          admission.allocation_id == header.allocation_id &&
@@ -96,7 +112,12 @@ inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header) {
   // A client may have a token that this endpoint has yet to receive.
   if (header.IsBypass())
     return header.HasSecret(admission.secret) || header.HasSecret(admission.next_secret);
-  if (!header.HasSecret(admission.secret) || header.epoch < admission.latest_epoch) return false;
+  if (header.epoch < admission.latest_epoch) return false;
+  if (!header.HasSecret(admission.secret)) [[unlikely]] {
+    // The secrets differ only during a grace period.
+    if (header.secrets[0] != header.secrets[1]) ReportToken(now);
+    return false;
+  }
   if (header.secrets[0] != admission.secret && header.secrets[0] != admission.next_secret)
       [[unlikely]] {
     RecordNextSecret(header);
@@ -124,7 +145,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
                                    TimePoint now) {
   using Verdict = client::ForwardFilter::Verdict;
   const wire::ForwardHeader& header = *forward.header;
-  if (!IsAuthentic(header)) [[unlikely]] {
+  if (!IsAuthentic(header, now)) [[unlikely]] {
     ++counters_.rejected;
     return true;
   }
