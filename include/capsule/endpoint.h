@@ -31,6 +31,7 @@ struct ReplyTarget {
   uint64_t receive_number = 0;
   uint32_t answer_index = 0;
   uint32_t answer_generation = 0;
+  // For a bypass: the source IP of the reply, or 0 for the default.
   uint32_t switch_ip = 0;
   uint16_t switch_port = 0;
   uint8_t flags = 0;

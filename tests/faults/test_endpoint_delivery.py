@@ -83,8 +83,10 @@ def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward):
     check_read_without_the_switch(cache)
 
 
-@pytest.mark.parametrize("ip", ["127.0.0.1", pytest.param("127.0.0.2", marks=known_bug("B373"))])
-def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip):
+@pytest.mark.parametrize("ip", ["127.0.0.1", "127.0.0.2"])
+@pytest.mark.parametrize("transport", ["udp", "auto"])
+def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip, transport, monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", transport)
     _, allocation, _ = start_endpoint(ORIGIN_SOURCE, f"{ip}:9000")
     # As a stateful firewall in front of the client would.
     add_filter_rules(f"ip saddr != {ip} udp sport 9000 udp dport != 7410 drop")

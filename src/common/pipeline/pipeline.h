@@ -269,7 +269,7 @@ class Pipeline {
   uint64_t GetClockNs() const { return std::chrono::nanoseconds(now_.time_since_epoch()).count(); }
   void EmitRepliesOfAnyStatus(const InFlightGroup& group, LaneMask endpoint_fault_lanes);
   // Adds one to `counter`, for the switch and for the allocation.
-  void Count(AllocationEntry* entry, uint64_t CapsuleCounts::*counter) {
+  void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
     ++(counters_.*counter);
     ++(entry->counters.*counter);
   }

@@ -91,6 +91,8 @@ class Socket final : public wire::DatagramSink {
     for (const Link* link : links_.polled_links()) link->reader.PrefetchHeader();
   }
 
+  // Sends through it use neither rings nor the agent.
+  wire::UdpSocket& udp_socket() const { return *udp_socket_; }
   Address local_address() const { return udp_socket_->local_address(); }
   // How many of the latest datagrams to `peer` still wait in its ring. Absent without a ring.
   std::optional<uint32_t> CountQueuedDatagrams(Address peer) const {

@@ -53,6 +53,15 @@ void ReceiveBuffer::Prefault(size_t byte_count) {
   for (const Message& message : messages_) std::memset(message.data.iov_base, 0, byte_count);
 }
 
+uint32_t ReceiveBuffer::FindLocalIp(const Datagram& datagram) {
+  const size_t index = (reinterpret_cast<uintptr_t>(datagram.bytes.data()) -
+                        reinterpret_cast<uintptr_t>(&storage_[kCopyBytes])) /
+                       kMessageStrideBytes;
+  if (index >= message_count_) return 0;
+  const auto info = FindControlValue<in_pktinfo>(headers_[index].msg_hdr, SOL_IP, IP_PKTINFO);
+  return info ? ntohl(info->ipi_spec_dst.s_addr) : 0;
+}
+
 void ReceiveBuffer::ResetHeaders() {
   for (mmsghdr& header : std::span(headers_).first(message_count_)) {
     header.msg_hdr.msg_namelen = sizeof(Message::source);

@@ -1,6 +1,7 @@
 // Storage for the datagrams of one receive, from the kernel and from rings.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -65,6 +66,9 @@ class ReceiveBuffer {
   }
 
   std::span<const Datagram> datagrams() const { return datagrams_; }
+  // The IP of this host that one of datagrams() was sent to. 0 unless the kernel delivered it to a
+  // socket with EnableLocalIps.
+  uint32_t FindLocalIp(const Datagram& datagram);
   // True if the last receive reached a limit, so more may be queued.
   bool IsFull() const { return message_count_ == message_limit_ || !CanAddCopy(); }
   // These count what the kernel delivered.
@@ -80,7 +84,8 @@ class ReceiveBuffer {
   struct Message {
     iovec data;
     sockaddr_in source;
-    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+                                       CMSG_SPACE(sizeof(in_pktinfo))];
   };
 
   // Restores the lengths that the last receive overwrote.

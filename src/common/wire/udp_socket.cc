@@ -40,6 +40,19 @@ std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryStatistics(int descriptor) {
   return statistics;
 }
 
+// `storage` has CMSG_SPACE(sizeof(value)) bytes.
+void SetControlValue(msghdr& header, std::span<std::byte> storage, int level, int type,
+                     const auto& value) {
+  std::ranges::fill(storage, std::byte{});
+  header.msg_control = storage.data();
+  header.msg_controllen = storage.size();
+  cmsghdr* control = CMSG_FIRSTHDR(&header);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+}
+
 // The kernel's view of one SendBuffer.
 struct OutgoingMessage {
   const SendBuffer* buffer;
@@ -53,15 +66,7 @@ struct OutgoingMessage {
     destination = source.destination().ToSockaddr();
     msghdr header{&destination, sizeof(destination), &data, 1, nullptr, 0, 0};
     if (source.datagram_count() > 1) {
-      std::memset(control, 0, sizeof(control));
-      header.msg_control = control;
-      header.msg_controllen = sizeof(control);
-      cmsghdr* segmentation = CMSG_FIRSTHDR(&header);
-      segmentation->cmsg_len = CMSG_LEN(sizeof(uint16_t));
-      segmentation->cmsg_level = SOL_UDP;
-      segmentation->cmsg_type = UDP_SEGMENT;
-      const uint16_t segment_bytes = kMaxDatagramBytes;
-      std::memcpy(CMSG_DATA(segmentation), &segment_bytes, sizeof(segment_bytes));
+      SetControlValue(header, control, SOL_UDP, UDP_SEGMENT, uint16_t{kMaxDatagramBytes});
     }
     return header;
   }
@@ -153,11 +158,16 @@ void UdpSocket::Send(std::span<const SendBuffer> buffers) {
   }
 }
 
-void UdpSocket::SendDatagram(const Datagram& datagram) {
-  const sockaddr_in destination = datagram.peer.ToSockaddr();
+void UdpSocket::SendDatagram(const Datagram& datagram, uint32_t source_ip) {
+  sockaddr_in destination = datagram.peer.ToSockaddr();
+  iovec data{const_cast<std::byte*>(datagram.bytes.data()), datagram.bytes.size()};
+  msghdr header{&destination, sizeof(destination), &data, 1, nullptr, 0, 0};
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(in_pktinfo))];
+  if (source_ip != 0) {
+    SetControlValue(header, control, SOL_IP, IP_PKTINFO, in_pktinfo{0, {htonl(source_ip)}, {}});
+  }
   if (!admission_->AdmitDatagram(datagram.peer.ip, datagram.bytes.size()) ||
-      sendto(descriptor_, datagram.bytes.data(), datagram.bytes.size(), 0,
-             reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) < 0) {
+      sendmsg(descriptor_, &header, 0) < 0) {
     ++send_failure_count_;
   }
 }
@@ -178,6 +188,8 @@ bool UdpSocket::WaitUntilReadable(Duration timeout) const {
 void UdpSocket::EnableArrivalTimes() const {
   SetOption(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
+
+void UdpSocket::EnableLocalIps() const { SetOption(descriptor_, SOL_IP, IP_PKTINFO, 1); }
 
 uint64_t UdpSocket::GetReceiveDropCount() const {
   return ReadMemoryStatistics(descriptor_)[SK_MEMINFO_DROPS];

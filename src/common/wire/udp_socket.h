@@ -48,12 +48,14 @@ class UdpSocket final : public DatagramSink {
 
   // Received datagrams get their arrival_time_ns from now on.
   void EnableArrivalTimes() const;
+  // For ReceiveBuffer::FindLocalIp.
+  void EnableLocalIps() const;
 
   // Sends each buffer to its destination. Falls back to single datagrams on routes without GSO.
   void Send(std::span<const SendBuffer> buffers) override;
   void Send(const SendBuffer& buffer) { Send({&buffer, 1}); }
-  // Sends arbitrary bytes as one datagram.
-  void SendDatagram(const Datagram& datagram);
+  // Sends arbitrary bytes as one datagram. With `source_ip` 0, the kernel chooses the source.
+  void SendDatagram(const Datagram& datagram, uint32_t source_ip = 0);
 
   // Returns the queued datagrams, or none. They stay valid until `buffer` is used again.
   std::span<const Datagram> Receive(ReceiveBuffer& buffer);

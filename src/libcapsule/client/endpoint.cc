@@ -75,6 +75,15 @@ void Endpoint::Impl::SendReply(const ReplyTarget& target, std::span<const Word> 
                                std::span<const std::byte> payload) {
   const uint8_t flags = target.flags | wire::kEndpointFlag |
                         (target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag);
+  if ((flags & wire::kBypassFlag) != 0 && target.switch_ip != 0) [[unlikely]] {
+    return reply_source_.SendRecord(target.switch_ip, target.client, [&](auto& buffer) {
+      buffer.AppendReply({.flags = flags,
+                          .request_id = target.request_id,
+                          .epoch = target.epoch,
+                          .version = target.version},
+                         results, payload);
+    });
+  }
   std::optional<wire::Target> relay_target;
   if ((flags & wire::kRelayFlag) != 0) [[unlikely]] {
     relay_target = FindTarget(target.allocation_id);

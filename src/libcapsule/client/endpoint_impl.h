@@ -13,6 +13,7 @@
 #include "capsule/endpoint.h"
 #include "client/forward_filter.h"
 #include "client/reply_arena.h"
+#include "client/reply_source.h"
 #include "client/route.h"
 #include "port/socket.h"
 #include "wire/outbox.h"
@@ -63,6 +64,8 @@ class Endpoint::Impl {
     // Whole records, back to back.
     std::vector<Word> words;
     Address switch_address;
+    // As ReplyTarget::switch_ip of a bypass.
+    uint32_t reply_ip = 0;
     uint32_t tenant_id = 0;
     uint32_t answer_count = 0;
     // Of the latest query, and of the first that was sent after the latest answer that counted.
@@ -81,10 +84,13 @@ class Endpoint::Impl {
   void ReportToken(TimePoint now);
   bool IsAuthentic(const wire::ForwardHeader& header, TimePoint now);
   // Returns false if the forward must wait for the switch's clock.
-  bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);
-  void SetReplyTarget(const wire::ForwardHeader& header, Address source,
+  // It must be the last one that IsAuthentic has accepted. `reply_ip` is 0 unless it is a bypass.
+  bool HandleForward(const wire::ForwardView& forward, Address source, uint32_t reply_ip,
+                     TimePoint now);
+  void SetReplyTarget(const wire::ForwardHeader& header, Address source, uint32_t reply_ip,
                       wire::ReplayCache::Handle answer, ReplyTarget& target) const;
-  void HoldForward(const wire::ForwardHeader& header, Address source, TimePoint now);
+  void HoldForward(const wire::ForwardHeader& header, Address source, uint32_t reply_ip,
+                   TimePoint now);
   void QueryClock(HeldForwards& held, const wire::ForwardHeader& header, TimePoint now);
   void HandleClockAnswer(const wire::ReplyView& reply, TimePoint now);
 
@@ -122,6 +128,7 @@ class Endpoint::Impl {
   absl::flat_hash_map<AllocationId, AcceptedAllocation> allocations_;
   // Holds the forwards of the last Receive that are not in receive_buffer_.
   client::ReplyArena arena_;
+  client::ReplySource reply_source_{socket_->udp_socket()};
   // By stream ID.
   absl::flat_hash_map<uint64_t, HeldForwards> held_forwards_;
   size_t held_word_count_ = 0;

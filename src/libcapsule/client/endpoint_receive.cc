@@ -52,8 +52,15 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   }
   for (wire::RecordReader reader(bytes); !reader.IsComplete();) {
     if (const auto forward = reader.ReadForward()) [[likely]] {
-      if (!HandleForward(*forward, datagram.peer, now)) {
-        HoldForward(*forward->header, datagram.peer, now);
+      if (!IsAuthentic(*forward->header, now)) [[unlikely]] {
+        ++counters_.rejected;
+        continue;
+      }
+      const uint32_t reply_ip = forward->header->IsBypass()
+                                    ? reply_source_.FindReplyIp(receive_buffer_, datagram, now)
+                                    : 0;
+      if (!HandleForward(*forward, datagram.peer, reply_ip, now)) {
+        HoldForward(*forward->header, datagram.peer, reply_ip, now);
       }
     } else if (const auto reply = reader.ReadReply()) {
       HandleClockAnswer(*reply, now);
@@ -126,7 +133,7 @@ inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header, TimeP
 }
 
 inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Address source,
-                                           wire::ReplayCache::Handle answer,
+                                           uint32_t reply_ip, wire::ReplayCache::Handle answer,
                                            ReplyTarget& target) const {
   target.client = header.IsBypass() ? source : header.client();
   target.request_id = header.request_id;
@@ -136,19 +143,17 @@ inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Ad
   target.receive_number = receive_number_;
   target.answer_index = answer.index;
   target.answer_generation = answer.generation;
-  target.switch_ip = source.ip;
+  target.switch_ip = header.IsBypass() ? reply_ip : source.ip;
   target.switch_port = source.port;
-  target.flags = header.flags & (wire::kForwardFlags | wire::kBypassFlag);
+  // A bypass has no switch that could relay its reply.
+  target.flags = header.flags &
+                 (header.IsBypass() ? wire::kResentFlag | wire::kBypassFlag : wire::kForwardFlags);
 }
 
 bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address source,
-                                   TimePoint now) {
+                                   uint32_t reply_ip, TimePoint now) {
   using Verdict = client::ForwardFilter::Verdict;
   const wire::ForwardHeader& header = *forward.header;
-  if (!IsAuthentic(header, now)) [[unlikely]] {
-    ++counters_.rejected;
-    return true;
-  }
   if (header.execution_time_ns == client::kAnyExecutionTime) [[unlikely]] {
     filter_.OpenStream(header.stream_id, last_admission_.route->Load().tenant_id, now);
   }
@@ -157,7 +162,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
     if (verdict == Verdict::kNeedsClock) return false;
     ++counters_.duplicates;
     ReplyTarget target;
-    SetReplyTarget(header, source, answer, target);
+    SetReplyTarget(header, source, reply_ip, answer, target);
     RepeatReply(target);
     return true;
   }
@@ -165,7 +170,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
   socket_->ConfirmPeer(source);
   if (forward_count_ == forwards_.size()) forwards_.emplace_back();
   Forward& entry = forwards_[forward_count_++];
-  SetReplyTarget(header, source, answer, entry.target);
+  SetReplyTarget(header, source, reply_ip, answer, entry.target);
   entry.tag = last_admission_.tag;
   entry.arguments = forward.arguments;
   entry.words = forward.results;
@@ -174,7 +179,8 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
   return true;
 }
 
-void Endpoint::Impl::HoldForward(const wire::ForwardHeader& header, Address source, TimePoint now) {
+void Endpoint::Impl::HoldForward(const wire::ForwardHeader& header, Address source,
+                                 uint32_t reply_ip, TimePoint now) {
   if (now >= next_hold_expiry_time_) {
     next_hold_expiry_time_ = now + kForwardHoldTimeout;
     absl::erase_if(held_forwards_, [&](const auto& entry) {
@@ -194,6 +200,7 @@ void Endpoint::Impl::HoldForward(const wire::ForwardHeader& header, Address sour
     held_word_count_ += words.size();
   }
   held.switch_address = source;
+  held.reply_ip = reply_ip;
   // One query for each receive. A client's retransmission thus replaces a lost query.
   if (held.query_time != now) QueryClock(held, header, now);
 }
@@ -206,6 +213,11 @@ void Endpoint::Impl::QueryClock(HeldForwards& held, const wire::ForwardHeader& h
   held.query_time = now;
   const wire::RequestHeader query{.type = wire::RecordType::kClockQuery,
                                   .request_id = now.time_since_epoch().count() ^ query_mask_};
+  if (held.reply_ip != 0) {
+    return reply_source_.SendRecord(held.reply_ip, held.switch_address, [&](auto& buffer) {
+      buffer.AppendControlRequest(query, target, {&header.stream_id, 1});
+    });
+  }
   outbox_.AddControlRequest(held.switch_address, query, target, {&header.stream_id, 1});
   has_urgent_output_ = true;
 }
@@ -228,7 +240,11 @@ void Endpoint::Impl::HandleClockAnswer(const wire::ReplyView& reply, TimePoint n
     offset += record.size();
     const std::byte* copy = arena_.Add(std::as_bytes(record)).data();
     const auto forward = wire::MakeForwardView(*reinterpret_cast<const wire::ForwardHeader*>(copy));
-    if (HandleForward(forward, held.switch_address, now)) continue;
+    if (!IsAuthentic(*forward.header, now)) {
+      ++counters_.rejected;
+      continue;
+    }
+    if (HandleForward(forward, held.switch_address, held.reply_ip, now)) continue;
     if (is_last_answer) {
       ++counters_.duplicates;
     } else {

@@ -60,7 +60,7 @@ bool IsInterfaceIp(uint32_t ip) {
 Word ComputeHostTag() {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  struct stat status {};
+  struct stat status{};
   const bool is_known = !boot_id.empty() && stat("/proc/thread-self/ns/net", &status) == 0;
   return 1 + (is_known ? ComputeDigest(boot_id, status.st_ino)[0] : std::random_device()()) %
                  UINT16_MAX;
