@@ -49,7 +49,7 @@ def start_endpoint(source, address=ADDRESS):
     allocation = client.create_allocation(capsule.Cache.make_tables(50_000), endpoints=[address])
     process = start_python(source, fleet.profile, allocation.id)
     assert process.stdout.readline()
-    return client, allocation, process
+    return fleet, client, allocation, process
 
 
 def cut_off_from_allocators(process):
@@ -72,14 +72,23 @@ def check_read_without_the_switch(cache):
     check_promise(value == b"value", f"the read failed with {error!r}")
 
 
-@pytest.mark.parametrize("has_forward", [True, pytest.param(False, marks=known_bug("B372"))])
-def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward):
-    client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
-    cache = open_cache_with_value(allocation)
+@pytest.mark.parametrize(
+    ("has_forward", "is_new_handle"),
+    [(True, True), (False, False), pytest.param(False, True, marks=known_bug("B372"))],
+)
+def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handle):
+    fleet, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    open_cache_with_value(allocation)
+    other_client = fleet.connect_client()
+    # Connects while that is possible.
+    other_client.list_allocations()
     cut_off_from_allocators(origin)
     client.rotate_token(allocation, 60)
+    cache = capsule.Cache(
+        other_client.open_allocation(allocation.id) if is_new_handle else allocation
+    )
     if has_forward:
-        cache = open_cache_with_value(allocation)
+        cache.put("key", "value")
     check_read_without_the_switch(cache)
 
 
@@ -87,7 +96,7 @@ def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward):
 @pytest.mark.parametrize("transport", ["udp", "auto"])
 def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip, transport, monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", transport)
-    _, allocation, _ = start_endpoint(ORIGIN_SOURCE, f"{ip}:9000")
+    _, _, allocation, _ = start_endpoint(ORIGIN_SOURCE, f"{ip}:9000")
     # As a stateful firewall in front of the client would.
     add_filter_rules(f"ip saddr != {ip} udp sport 9000 udp dport != 7410 drop")
     check_read_without_the_switch(open_cache_with_value(allocation))
@@ -95,7 +104,7 @@ def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip, transp
 
 @pytest.mark.parametrize("delay_s", [0, 7])
 def test_first_forward_is_delivered_long_after_a_move(delay_s):
-    client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+    _, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
     call = run_in_background(try_call, capsule.Channel(timeout=15).call, allocation, FORWARD)
     time.sleep(1)
     client.move_allocation(allocation)
@@ -107,7 +116,7 @@ def test_first_forward_is_delivered_long_after_a_move(delay_s):
 
 @pytest.mark.parametrize("rotation_count", [1, 40, 256])
 def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count):
-    client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+    _, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
     print(file=endpoint.stdin, flush=True)
     cut_off_from_allocators(endpoint)
     for _ in range(rotation_count):
