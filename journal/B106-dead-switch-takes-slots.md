@@ -18,3 +18,6 @@ and `test_burst_for_a_crashed_switch_leaves_room_for_another_switch`, which was 
 
 **Remaining.** A `max_pending` that fits 64 datagrams, about 3,000 capsules, can still be filled. Callers of such a channel
 may rely on getting every slot. `tests/faults/test_small_channel.py` is the expected failure.
+
+**Rejected.** Once one switch holds every slot, room for another takes an overflow of `max_pending`, by which callers size their own state,
+or the end of a sent capsule before its timeout. Each breaks a promise of 0.2.0.

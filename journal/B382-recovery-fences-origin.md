@@ -11,4 +11,5 @@ lease therefore sees the same state whether it was replaced or not. Resuming, as
 
 **Rejected.** Ignoring the jump under the lease: the restored ledger can have renewed that lease although a successor at the same address has served.
 
-**Test.** `test_origin_without_a_lease_resumes_after_a_recovery` in `tests/faults/test_cache_availability.py` is the expected failure.
+**Test.** `test_origin_without_a_lease_resumes_after_a_recovery` in `tests/faults/test_cache_availability.py` is an expected failure.
+So are the two tests `test_origin_without_its_switch_outlasts_updates_...`, in which a tenant's updates look like the record of a takeover.

@@ -1,6 +1,7 @@
 """A cache's origin that was never replaced keeps serving, and a handover needs no allocator."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -140,6 +141,66 @@ def test_origin_without_a_lease_resumes_after_a_recovery():
     wait_until(lambda: api.get_state(allocation.id) == "SERVING")
 
     check_origin_serves(capsule.Cache(client.open_allocation(allocation.id), timeout=5))
+
+
+@known_bug("B382")
+def test_origin_without_its_switch_outlasts_updates_that_it_misses():
+    fleet = start_fleet(3, allocator_count=1)
+    tables = capsule.Cache.make_tables(5000)
+    client = fleet.connect_client()
+    allocation = client.create_allocation(tables, endpoints=[FIRST_ADDRESS], allowed_racks=[0])
+    origin = start_origin(fleet, allocation, FIRST_ADDRESS)
+    capsule.Cache(allocation, timeout=5).put("key", "value")
+    origin.send_signal(signal.SIGSTOP)
+    # The restart ends the origin's watch, which would otherwise queue both versions.
+    fleet.kill("a1")
+    fleet.start("a1")
+    fleet.wait_until_ready()
+    fleet.kill("s1")
+    api = fleet.connect_api()
+    for metadata in [b"1", b"2"]:
+        api.call("UpdateAllocation", allocation_id=allocation.id, metadata=metadata)
+    origin.send_signal(signal.SIGCONT)
+    time.sleep(LEASE_DURATION_S + 1)
+
+    check_origin_serves(restart_switch(fleet, allocation))
+
+
+@known_bug("B382")
+def test_origin_without_its_switch_outlasts_updates_that_change_nothing():
+    fleet = start_fleet(3, allocator_count=1)
+    _client, _server, allocation = serve_cache_without_switch(fleet)
+    api = fleet.connect_api()
+    for _ in range(2):
+        api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"")
+    time.sleep(LEASE_DURATION_S + 1)
+
+    check_origin_serves(restart_switch(fleet, allocation))
+
+
+@pytest.mark.parametrize(
+    "removal",
+    ["expiry", pytest.param("invalidation", marks=known_bug("B394", is_deterministic=False))],
+)
+def test_origin_with_digests_answers_a_bypass_for_a_value_that_left_the_switch(removal):
+    fleet = start_fleet(3, allocator_count=1)
+    client, server = fleet.connect_client(), capsule.CacheServer()
+    allocation = create_cache(client, server.address)
+    crash_switch(fleet, allocation)
+    store = {b"key": b"old"}
+    server.serve(allocation, store, max_age=1 if removal == "expiry" else 600)
+    cache = capsule.Cache(allocation, admission_probability=1, timeout=5)
+    wait_until(lambda: cache.get("key") == b"old" and cache.hit_count > 0)
+    store[b"key"] = b"new"
+    if removal == "expiry":
+        time.sleep(2)
+    else:
+        cache.invalidate("key")
+
+    fleet.pause(f"s{allocation.info.switch_id}")
+
+    value, error = try_call(cache.get, "key")
+    check_promise(value == b"new", f"the read failed: {error}")
 
 
 @pytest.mark.parametrize(("key_bytes", "prefix"), [(8, b""), (250, b"12345678"), (250, b"x" * 30)])

@@ -200,7 +200,7 @@ class alignas(64) CacheOrigin::Impl {
         return programs_.MakeInvalidation(evicted_key)
             .Submit(channel, ownership_.allocation(), tag_prefix_ | (kFirstEvictionTag + index));
       });
-      if (!value_digests_.Insert(key, value)) return &CacheOriginCounters::takeover_reads;
+      if (!value_digests_.Insert(key, value, lifetime)) return &CacheOriginCounters::takeover_reads;
     }
     const Word deadline = ownership_.generation() + time_us + lifetime.count();
     const uint32_t placement =

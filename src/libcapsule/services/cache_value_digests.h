@@ -10,21 +10,27 @@
 #include <string_view>
 #include <utility>
 
+#include "capsule/services/cache_origin.h"
+#include "client_limits/limits.h"
 #include "services/cache_key.h"
 
 namespace capsule::services {
 
-// For each key, the only value that has been filled since an invalidation. The switch holds no
-// value of any other key, so evicting a digest takes an invalidation. Not thread-safe.
+// For each key, the only unexpired value that has been filled since an invalidation. The switch
+// holds no value of any other key, so evicting a digest takes an invalidation. Not thread-safe.
 class ValueDigests {
  public:
   static constexpr size_t kMaxDigestCount = 200'000;
   static constexpr size_t kMaxEvictionCount = 64;
 
-  // Returns false if there is no room, in which case the key must not be filled.
-  bool Insert(const CacheKey& key, std::optional<std::string_view> value) {
+  // Returns false if there is no room, in which case the key must not be filled. The row
+  // expires within `lifetime` on the switch's clock.
+  bool Insert(const CacheKey& key, std::optional<std::string_view> value,
+              Duration lifetime = kMaxCacheAge) {
     if (entries_.size() == kMaxDigestCount && !entries_.contains(key.hash)) return false;
-    entries_[key.hash] = {ComputeItemDigest(key, value), key.tail};
+    Entry& entry = entries_[key.hash];
+    entry = {ComputeItemDigest(key, value), key.tail,
+             std::max(entry.expiry_time, Clock::now() + lifetime * kLifetimePercent / 100)};
     for (Eviction& eviction : evictions_) eviction.is_refilled |= eviction.key_hash == key.hash;
     return true;
   }
@@ -35,7 +41,8 @@ class ValueDigests {
   // Whether the switch may hold another value than `value`. Requires an Insert for every fill.
   bool MayDiffer(const CacheKey& key, std::optional<std::string_view> value) const {
     const auto entry = entries_.find(key.hash);
-    return entry != entries_.end() && entry->second.digest != ComputeItemDigest(key, value);
+    return entry != entries_.end() && entry->second.digest != ComputeItemDigest(key, value) &&
+           Clock::now() < entry->second.expiry_time;
   }
 
   // Does nothing unless the room is nearly used up. `submit_invalidation` takes a key without its
@@ -59,11 +66,16 @@ class ValueDigests {
   }
 
  private:
+  // The same margin for the clock rates as a lease has.
+  static constexpr int64_t kLifetimePercent = kLeaseExpiryDelay * 100 / kOriginLeaseDuration;
+
   using Digest = std::array<Word, 2>;
 
   struct Entry {
     Digest digest{};
     Word key_tail = 0;
+    // Every fill of the key has expired by then.
+    TimePoint expiry_time{};
   };
   struct Eviction {
     Word key_hash = 0;
