@@ -14,7 +14,13 @@ from harness import (
     start_fleet,
     wait_until,
 )
-from harness.memcached import ORIGIN_PORT, Connection, start_front_end, start_memcached
+from harness.memcached import (
+    FAKETIME_LIBRARY,
+    ORIGIN_PORT,
+    Connection,
+    start_front_end,
+    start_memcached,
+)
 
 FLUSH_DELAY_S = 12
 SECOND_PORT = 11214
@@ -55,9 +61,11 @@ def test_delayed_flush_survives_a_restart(signal_number):
 
 @pytest.mark.parametrize("clock_offset", ["+600", "-600"])
 def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
-    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-    library = subprocess.check_output(command, text=True).strip()
-    variables = {"LD_PRELOAD": library, "FAKETIME": clock_offset, "DONT_FAKE_MONOTONIC": "1"}
+    variables = {
+        "LD_PRELOAD": FAKETIME_LIBRARY,
+        "FAKETIME": clock_offset,
+        "DONT_FAKE_MONOTONIC": "1",
+    }
     start_memcached(env=os.environ | variables)
     start_front_end(start_fleet(2, allocator_count=1))
     client = Connection()

@@ -16,7 +16,13 @@ from harness import (
     start_fleet,
     wait_until,
 )
-from harness.memcached import ORIGIN_PORT, Connection, start_front_end, start_memcached
+from harness.memcached import (
+    FAKETIME_LIBRARY,
+    ORIGIN_PORT,
+    Connection,
+    start_front_end,
+    start_memcached,
+)
 
 SECOND_PORT = 11214
 
@@ -59,11 +65,10 @@ def test_stale_item_is_cached_again_after_a_set_without_a_reply():
 
 def start_memcached_with_fake_clock(*options):
     """The origin's clock follows `set_origin_clock`."""
-    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
     clock_path = Path("clock").absolute()
     clock_path.write_text("+0")
     variables = {
-        "LD_PRELOAD": subprocess.check_output(command, text=True).strip(),
+        "LD_PRELOAD": FAKETIME_LIBRARY,
         "FAKETIME_TIMESTAMP_FILE": str(clock_path),
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "0",

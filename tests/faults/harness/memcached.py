@@ -6,6 +6,8 @@ from harness.processes import start_process, wait_until
 
 ORIGIN_PORT = 11211
 FRONT_END_PORT = 11212
+# For LD_PRELOAD. The `faketime` command fails if a killed user of it has had the same process ID.
+FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 
 
 class Connection:
