@@ -19,7 +19,7 @@ so twice. Only an update after the command makes a scan that preceded the comman
 heavy hitters would write to the store twice.
 
 **Limits.** If the replica and the caller both die and the command runs over 0.5 s after the first update, a scan can precede it.
-An allocator of 0.2.0 does not count.
+An allocator of 0.2.0 does not count. `tests/faults/test_balancer_delayed_clear.py` is the expected failure for the first.
 
 **Test.** In `tests/faults/test_balancer_bypass.py`, `test_bypass_does_not_follow_an_evicted_pin` fails without the first fix. Its case
 `unseen_clear` and `test_bypass_follows_loaded_pins` fail without the second.
