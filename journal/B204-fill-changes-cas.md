@@ -19,10 +19,17 @@ without the fix. The tester's script exits with 0.
 **Cost.** Up to 70 MiB. A stale key stays uncached until a write or meta get of it overlaps no other write. `replace` with `noreply` and
 `delete KEY 0 noreply` do not count.
 
-**Still open.** After a restart of the front end, the first fill of a stale item changes its cas value. The case `restart` of that test is
-the expected failure.
+**Third fix.** After a restart of the front end, the first fill of a stale item still changed its cas value: memcached shows that an item is stale only
+in the reply that takes its token. If the origin has items at a takeover, a fill now uses `me` instead of `mg` for each key whose token it has not seen
+removed. `me` of 1.6.18 prints `exp=-1` both for an item that never expires and for one with a second left. Such an item is filled only after a second
+reply for the same cas value and generation, once the origin's own clock has advanced. The case `restart` of that test fails without the fix, and
+`test_items_that_precede_the_front_end_are_cached_until_their_expiry` covers the lifetimes.
 
-**Why that stays.** memcached shows that an item is stale only in the reply that takes its token, so a successor would have to avoid `mg` for every
-key that it has not seen written. The only other command with one item's lifetime is `me`, and 1.6.18 prints `exp=-1` both for an item that never
-expires and for one with a second left. Only a second `me`, 3 s later, tells them apart. That was not built: after each restart it would
-delay every fill of an item without an expiry, to save one failed `cas` for each stale item.
+**Rejected, from reading.**
+
+- Keeping the token and handing it to the next meta get: a kill of the front end would lose it, as in B36.
+- Timing the second `me` on the front end's clock: a paused origin can answer before its clock advances.
+- A rise of the field `la` as proof of that: reads of a hot item can keep it at 0.
+
+**Cost of the third fix.** 4 MiB. After such a takeover, an item without an expiry is first cached 2 to 3 s later. If only other commands than `set`,
+`replace`, `delete`, `mg`, `ms` and `md` write it, that delay follows each write. A stale item that a client made directly at the origin can still get a new cas value.

@@ -209,3 +209,32 @@ def test_get_of_several_batches_waits_once_for_a_silent_switch():
         time.sleep(0.3 + index / 300)
     # A second wait depends on the phase of the probes, and a stall of the machine looks the same.
     check_promise(sum(duration_s >= 0.3 for duration_s in durations_s) < 4, f"{durations_s}")
+
+
+def test_items_that_precede_the_front_end_are_cached_until_their_expiry():
+    start_memcached()
+    fleet, origin = start_fleet(2, allocator_count=1), Connection(ORIGIN_PORT)
+    keys = [f"item{exptime}" for exptime in range(15)]
+    for exptime, key in enumerate(keys):
+        origin.set_value(key, "old", exptime)
+    origin.close()
+    start_front_end(fleet, "--admission-probability", 1)
+    client, origin = Connection(timeout_s=60), Connection(ORIGIN_PORT, timeout_s=60)
+
+    def have_items_expired():
+        expired_keys = [key for key in keys if origin.get_value(key) is None]
+        # `me` prints the same for the last second of an item as for one without an expiry.
+        last_second_keys = [key for key in keys[1::2] if " exp=-1 " in origin.call(f"me {key}")]
+        for key in keys[2::2] + last_second_keys:
+            client.get_value(key)
+        served_keys = [key for key in expired_keys if client.get_value(key)]
+        check_promise(not served_keys, f"the expired items {served_keys} were served")
+        return expired_keys == keys[1:]
+
+    def is_served_by_switch(key):
+        hit_count = client.get_stats("capsule")["switch_hits"]
+        assert client.get_value(key) == "old"
+        return client.get_stats("capsule")["switch_hits"] != hit_count
+
+    wait_until(have_items_expired)
+    wait_until(lambda: is_served_by_switch(keys[0]))

@@ -40,9 +40,7 @@ def test_lost_allocation_does_not_expire_while_a_client_sends_capsules(is_cut_of
     check_promise(ids == [allocation.id], "the allocation expired under a client's capsules")
 
 
-@pytest.mark.parametrize(
-    "trigger", [None, "malformed_set", pytest.param("restart", marks=known_bug("B204"))]
-)
+@pytest.mark.parametrize("trigger", [None, "malformed_set", "restart"])
 def test_plain_get_keeps_the_cas_value_of_a_stale_item_after_an_unseen_reply(trigger):
     start_memcached()
     fleet, options = start_fleet(2, allocator_count=1), ["--admission-probability", 1]

@@ -59,6 +59,19 @@ void Coherence::AddRecacheOffer(Word key_hash) {
   }
 }
 
+void Coherence::AddUnknownRecacheOffers() {
+  const std::scoped_lock lock(recache_mutex_);
+  unknown_offer_number_ = ++last_offer_number_;
+}
+
+std::optional<uint64_t> Coherence::FindUnknownOffer(Word key_hash) const {
+  const uint64_t number = unknown_offer_number_;
+  if (number == 0 || removed_unknown_offers_[key_hash % kStripeCount] == key_hash + number) {
+    return std::nullopt;
+  }
+  return number;
+}
+
 std::optional<uint64_t> Coherence::FindRecacheOffer(Word key_hash) const {
   if (recache_offer_counts_[key_hash % kStripeCount] == 0) return std::nullopt;
   const std::scoped_lock lock(recache_mutex_);
@@ -67,14 +80,19 @@ std::optional<uint64_t> Coherence::FindRecacheOffer(Word key_hash) const {
 }
 
 std::optional<uint64_t> Coherence::FindCompletedRecacheOffer(Word key_hash) const {
-  const std::optional<uint64_t> offer_number = FindRecacheOffer(key_hash);
+  const std::optional<uint64_t> offer_number =
+      std::max(FindRecacheOffer(key_hash), FindUnknownOffer(key_hash));
   return stripes_[key_hash % kStripeCount].write_count == 0 ? offer_number : std::nullopt;
 }
 
 void Coherence::RemoveRecacheOffer(Word key_hash, uint64_t offer_number) {
+  if (const auto number = FindUnknownOffer(key_hash); number && *number <= offer_number) {
+    removed_unknown_offers_[key_hash % kStripeCount] = key_hash + *number;
+  }
+  if (recache_offer_counts_[key_hash % kStripeCount] == 0) return;
   const std::scoped_lock lock(recache_mutex_);
   const auto offer = recache_offers_.find(key_hash);
-  if (offer == recache_offers_.end() || offer->second != offer_number) return;
+  if (offer == recache_offers_.end() || offer->second > offer_number) return;
   recache_offers_.erase(offer);
   --recache_offer_counts_[key_hash % kStripeCount];
 }

@@ -51,6 +51,10 @@ class Coherence {
   // Records, after BeginWrite, that the item may be stale in the sense of `md KEY I`, with a
   // recache token that no client has taken. A fill would take it, so the key is not filled.
   void AddRecacheOffer(Word key_hash);
+  // Records that another front end may have made such an offer for any key.
+  void AddUnknownRecacheOffers();
+  // Whether that applies to the key still. Its fill must then not use a meta get.
+  bool MayHaveUnknownOffer(Word key_hash) const { return FindUnknownOffer(key_hash).has_value(); }
   // The number of the key's latest offer, if a command that starts now reaches the origin after it.
   std::optional<uint64_t> FindCompletedRecacheOffer(Word key_hash) const;
   // Does nothing if the key has had a later offer than `offer_number`.
@@ -68,6 +72,7 @@ class Coherence {
   static constexpr uint32_t kUnrecordedOfferFlag = uint32_t{1} << 31;
 
   std::optional<uint64_t> FindRecacheOffer(Word key_hash) const;
+  std::optional<uint64_t> FindUnknownOffer(Word key_hash) const;
 
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> flush_count_ = 0;
@@ -83,6 +88,10 @@ class Coherence {
   // The number of the latest offer, by key hash.
   absl::flat_hash_map<Word, uint64_t> recache_offers_;
   uint64_t last_offer_number_ = 0;
+  // Of the latest AddUnknownRecacheOffers, or 0.
+  std::atomic<uint64_t> unknown_offer_number_ = 0;
+  // By stripe: the hash of the last key whose unknown offer was removed, plus that offer's number.
+  std::array<std::atomic<Word>, kStripeCount> removed_unknown_offers_{};
 };
 
 }  // namespace capsule::memcached

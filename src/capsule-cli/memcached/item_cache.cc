@@ -99,6 +99,8 @@ void ItemCache::RecordMiss(Lookup& lookup) {
       shared_.coherence.GetFillGeneration(lookup.cache_key.hash, now_);
   lookup.is_admitted = generation.has_value();
   if (!generation) ++counts_[kContendedMisses];
+  lookup.may_be_stale = shared_.coherence.MayHaveUnknownOffer(lookup.cache_key.hash);
+  lookup.tick_count = shared_.monitor.GetExpiryDetector().GetTickCount();
   // Fill adds the item's lifetime.
   lookup.header = {.generation = generation.value_or(0),
                    .deadline_s = static_cast<uint32_t>(ToSeconds(now_))};
@@ -179,6 +181,11 @@ void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s)
     entry = 0;
   }
   if (lookup.is_admitted) ++counts_[SubmitFill(lookup, data, ttl_s)];
+}
+
+bool ItemCache::ConfirmNoExpiry(const Lookup& lookup) {
+  return shared_.monitor.GetExpiryDetector().ConfirmNoExpiry(
+      {lookup.cache_key.hash, lookup.header.cas, lookup.header.generation}, lookup.tick_count);
 }
 
 void ItemCache::CancelFill(Lookup& lookup) {

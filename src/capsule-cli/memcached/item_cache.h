@@ -89,6 +89,10 @@ struct Lookup {
   bool is_refused = false;
   // The session had no room for the data, and reads the item again in a later batch.
   bool is_deferred = false;
+  // The fill reads the lifetime with `me`, because a meta get might take a recache token.
+  bool may_be_stale = false;
+  // ExpiryDetector::GetTickCount before that read.
+  uint32_t tick_count = 0;
   ItemHeader header{};
   services::CacheKey cache_key{};
   // The item's data, in a buffer of the session.
@@ -115,6 +119,8 @@ class ItemCache {
   // and exists. `ttl_s` is negative for an item that never expires. `data` is not used if
   // `lookup.data_size` is too large to cache.
   void Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s);
+  // ExpiryDetector::ConfirmNoExpiry for the item of an admitted `lookup`.
+  bool ConfirmNoExpiry(const Lookup& lookup);
   // Makes a later Fill of `lookup` store nothing.
   void CancelFill(Lookup& lookup);
 

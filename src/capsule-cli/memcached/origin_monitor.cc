@@ -129,6 +129,7 @@ void OriginMonitor::AddOwnMark(Address local_address) {
 }
 
 absl::Status OriginMonitor::TakeOver() {
+  is_taking_over_ = true;
   next_settings_time_ = {};
   coherence_.SuspendFills(Clock::now());
   // stream_ is a suspect too, under an unknown address if that was translated.
@@ -190,6 +191,10 @@ absl::Status OriginMonitor::ReadSettings() {
   CAPSULE_ASSIGN_OR_RETURN(Stats settings, ReadStats());
   const TimePoint now = Clock::now();
   next_settings_time_ = now + kSettingsReadInterval;
+  expiry_detector_.RecordOriginTime(ParseStat(stats["uptime"]));
+  if (std::exchange(is_taking_over_, false) && stats["curr_items"] != "0") {
+    coherence_.AddUnknownRecacheOffers();
+  }
   has_extstore_ = stats.contains("extstore_limit_maxbytes");
   connection_limit_ =
       std::max<int64_t>(ParseStat(settings["maxconns"]) - ParseStat(stats["reserved_fds"]), 0);

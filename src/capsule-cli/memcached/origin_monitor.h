@@ -14,6 +14,7 @@
 
 #include "memcached/coherence.h"
 #include "memcached/command.h"
+#include "memcached/expiry_detector.h"
 #include "memcached/tcp_stream.h"
 
 namespace capsule::memcached {
@@ -50,6 +51,7 @@ class OriginMonitor {
   // Calls Coherence::EndFlush once the origin has told when the flush takes effect.
   void EndDelayedFlush() { ++delayed_flush_count_; }
 
+  ExpiryDetector& GetExpiryDetector() { return expiry_detector_; }
   Dialect GetDialect() const { return dialect_; }
   bool HasExtstore() const { return has_extstore_; }
   // How many connections the origin accepts.
@@ -86,7 +88,7 @@ class OriginMonitor {
   absl::StatusOr<Stats> ReadStats();
   absl::StatusOr<Connections> ListConnections();
   absl::Status CheckSuspects();
-  // Reads the origin's dialect, its limits and its pending flush.
+  // Reads the origin's dialect, its clock, its limits and its pending flush.
   absl::Status ReadSettings();
 
   const Address origin_address_;
@@ -105,12 +107,15 @@ class OriginMonitor {
   uint32_t checked_flush_count_ = 0;
   // Of the last pending flush, on the origin's clock.
   int64_t flush_time_s_ = 0;
+  // From TakeOver until the next ReadSettings.
+  bool is_taking_over_ = false;
 
   std::mutex mutex_;
   // Both are guarded by mutex_.
   absl::flat_hash_set<std::string> own_addresses_;
   std::vector<std::string> failed_addresses_;
 
+  ExpiryDetector expiry_detector_;
   std::atomic<uint32_t> delayed_flush_count_ = 0;
   std::atomic<Dialect> dialect_ = Dialect::kLenient;
   std::atomic<bool> has_extstore_ = false;

@@ -7,11 +7,17 @@
 namespace capsule::memcached {
 namespace {
 
-// Parses a token such as "c5".
+// Parses a token such as "c5" or "cas=5".
 template <typename Integer>
-std::optional<Integer> TakeMetaFlag(std::string_view& line, char flag) {
+std::optional<Integer> TakeMetaFlag(std::string_view& line, std::string_view flag) {
   const std::string_view token = TakeToken(line);
-  return token.starts_with(flag) ? ParseInteger<Integer>(token.substr(1)) : std::nullopt;
+  return token.starts_with(flag) ? ParseInteger<Integer>(token.substr(flag.size())) : std::nullopt;
+}
+
+void RecordLifetimeRead(const Lookup& lookup, bool is_hit, Statistics& statistics) {
+  if (!lookup.is_admitted) return;
+  if (lookup.may_be_stale) return statistics.Add(kOwnMetaDebugs, 1);
+  statistics.RecordOwnGet(is_hit);
 }
 
 }  // namespace
@@ -28,6 +34,10 @@ void OriginRead::AppendRequest(std::string& output) const {
   output.append("\r\n");
   for (const Entry& entry : entries_) {
     if (!entry.lookup->is_admitted) continue;
+    if (entry.lookup->may_be_stale) {
+      output.append("me ").append(entry.lookup->key).append("\r\n");
+      continue;
+    }
     // With the value, the reply is malformed if the origin lacks the memory to load it from disk.
     output.append("mg ").append(entry.lookup->key).append(" c t u\r\n");
   }
@@ -88,8 +98,19 @@ absl::Status OriginRead::ParseLifetime(std::string_view line) {
     entry.lookup->is_admitted = false;
     return absl::OkStatus();
   }
-  const auto cas = TakeMetaFlag<uint64_t>(fields, 'c');
-  const auto ttl_s = TakeMetaFlag<int64_t>(fields, 't');
+  if (entry.lookup->may_be_stale) {
+    // The key, which may be in base64.
+    TakeToken(fields);
+    const auto ttl_s = TakeMetaFlag<int32_t>(fields, "exp=");
+    TakeToken(fields);
+    const auto cas = TakeMetaFlag<uint64_t>(fields, "cas=");
+    if (code != "ME" || !cas || !ttl_s) return MakeMismatchError();
+    // memcached 1.6.18 negates the lifetime.
+    entry.metadata = {*cas, *ttl_s == -1 ? -1 : std::abs(int64_t{*ttl_s})};
+    return absl::OkStatus();
+  }
+  const auto cas = TakeMetaFlag<uint64_t>(fields, "c");
+  const auto ttl_s = TakeMetaFlag<int64_t>(fields, "t");
   // "OK" is the code of an origin with meta_response_old.
   if ((code != "HD" && code != "OK") || !cas || !ttl_s) return MakeMismatchError();
   // The origin computes an unsigned difference, which wraps if the item expires during the call.
@@ -104,7 +125,7 @@ std::vector<OriginRead> OriginRead::DeliverResults(ItemCache& cache, Statistics&
     return {};
   }
   for (const auto& [lookup, metadata] : entries_) {
-    if (lookup->is_admitted) statistics.RecordOwnGet(metadata.has_value());
+    RecordLifetimeRead(*lookup, metadata.has_value(), statistics);
     cache.CancelFill(*lookup);
     if (metadata && metadata->has_recache_token) {
       lookup->session->ReturnRecacheToken(*lookup, metadata->cas);
@@ -119,7 +140,7 @@ void OriginRead::DeliverItem(const Entry& entry, ItemCache& cache, Statistics& s
   const auto& [lookup, metadata] = entry;
   Session& session = *lookup->session;
   const bool exists = lookup->header.exists != 0;
-  if (lookup->is_admitted) statistics.RecordOwnGet(metadata.has_value());
+  RecordLifetimeRead(*lookup, metadata.has_value(), statistics);
   if (metadata && metadata->has_recache_token) {
     cache.CancelFill(*lookup);
     session.ReturnRecacheToken(*lookup, metadata->cas);
@@ -128,7 +149,9 @@ void OriginRead::DeliverItem(const Entry& entry, ItemCache& cache, Statistics& s
     return session.ReadFromOrigin(*lookup);
   }
   const bool is_same_item = metadata ? exists && metadata->cas == lookup->header.cas : !exists;
-  if (!is_same_item) cache.CancelFill(*lookup);
+  const bool may_expire =
+      lookup->is_admitted && lookup->may_be_stale && metadata && metadata->ttl_s < 0;
+  if (!is_same_item || (may_expire && !cache.ConfirmNoExpiry(*lookup))) cache.CancelFill(*lookup);
   cache.Fill(*lookup, session.GetItem(*lookup), metadata ? metadata->ttl_s : -1);
   session.CompleteRequest();
 }

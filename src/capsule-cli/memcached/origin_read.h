@@ -12,7 +12,7 @@
 
 namespace capsule::memcached {
 
-// The request is a gets or gats, whose reply names the key of each item; a meta get for the
+// The request is a gets or gats, whose reply names the key of each item; a meta get or `me` for the
 // lifetime of each item that is to be cached; and a no-op. An origin that refuses a read drops all
 // replies that it has not sent, and the no-op makes it send them, so no other exchange loses any.
 class OriginRead {
@@ -44,7 +44,7 @@ class OriginRead {
   };
   struct Entry {
     Lookup* lookup = nullptr;
-    // Absent unless the meta get found an item.
+    // Absent unless the meta command found an item.
     std::optional<Metadata> metadata{};
   };
 

@@ -23,6 +23,7 @@ std::optional<uint64_t> Statistics::Adjust(std::string_view name,
   }
   if (name == "get_hits") return adjust(Get(kItemHits), Get(kOwnGetHits));
   if (name == "get_misses") return adjust(Get(kAbsenceHits), Get(kOwnGetMisses));
+  if (name == "cmd_meta") return adjust(0, Get(kOwnMetaDebugs));
   if (name == "store_too_large") return adjust(Get(kOversizedStores), 0);
   if (name == "delete_hits") return adjust(0, Get(kOwnDeleteHits));
   if (name == "delete_misses") return adjust(0, Get(kOwnDeleteMisses));

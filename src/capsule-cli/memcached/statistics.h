@@ -30,6 +30,7 @@ enum Counter : uint8_t {
   // Reads whose result no client got.
   kOwnGetHits,
   kOwnGetMisses,
+  kOwnMetaDebugs,
 
   kBytesRead,
   kBytesWritten,
