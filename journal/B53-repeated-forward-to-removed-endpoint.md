@@ -27,3 +27,4 @@ in the record, so that a new leader waits too, and is answered 0.67 s after the 
 After 5 s without a fencing it gets `UNKNOWN`.
 
 `test_former_switch_repeats_no_forward_after_a_change_of_an_unplaced_allocation` and three `TokenTest.ARotation...` tests cover these.
+All three fail if the update is answered with the loss.
