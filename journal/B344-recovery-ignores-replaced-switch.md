@@ -15,13 +15,27 @@ test showed that a reported exit ends the recovery without one.
 
 **Review.** The independent reviewer found that the first version trusted the fleet file too far. An allocator that had run since before
 a rollback put back a former address, and a backup of 0.2.0 lost the public address of a switch behind a NAT. A registration now has its
-time, and only a fleet file that was read later can replace it. A data address needs the switch's own report.
+time, and only a fleet file that is newer can replace it. A data address needs the switch's own report.
 
-**Test.** `tests/faults/test_recovery_replaced_switch.py`. The cases of a replacement fail without the fix, and the last test fails
-with its first version. The case of a predecessor that still runs is expected to fail.
+**An outdated file.** A file's age was at first the time at which it was read. An allocator that restarted with an outdated file thus replaced an exited
+switch by its predecessor, and the recovery waited for that. The age is now the file's ctime. Its mtime was rejected: a copy can have any, and
+ignoring a real replacement leaves lost epochs serving. An outdated file that is copied anew still counts as new.
 
-**Cost and limits.** These changes since the backup are lost like any other, and need `switch remove` and `switch add`: the rack or the cell,
-a replacement in another cell or beside a predecessor that still runs, and a data address if the backup is of 0.2.0, which cannot tell that from a NAT.
+**A switch that is off.** The independent reviewer found that a new `data_host` was missed if the switch's exit was reported during the recovery.
+Its first heartbeat after the recovery now counts too.
 
-**Two more open cases.** The independent reviewer of the last repair found that a changed `data_host` is missed if the switch is off with its exit
-reported during the recovery, or had never run before the backup. No fix was tried.
+**A replacement that cannot be registered.** Its predecessor runs too, or is in another cell. Nothing emptied it, so a cell that was replaced whole could serve its
+lost epochs. `capsule recover` now asks both addresses, and waits until the operator has stopped one. Removing a running predecessor was rejected:
+it may grant leases that its replacement then confirms as revoked.
+
+**Test.** `tests/faults/test_recovery_replaced_switch.py`. Each of these cases has a test that fails without its fix.
+
+**Cost.** A recovery takes 2 s longer if one of those addresses is silent.
+
+**Open.** These need `switch remove` and `switch add`, and each has an expected failure:
+
+- A change of the cell. Each cell recovers by itself, and an ID may be in only one.
+- A predecessor or replacement that is silent when `capsule recover` asks, while the predecessor answers later. Waiting for every silent address would block
+  a recovery for good, because a halted cell removes no switch.
+- A data address, if the backup is of 0.2.0 or predates the switch's first start. Backup, fleet file and heartbeat are then the same as for a switch behind a NAT,
+  whose address must stay.

@@ -15,4 +15,7 @@
 **Cost and limits.** A call that began before the recovery gets `UNKNOWN` even if it never ran. A custom ID has no time of its own,
 and the record of its first use is lost too. Nothing tells it from a new one, so it runs.
 
+**Rejected for custom IDs.** Refusing every unknown one after a recovery would end their use for good. Copies on the switches, as for tenants, would
+take up to 15,000 IDs for each tenant, and a power loss erases them together with the writes.
+
 The expected failure of the remaining case is in `tests/faults/test_requests_lost_by_restore.py`.

@@ -18,7 +18,13 @@ from harness import (
     wait_until,
 )
 from harness.network import add_nft_rules
-from harness.store import list_halt_reasons, restore_backup, save_backup
+from harness.store import (
+    list_halt_reasons,
+    restore_backup,
+    save_backup,
+    try_backup,
+    wait_for_members,
+)
 
 import capsule
 
@@ -105,7 +111,7 @@ def test_recovery_registers_the_replacement(switch_id, ip, is_exit_reported):
     restore_backup(fleet)
     fleet.run_cli("recover")
     if is_exit_reported:
-        fleet.run_program("capsule-switch", "--fleet", old_fleet_path, "--id", 4, "--report-exit")
+        report_exit(fleet, old_fleet_path)
     else:
         wait_reason = wait_until(lambda: fleet.list_cells()[0]["wait_reason"])
         fleet.run_cli("switch", "remove", 4, "--force")
@@ -114,19 +120,115 @@ def test_recovery_registers_the_replacement(switch_id, ip, is_exit_reported):
     assert is_exit_reported or "switch 4 at 127.77.2.4:7411" in wait_reason
 
 
+def report_exit(fleet, fleet_path):
+    fleet.run_program("capsule-switch", "--fleet", fleet_path, "--id", 4, "--report-exit")
+
+
+def test_recovery_registers_the_new_data_address_of_a_switch_that_starts_after_it():
+    fleet = remove_switch_after_backup()
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    add_switch(fleet, 4)
+    fleet.kill("s4")
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    report_exit(fleet, fleet.fleet_path)
+    wait_until(lambda: any("recovery_finished" in fleet.read_log(a) for a in fleet.allocators))
+    fleet.start("s4")
+
+    check_rack_serves(fleet, "127.77.3.4")
+
+
 @known_bug("B344")
-def test_recovery_registers_the_replacement_of_a_switch_that_still_runs():
+def test_recovery_registers_the_new_data_address_if_the_backup_has_no_bound_address():
+    """A backup of release 0.2.0 has none either."""
+    fleet = Fleet(4)
+    fleet.write_fleet_file()
+    fleet.start(*fleet.allocators, "s1", "s2", "s3")
+    wait_until(
+        lambda: fleet.connect_api().try_call("CreateTenant", name="acme").code != "UNAVAILABLE"
+    )
+    wait_until(lambda: try_backup(fleet).returncode == 0)
+    fleet.run_cli("switch", "remove", 4)
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    add_switch(fleet, 4)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+
+    check_rack_serves(fleet, "127.77.3.4")
+
+
+def replace_running_switch_after_backup():
     fleet = start_fleet(4)
     save_backup(fleet)
     fleet.run_cli("switch", "remove", 4)
     fleet.processes["predecessor"] = fleet.processes.pop("s4")
     fleet.ips["s4"] = "127.77.2.44"
     add_switch(fleet, 4)
-
     restore_backup(fleet)
+    return fleet
+
+
+def check_recovery_waits(fleet, expected_advice):
+    result = fleet.connect_api().try_call("RecoverFleet")
+    check_promise(not result.ok, "the recovery ignores a running switch")
+    wait_until(lambda: expected_advice in fleet.connect_api().try_call("RecoverFleet").message)
+
+
+def test_recovery_registers_the_replacement_of_a_switch_that_still_runs_once_that_is_stopped():
+    fleet = replace_running_switch_after_backup()
+
+    check_recovery_waits(fleet, "stop the obsolete one")
+    fleet.kill("predecessor")
     fleet.run_cli("recover")
+    fleet.run_cli("switch", "remove", 4, "--force")
 
     check_rack_serves(fleet, "127.77.2.44")
+
+
+@known_bug("B344")
+def test_recovery_registers_the_replacement_of_a_switch_that_returns_during_it():
+    fleet = replace_running_switch_after_backup()
+
+    fleet.pause("predecessor")
+    fleet.run_cli("recover")
+    fleet.resume("predecessor")
+
+    check_rack_serves(fleet, "127.77.2.44")
+
+
+def move_switch_to_cell_0_after_backup(ip):
+    fleet = start_fleet(6, 2)
+    save_backup(fleet)
+    fleet.run_cli("switch", "remove", 4)
+    fleet.kill("s4")
+    fleet.ips["s4"], fleet.switches["s4"]["cell"] = ip, 0
+    add_switch(fleet, 4)
+    restore_backup(fleet)
+    return fleet
+
+
+def test_recovery_waits_while_a_replacement_in_another_cell_runs():
+    fleet = move_switch_to_cell_0_after_backup("127.77.2.44")
+
+    check_recovery_waits(fleet, "remove and add it after the recovery")
+    fleet.kill("s4")
+    fleet.run_cli("recover")
+    fleet.run_cli("switch", "remove", 4, "--force")
+    add_switch(fleet, 4)
+
+    check_rack_serves(fleet, "127.77.2.44")
+
+
+@known_bug("B344")
+def test_recovery_registers_a_switch_in_its_new_cell():
+    fleet = move_switch_to_cell_0_after_backup("127.77.2.4")
+
+    fleet.run_cli("recover")
+
+    fleet.wait_until_ready()
+    check_promise(len(fleet.list_cells()[0]["switches"]) == 4, "the switch is in its former cell")
 
 
 def start_etcd(fleet, data_directory):
@@ -166,8 +268,31 @@ def test_recovery_keeps_an_address_that_is_newer_than_the_allocator(field):
     wait_until(lambda: any(list_halt_reasons(fleet)), 60)
 
     fleet.run_cli("recover")
-    fleet.run_program("capsule-switch", "--fleet", fleet.fleet_path, "--id", 4, "--report-exit")
+    report_exit(fleet, fleet.fleet_path)
     time.sleep(0.5)
     fleet.start("s4")
 
     check_rack_serves(fleet, "127.77.3.4")
+
+
+def test_recovery_keeps_an_address_that_is_newer_than_the_fleet_file():
+    fleet = start_fleet(4)
+    current_path = fleet.fleet_path
+    outdated_path = shutil.copy(current_path, fleet.directory / "old.toml")
+    fleet.run_cli("switch", "remove", 4)
+    fleet.kill("s4")
+    fleet.ips["s4"] = "127.77.2.44"
+    add_switch(fleet, 4)
+    save_backup(fleet)
+    fleet.kill("s4")
+    fleet.fleet_path = outdated_path
+    restore_backup(fleet)
+    wait_for_members(fleet)
+    fleet.fleet_path = current_path
+
+    fleet.run_cli("recover")
+    report_exit(fleet, current_path)
+    time.sleep(0.5)
+    fleet.start("s4")
+
+    check_rack_serves(fleet, "127.77.2.44")

@@ -13,8 +13,9 @@ def restore_and_recover(fleet):
     return fleet.connect_api()
 
 
-@known_bug("B340")
-@pytest.mark.parametrize("is_custom_id", [False, True], ids=["uuid", "custom"])
+@pytest.mark.parametrize(
+    "is_custom_id", [False, pytest.param(True, marks=known_bug("B340"))], ids=["uuid", "custom"]
+)
 def test_refusal_after_the_last_change_of_a_tenant_is_final(is_custom_id):
     fleet = start_fleet()
     save_backup(fleet)

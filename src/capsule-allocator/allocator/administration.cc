@@ -200,27 +200,14 @@ void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
 void Administration::RecoverSwitch(proto::SwitchRecord record) {
   // Its witnesses may have changed since the backup, so only its own confirmation fences it.
   record.clear_witness_sets();
+  record.set_is_silent_since_recovery(true);
   if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
   monitor_.DeclareDown(std::move(record));
 }
 
-void Administration::AdoptDataAddresses() {
-  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-    const proto::SwitchRecord* current = state_.FindSwitch(spec.id());
-    if (current == nullptr || current->unregistered_data_address() != spec.data_address()) continue;
-    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
-                         spec.id(), spec.data_address());
-    proto::SwitchRecord record = *current;
-    record.mutable_spec()->set_data_address(spec.data_address());
-    record.set_first_bound_data_address(spec.data_address());
-    record.clear_unregistered_data_address();
-    state_.StoreSwitch(std::move(record));
-  }
-}
-
 bool Administration::IsReplacedBy(const proto::SwitchRecord& record,
                                   const proto::SwitchSpec& spec) const {
-  // An allocator that has run since before a rollback may have read an older fleet file.
+  // This allocator's fleet file may be older than the store.
   return record.registration_unix_ms() <= context_.options.fleet_file_unix_ms &&
          SharesIdOrAddress(record.spec(), spec) && !IsSameNode(record, spec);
 }
@@ -302,7 +289,6 @@ void Administration::Tick() {
 
 void Administration::AdvanceRecovery() {
   ReplaceExitedSwitches();
-  AdoptDataAddresses();
   if (!ListUnclearedSwitches().empty()) {
     recovery_.cleared_time.reset();
   } else if (!recovery_.cleared_time) {

@@ -71,8 +71,6 @@ class Administration {
   bool HasRecoveredSince(const proto::RecoveryStep& request) const;
   void RecoverSwitches(const proto::RecoveryStep& request);
   void RecoverSwitch(proto::SwitchRecord record);
-  // Registers each new data address on which the switch itself and the fleet file agree.
-  void AdoptDataAddresses();
   // The fleet file's `spec` is newer than `record`, and can be added only after its removal.
   bool IsReplacedBy(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) const;
   void RegisterDuringRecovery(const proto::SwitchSpec& spec);

@@ -110,12 +110,26 @@ void SwitchMonitor::RecordDataAddress(const proto::SwitchRecord& record,
   const std::string& first_address = is_trusted ? bound_address : record.first_bound_data_address();
   const std::string unregistered_address = bound_address == first_address ? "" : bound_address;
   if (record.first_bound_data_address() == first_address &&
-      record.unregistered_data_address() == unregistered_address) {
+      record.unregistered_data_address() == unregistered_address &&
+      !record.is_silent_since_recovery()) {
     return;
   }
   proto::SwitchRecord next = record;
   next.set_first_bound_data_address(first_address);
   next.set_unregistered_data_address(unregistered_address);
+  next.clear_is_silent_since_recovery();
+  const auto has_new_address = [&](const proto::SwitchSpec& spec) {
+    return spec.id() == record.spec().id() && spec.data_address() == unregistered_address;
+  };
+  // The store may have lost the registration of an address on which switch and fleet file agree.
+  if ((state_.cell().recovering() || record.is_silent_since_recovery()) &&
+      std::ranges::any_of(context_.options.initial_switches, has_new_address)) {
+    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
+                         record.spec().id(), bound_address);
+    next.mutable_spec()->set_data_address(bound_address);
+    next.set_first_bound_data_address(bound_address);
+    next.clear_unregistered_data_address();
+  }
   state_.StoreSwitch(std::move(next));
 }
 

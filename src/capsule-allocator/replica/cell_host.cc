@@ -29,7 +29,7 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
   }
   options.generate_random = GenerateRandomUint64;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
-  options.fleet_file_unix_ms = options.get_unix_time_ms();
+  options.fleet_file_unix_ms = fleet.change_unix_ms;
   return options;
 }
 

@@ -125,6 +125,7 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
   }
   const bool is_halted = std::ranges::any_of(statuses, IsHalted);
   if (is_halted) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await tenant_log_.CheckReplacedSwitches(request.recovery_step()));
     if (statuses.size() > 1 && std::ranges::any_of(later_statuses, HasLostWrites)) {
       CAPSULE_CO_RETURN_IF_ERROR(
           co_await HaltEveryCell(router_, request, statuses, caller.deadline));
@@ -136,6 +137,8 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
     if (status.ok() && !recovery.keep_credentials()) {
       status = co_await tenants_.RevokeAllCredentials(fence, caller.deadline);
     }
+    if (status.ok())
+      status = co_await tenants_.RecordLostResults(clock_.GetTimeMs(), fence, caller.deadline);
     if (!fence.has_recovered) CAPSULE_CO_RETURN_IF_ERROR(status);
   }
   proto::RecoverResult result;

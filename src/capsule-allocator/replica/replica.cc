@@ -315,8 +315,8 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
     });
   } else if (message.has_tenant_log()) {
-    asio::post(io_context_, [this, message = std::move(message)] {
-      tenant_log_->HandleLog(message.tenant_log());
+    asio::post(io_context_, [this, sender, message = std::move(message)] {
+      tenant_log_->HandleLog(sender, message.tenant_log());
     });
   } else if (!message.has_heartbeat() ||
              !balancer_->HandleSwitchHeartbeat(sender, message.heartbeat())) {

@@ -324,6 +324,7 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
     co_return record;
   }
   if (MayHaveBeenReplayed(change.request, record)) co_return requests::MakeExpiredRequestError();
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CheckResultIsNotLost(change, deadline));
 
   const absl::Status status = CheckPrecondition(change, record);
   if (absl::IsAborted(status)) co_return status;

@@ -141,6 +141,8 @@ class TenantDirectory {
   // which must outlive the Task, has recovered.
   ResultTask<proto::TenantRecord> Replay(std::string name, proto::TenantRecord copy,
                                          bool is_id_unused, HaltFence& fence, TimePoint deadline);
+  // Gives UNKNOWN to each earlier call that has no stored result. CANCELLED as for Replay.
+  Task<absl::Status> RecordLostResults(int64_t time_ms, HaltFence& fence, TimePoint deadline);
   // For a store that has lost writes, among which may be revocations. Concurrent calls share the
   // work. CANCELLED as for Replay.
   Task<absl::Status> RevokeAllCredentials(HaltFence& fence, TimePoint deadline);
@@ -162,6 +164,8 @@ class TenantDirectory {
   ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
   // Gives a record without a tenant an ID and a home cell.
   Task<absl::Status> AssignTenantId(proto::TenantRecord& record, TimePoint deadline);
+  // For a `change` without a stored result. UNKNOWN if it is older than the last recovery.
+  Task<absl::Status> CheckResultIsNotLost(const TenantChange& change, TimePoint deadline);
   // Returns nothing when the write conflicted or its outcome is unknown.
   ResultTask<std::optional<proto::TenantRecord>> TryApply(const TenantChange& change,
                                                           TimePoint deadline);

@@ -10,6 +10,7 @@ namespace capsule::replica {
 
 inline constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
 inline constexpr char kVersionKey[] = "capsule/tenant-version";
+inline constexpr char kRecoveryKey[] = "capsule/tenant-recovery";
 inline constexpr int kRequestHistoryCapacity = 64;
 
 inline store::KeyValue MakeNewVersion() {

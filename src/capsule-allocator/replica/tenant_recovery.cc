@@ -9,6 +9,7 @@
 #include "replica/credentials.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
+#include "requests/request_id.h"
 
 namespace capsule::replica {
 namespace {
@@ -141,6 +142,32 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
         co_await CommitDuringHalt(store_, std::move(transaction), fence, deadline));
     if (is_committed) co_return record;
   }
+}
+
+Task<absl::Status> TenantDirectory::RecordLostResults(int64_t time_ms, HaltFence& fence,
+                                                      TimePoint deadline) {
+  for (bool is_committed = false; !is_committed;) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
+                                co_await ReadKeyUntil(store_, kRecoveryKey, deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        auto record, ParseRecord<proto::TenantRecoveryRecord>(kRecoveryKey, value.value_or("")));
+    record.set_time_ms(std::max(record.time_ms(), time_ms));
+    store::Transaction transaction{
+        kRecoveryKey, value, {{kRecoveryKey, record.SerializeAsString()}}, {}};
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        is_committed, co_await CommitDuringHalt(store_, std::move(transaction), fence, deadline));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> TenantDirectory::CheckResultIsNotLost(const TenantChange& change,
+                                                         TimePoint deadline) {
+  if (change.is_implicit) co_return absl::OkStatus();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(kRecoveryKey, deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecoveryRecord>(
+                                                     kRecoveryKey, value.value_or("")));
+  if (change.request.time_ms() < record.time_ms()) co_return requests::MakeExpiredRequestError();
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> TenantDirectory::RevokeAllCredentials(HaltFence& fence, TimePoint deadline) {

@@ -1,6 +1,8 @@
 #include "fleet/fleet_file.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/time/clock.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -200,7 +202,12 @@ AllocatorConfig MakeAllocatorConfig(uint32_t id, Address api_address) {
 
 absl::StatusOr<Fleet> LoadFleet(const Path& path) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  return ParseFleet(text, path);
+  CAPSULE_ASSIGN_OR_RETURN(Fleet fleet, ParseFleet(text, path));
+  // A copy can keep an old st_mtim, but not st_ctim.
+  struct stat status = {};
+  fleet.change_unix_ms = absl::ToUnixMillis(
+      stat(path.c_str(), &status) == 0 ? absl::TimeFromTimespec(status.st_ctim) : absl::Now());
+  return fleet;
 }
 
 absl::StatusOr<Fleet> ParseFleet(std::string_view text, const Path& path) {

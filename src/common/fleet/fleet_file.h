@@ -69,6 +69,8 @@ struct Fleet {
   std::vector<SwitchConfig> switches;
   // Absent: each allocator supervises an etcd member.
   std::optional<ExternalEtcd> external_etcd;
+  // When the file was last changed or put on this host. 0 unless it comes from LoadFleet.
+  int64_t change_unix_ms = 0;
 
   // NOT_FOUND when the fleet has no such node.
   absl::StatusOr<AllocatorConfig> FindAllocator(uint32_t id) const;
