@@ -18,6 +18,9 @@ replaced origin "answers with errors".
 returned, and failed after the next takeover began. A read that overlaps one takeover must still succeed. The workload, faults, seed
 and checks of values are unchanged. `ReplacedOriginAnswersOnlyDelayedReadsOfItsOwnGeneration` checks both cases without timing.
 
+**Review.** An independent tester accepted the replacement, and found a second cause of failures, in 1 of 112 runs with pauses: the
+test's store returned views of one buffer to two origins' threads, which tore a value. Each thread now has its own.
+
 **Considered, not built.** Answering forwards with the exact generation of the predecessor. A read can span three origins too.
 
 **Cost.** None.

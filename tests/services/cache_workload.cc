@@ -10,8 +10,10 @@ std::vector<std::optional<std::string>>& HistoryStore::GetHistory(std::string_vi
 
 absl::StatusOr<std::optional<std::string_view>> HistoryStore::Read(std::string_view key) {
   const std::scoped_lock lock(mutex_);
-  read_value_ = GetHistory(key).back();
-  return std::optional<std::string_view>(read_value_);
+  // An origin and its successor read concurrently, each on its own thread.
+  thread_local std::optional<std::string> read_value;
+  read_value = GetHistory(key).back();
+  return std::optional<std::string_view>(read_value);
 }
 
 absl::Status HistoryStore::Write(std::string_view key, std::optional<std::string_view> value) {

@@ -30,7 +30,6 @@ class HistoryStore : public CacheStore {
 
   std::mutex mutex_;
   std::map<std::string, std::vector<std::optional<std::string>>, std::less<>> histories_;
-  std::optional<std::string> read_value_;
 };
 
 // A read must return a value that the store held at some time during the read. An acknowledged
