@@ -21,4 +21,8 @@ the switch has bound the registered one, which `test_switch_that_returns_to_a_re
 **Test.** `test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address` and the next test in
 `tests/faults/test_fleet_layout_changes.py` failed without the fix. The third one covers the NAT.
 
+**Still open.** A switch that has the other address from its first report on looks like one behind a NAT. Only a datagram to the registered address
+could tell them apart, and the allocators need not reach the data network. `test_switch_that_first_starts_with_another_data_address_is_a_fault`
+is the expected failure.
+
 **Cost.** About 20 bytes in each heartbeat and switch record.

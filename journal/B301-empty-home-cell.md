@@ -24,4 +24,4 @@ one more commit, and its quota is counted in all cells.
 **Limit.** A forced removal can leave a lost member of a rack group in the empty cell. The transfer waits until that is deleted, since
 the member would otherwise return apart from its group. A create that is already queued when the last switch is removed starts no transfer,
 and one without a quota or a rack group still uses the queue of the empty cell. Both expire at their timeout.
-The last test of that file is the expected failure.
+The last four tests of that file are the expected failures of these and of the limits of [B383](B383-home-cell-does-not-return.md).

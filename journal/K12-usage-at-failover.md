@@ -21,3 +21,5 @@ for each switch with traffic. A switch with allocations reads its counters ten t
 **Remaining.** A crash loses the capsules since the last stored report: 100 ms, 200 ms if the leader crashes too, or all of an outage of
 the allocators. No design avoids that. Two runs that differ only in a one-way capsule executed just before the crash look the same to
 every survivor, unless each capsule first waits for another machine or a disk. Counting ahead would bill capsules that never ran.
+Two designs would narrow it, and neither was built. Counters in memory that the switch's monitor process shares would survive a crash of the
+process, but not of its host. Copies at the witnesses would shorten the loss in an outage of the allocators to one heartbeat.

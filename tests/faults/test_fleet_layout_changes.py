@@ -2,7 +2,7 @@
 
 import threading
 
-from harness import INCREMENT, check_promise, poll_until, run_in_background, start_fleet
+from harness import INCREMENT, check_promise, known_bug, poll_until, run_in_background, start_fleet
 from harness.network import add_nft_rules
 
 import capsule
@@ -73,6 +73,20 @@ def test_switch_with_a_new_data_address_is_a_fault_until_it_is_registered_again(
     assert poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15)
     assert poll_until(lambda: not has_address_alarm(fleet), 15)
     capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
+
+
+@known_bug("B300")
+def test_switch_that_first_starts_with_another_data_address_is_a_fault():
+    fleet = start_fleet(4)
+    fleet.run_cli("switch", "remove", 4)
+    fleet.terminate("s4")
+    fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
+
+    fleet.switches["s4"]["data_host"] = "127.77.3.4"
+    fleet.write_fleet_file()
+    fleet.start("s4")
+
+    check_promise(poll_until(lambda: has_address_alarm(fleet), 10), "no alarm")
 
 
 def test_switch_that_is_registered_behind_a_nat_serves_after_a_restart():
