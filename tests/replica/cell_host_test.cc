@@ -7,6 +7,7 @@
 #include <atomic>
 #include <deque>
 
+#include "allocator_limits/limits.h"
 #include "net/event_loop.h"
 #include "replica/cell_router.h"
 #include "replica/leader_balancer.h"
@@ -65,7 +66,8 @@ class MemoryCellStore final : public CellStore {
 
 // Wired as Replica is, without the control API.
 struct TestReplica {
-  TestReplica(const Fleet& fleet, uint32_t id, Database& database) : heartbeats(fleet) {
+  TestReplica(const Fleet& fleet, uint32_t id, Database& database, bool has_old_peers)
+      : heartbeats(fleet), drops_switch_counts(has_old_peers) {
     message_bus =
         MessageBus::Create(bus_loop.io_context(), fleet.FindAllocator(id)->node_address,
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kAllocator).value(),
@@ -103,6 +105,11 @@ struct TestReplica {
   void HandleMessage(Address /*sender*/, const proto::NodeMessage& message) {
     proto::ReplicaMessage body;
     ASSERT_TRUE(body.ParseFromString(message.replica_message()));
+    if (body.has_heartbeat() && drops_switch_counts)
+      body.mutable_heartbeat()->clear_reachable_switch_counts();
+    proto::LedgerHead head;
+    ASSERT_TRUE(head.ParseFromString(body.head_announcement().head()));
+    if (head.has_successor_id()) ++transfer_count;
     if (body.has_request()) return host->HandleForwardedRequest(body);
     if (body.has_response()) router->HandleResponse(body.call_id(), body.response());
     if (body.has_heartbeat()) heartbeats.RecordHeartbeat(body.sender_id(), body.heartbeat());
@@ -139,6 +146,9 @@ struct TestReplica {
   std::optional<LeaderBalancer> balancer;
   std::optional<CellRouter> router;
   std::atomic<bool> is_member_serving = true;
+  // Makes the other replicas seem to run release 0.2.0.
+  std::atomic<bool> drops_switch_counts;
+  std::atomic<int> transfer_count = 0;
   std::atomic<uint32_t> received_batch_count = 0;
   std::atomic<int> unready_heartbeat_count = 0;
 };
@@ -154,7 +164,8 @@ class CellHostTest : public testing::Test {
       fleet_.allocators.push_back(
           MakeAllocatorConfig(id, {GetReservedIp(id), kDefaultAllocatorPort}));
     }
-    for (uint32_t id = 1; id <= kReplicaCount; ++id) replicas_.emplace_back(fleet_, id, database_);
+    for (uint32_t id = 1; id <= kReplicaCount; ++id)
+      replicas_.emplace_back(fleet_, id, database_, false);
   }
 
   TestReplica& GetReplica(uint32_t id) { return replicas_.at(id - 1); }
@@ -195,6 +206,17 @@ TEST_F(CellHostTest, HandsNoCellToAReplicaWhoseStoreMemberLags) {
   asio::co_spawn(leader.bus_loop.io_context(), leader.balancer->HandOverCells(), asio::use_future)
       .get();
   EXPECT_EQ(leader.CallLeader(0), leader_id);
+}
+
+TEST_F(CellHostTest, SpreadsNoCellToAReplicaThatMayLackIt) {
+  replicas_.clear();
+  for (const uint32_t id : {1, 2}) replicas_.emplace_back(fleet_, id, database_, true);
+  for (uint32_t cell = 0; cell < kCellCount; ++cell) GetReplica(1).CallLeader(cell);
+  const TestReplica& added = replicas_.emplace_back(fleet_, 3, database_, true);
+
+  std::this_thread::sleep_for(kMinStableTime + 3 * kCellTransferInterval);
+
+  EXPECT_EQ(added.transfer_count, 0);
 }
 
 TEST_F(CellHostTest, AnotherReplicaTakesOverFromAStalledCellThread) {

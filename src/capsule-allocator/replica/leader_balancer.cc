@@ -189,7 +189,9 @@ void LeaderBalancer::Tick() {
   if (!is_ready || fleet_.cell_count == 1 || Clock::now() < next_transfer_time_) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
+    // Without counts, it is unknown whether the successor's fleet file has the cell.
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0 &&
+        !ready_periods_.at(*successor_id).reachable_switch_counts.empty() &&
         !DeclinesCell(*successor_id, cell) &&
         GetReachableSwitchCount(*successor_id, cell) >= reachable_switch_counts_[cell]) {
       next_transfer_time_ = Clock::now() + kCellTransferInterval;
