@@ -71,6 +71,8 @@ void Maintenance::DeleteExpiredLostAllocations() {
   if (context_.now < next_lost_expiry_time_) return;
   next_lost_expiry_time_ = context_.now + kLostExpiryInterval;
   auto previous_times = std::exchange(lost_idle_times_, {});
+  // A replica of release 0.2.0, which lacks that resize too, renews no watched allocation.
+  if (!context_.options.allows_two_step_resize()) return;
   const AllocationIdSet ids = state_.allocations().expiring_lost_ids();
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);

@@ -117,6 +117,15 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
   return demand;
 }
 
+uint64_t FindMaxFreeWords(const CellState& state) {
+  uint64_t block_count = 0;
+  for (const auto& [switch_id, host] : state.memory().switches()) {
+    if (host.accepts_placements)
+      block_count = std::max<uint64_t>(block_count, host.free_blocks.total_count());
+  }
+  return block_count * kBlockWords;
+}
+
 std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory,
                                          const Record& record) {
   const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());

@@ -20,6 +20,9 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
                                             const Tables& tables);
 
+// Of one switch that accepts placements.
+uint64_t FindMaxFreeWords(const CellState& state);
+
 // The rack of the former switch of the lost `record`, if that accepts placements and has blocks
 // reserved for it.
 std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory, const Record& record);

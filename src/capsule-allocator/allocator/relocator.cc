@@ -24,15 +24,6 @@ bool AcceptsPlacements(const CellState& state, SwitchId switch_id) {
   return host != nullptr && host->accepts_placements;
 }
 
-uint64_t FindMaxFreeWords(const CellState& state) {
-  uint64_t block_count = 0;
-  for (const auto& [switch_id, host] : state.memory().switches()) {
-    if (host.accepts_placements)
-      block_count = std::max<uint64_t>(block_count, host.free_blocks.total_count());
-  }
-  return block_count * kBlockWords;
-}
-
 bool IsAnySwitchDown(const CellState& state) {
   return std::ranges::any_of(state.switches(), [](const auto& entry) {
     return entry.second.state() == proto::SWITCH_STATE_DOWN;
@@ -361,6 +352,8 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
   if (!eviction) {
     if (IsInRackGroup(record.spec())) return MoveGroupMembers(record);
     if (round > Round::kOfferDespiteQuota || !HasFleetWideQuota(record.tenant())) return false;
+    // A front end of release 0.2.0, which lacks that resize too, would not count it there.
+    if (!context_.options.allows_two_step_resize()) return false;
     skip_to_round(Round::kOfferDespiteQuota);
     StartExport(record, true, search);
     return true;
@@ -424,7 +417,11 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
                   record.id(), GetMessage(refusal));
   if (!record.spec().racks().affinity_group().empty())
     reason += "; it must share the rack of its affinity group";
-  if (context_.options.cell_count > 1) {
+  if (context_.options.cell_count > 1 && !IsInRackGroup(record.spec()) &&
+      HasFleetWideQuota(record.tenant()) && !context_.options.allows_two_step_resize()) {
+    reason +=
+        "; its tenant's quota keeps it in the cell until you upgrade and start every allocator";
+  } else if (context_.options.cell_count > 1) {
     reason += IsInRackGroup(record.spec())
                   ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
                   : "; no other cell accepts it, for lack of memory or of its tenant's quota there";

@@ -31,6 +31,7 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   identity.digest = requests::ComputeDigest(bytes);
   identity.time_ms = request.request_time_ms();
   identity.timeout_ms = request.timeout_ms();
+  identity.has_home_cell = request.has_home_cell();
   identity.has_fallback = request.has_fallback();
   if (request.has_route()) {
     identity.route = request.route();

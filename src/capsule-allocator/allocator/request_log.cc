@@ -122,6 +122,7 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
     ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
   } else {
     AddCopy(running->second, handle, identity.timeout_ms);
+    if (!identity.has_home_cell) running->second.handles_without_home_cell.push_back(handle);
   }
   return false;
 }
@@ -194,8 +195,15 @@ void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse r
 }
 
 void RequestLog::Abandon(const std::string& key, const proto::CellResponse& response) {
-  for (const RequestHandle handle : TakeInProgress(key).handles) {
-    ledger_.RespondAfterCommit(handle, response);
+  const InProgress request = TakeInProgress(key);
+  for (const RequestHandle handle : request.handles) {
+    // Such a front end would return the unstored ABORTED as the request's result.
+    const bool must_retry =
+        response.status_code() == static_cast<int32_t>(absl::StatusCode::kAborted) &&
+        std::ranges::count(request.handles_without_home_cell, handle) > 0;
+    ledger_.RespondAfterCommit(
+        handle,
+        must_retry ? MakeResponse(absl::UnavailableError(response.status_message())) : response);
   }
 }
 

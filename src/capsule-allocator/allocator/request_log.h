@@ -33,6 +33,8 @@ struct RequestIdentity {
   int64_t time_ms = 0;
   uint64_t timeout_ms = 0;
   bool has_fallback = false;
+  // False for a front end of release 0.2.0, which never counts a tenant's words again.
+  bool has_home_cell = false;
   std::optional<proto::RequestRoute> route = std::nullopt;
   // With `route`: the key of the request's attempt in the queue.
   std::string queue_attempt_key = {};
@@ -148,6 +150,8 @@ class RequestLog {
     Handles handles;
     // The later copies, with the time at which their front ends stop waiting.
     absl::btree_map<RequestHandle, TimePoint> copy_deadlines = {};
+    // Those of them without `has_home_cell`.
+    Handles handles_without_home_cell = {};
   };
   struct MemoryChanges {
     int64_t max_time_ms = 0;

@@ -42,7 +42,7 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
 
 void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellRequest& request) {
   const auto entry = entries_.find(identity.key);
-  if (entry == entries_.end() || !entry->second.awaits_word_count ||
+  if (entry == entries_.end() || !entry->second.awaits_word_count || !identity.has_home_cell ||
       entry->second.change.identity.digest != identity.digest)
     return;
   proto::CellRequest& waiting = entry->second.change.request;
