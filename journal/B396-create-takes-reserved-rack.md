@@ -9,10 +9,10 @@ lost in an almost empty fleet.
 a lost affinity group in another rack.
 
 **Fix.** The rack of the reservation is excluded for the other members of an anti-affinity group. It is also the rack of a create
-whose affinity group has no member with a switch.
+whose affinity group has no member with a switch. A create respects that rack also while the switch is down, once the member is fenced and has found no other.
 
 **Rejected.** Placing group members at once would bring back the long step for thousands of them, and would miss a member that is not fenced yet.
 
-**Test.** The two tests `LostReservationTest.NoCreateTakes...` fail without the fix. The tester's script passes.
+**Test.** The three tests `LostReservationTest.NoCreate...` fail without the fix. The tester's scripts for both kinds of group pass.
 
-**Cost.** Such a create is refused or queued where it would have displaced the member.
+**Cost.** Such a create is refused or queued where it would have displaced the member, until the member has a switch or is deleted, or its switch is removed.

@@ -185,6 +185,24 @@ TEST(LostReservationTest, NoCreateTakesALostAffinityGroupAwayFromItsReturningSwi
   EXPECT_EQ(fleet.CountLost(), 0);
 }
 
+TEST(LostReservationTest, NoCreateDisplacesAMemberWhoseSwitchIsDown) {
+  for (const bool has_affinity : {false, true}) {
+    ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+    proto::RackConstraints racks;
+    has_affinity ? racks.set_affinity_group("group") : racks.set_anti_affinity_group("group");
+    fleet.CreateMember(1, 80, racks);
+    fleet.CreateConfinedToRack(2, has_affinity ? 90 : 50);
+    fleet.CreateConfinedToRack(3, has_affinity ? 50 : 90);
+    fleet.CrashSwitches({1});
+    fleet.QueueCreate(30, racks);
+
+    fleet.RestartSwitch(1);
+    fleet.RunFor(seconds(3));
+
+    EXPECT_EQ(fleet.CountLost(), 0) << has_affinity;
+  }
+}
+
 // The second member stays lost, because the first no longer fits its former rack.
 TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchIsUp) {
   ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});

@@ -19,6 +19,18 @@ bool IsChangingRack(const Record& record) {
          record.move().destination().rack() != record.primary().rack();
 }
 
+// The rack that `record` must respect for a lost `member` of its group. A create also leaves a
+// member that fits nowhere else the rack of a switch that may return.
+std::optional<uint32_t> FindRackOfLostMember(const CellState& state, const Record& record,
+                                             const Record& member) {
+  const proto::SwitchRecord* host = state.FindSwitch(member.former_switch_id());
+  if (record.id() == 0 && host != nullptr && !host->draining() && AwaitsPlacement(member) &&
+      state.memory().HasLostBlocks(member.id())) {
+    return host->spec().rack();
+  }
+  return FindReservedRack(state.memory(), member);
+}
+
 absl::Status ApplyAffinity(const CellState& state, const Record& record,
                            placement::RackFilter& filter) {
   const AllocationIndex& index = state.allocations();
@@ -27,7 +39,7 @@ absl::Status ApplyAffinity(const CellState& state, const Record& record,
   for (const AllocationId id : index.GetGroup(record.tenant().id(), GroupKind::kAffinity, group)) {
     const RecordPointer member = index.Find(id);
     // A create must not choose another rack for a lost group that is about to return.
-    if (record.id() == 0 && !rack) rack = FindReservedRack(state.memory(), *member);
+    if (record.id() == 0 && !rack) rack = FindRackOfLostMember(state, record, *member);
     if (id == record.id() || !member->has_primary()) continue;
     if (IsChangingRack(*member)) {
       return MakeError(absl::StatusCode::kUnavailable,
@@ -61,7 +73,7 @@ void ApplyAntiAffinity(const CellState& state, const Record& record,
     if (member->move().has_destination()) {
       filter.excluded.push_back(member->move().destination().rack());
     }
-    const std::optional<uint32_t> reserved_rack = FindReservedRack(state.memory(), *member);
+    const std::optional<uint32_t> reserved_rack = FindRackOfLostMember(state, record, *member);
     if (reserved_rack && reserved_rack != own_rack) filter.excluded.push_back(*reserved_rack);
   }
 }
