@@ -38,24 +38,30 @@ def block_cell_messages(fleet, source, destination):
 
 def test_usage_includes_an_allocation_between_cells():
     fleet = start_fleet(6, 2)
-    profile = fleet.create_tenant("acme")
-    leaders = fleet.wait_for_distinct_leaders()
-    api = fleet.connect_api(leaders[0], profile)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme"))
     target = {"allocation_id": api.create_allocation(12800).id}
     api.call("MoveAllocation", **target, switch_id=1)
-    # The copy waits until the first leader can no longer tell the second of the commit.
-    fleet.pause("s1", "s2", "s3")
-    move = api.start_call("MoveAllocation", **target, switch_id=4)
+    # The copy waits until the source cell lacks the quorum that it needs to announce its commit.
+    fleet.partition(["s1"], ["s4"])
+    move = api.start_call("MoveAllocation", timeout_s=100, **target, switch_id=4)
     wait_until(lambda: api.call("GetAllocation", **target).move_destination_switch_id == 4)
-    block_cell_messages(fleet, *leaders)
-    fleet.resume("s1", "s2", "s3")
-    wait_until(lambda: not api.try_call("GetAllocation", timeout_s=1, **target).ok)
-    assert not move.is_done()
+    fleet.pause("s2", "s3")
+    fleet.heal_partitions()
 
-    operator = fleet.connect_api(next(node for node in fleet.allocators if node not in leaders))
-    first = operator.call("GetTenant", name="acme").usage
+    def is_committed():
+        result = api.try_call("GetAllocation", **target)
+        return result.ok and result.value.switch_id == 4
+
+    wait_until(is_committed)
+    operator = fleet.connect_api()
+
+    def get_usage():
+        return wait_until(lambda: operator.try_call("GetTenant", name="acme").value).usage
+
+    first = get_usage()
     time.sleep(1)
-    second = operator.call("GetTenant", name="acme").usage
+    second = get_usage()
+    assert not (move.is_done() and move.wait_for_result().ok)
     billed_s = (second.word_hours - first.word_hours) * 3600 / 12800
     check_promise(
         first.word_count == 12800 and billed_s >= 0.98,
