@@ -119,6 +119,47 @@ TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
   EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
 }
 
+TEST(UsageTest, AFailoverAfterARecoveryBillsNothingForTheAgeOfTheBackup) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(1280);
+  fleet.RunFor(milliseconds(300));
+  const MemoryStore backup = fleet.store;
+  fleet.RunChange(MakeDelete(allocation));
+  fleet.RunFor(seconds(20));
+  fleet.store = backup;
+  for (uint32_t id = 1; id <= 3; ++id) fleet.RestartReplica(id);
+  fleet.RunFor(seconds(3));
+  const TimePoint recovery_time = fleet.now();
+  ASSERT_OK(GetStatus(fleet.Run(MakeRecover())));
+  fleet.WaitUntilServing(allocation, 2);
+  fleet.RunFor(seconds(1));
+  fleet.RestartReplica(*fleet.FindLeader());
+  fleet.RunFor(seconds(3));
+  const double billed_s = GetUsage(fleet).word_hours() * 3600 / 1280;
+  EXPECT_GE(billed_s, 4);
+  EXPECT_LE(billed_s, std::chrono::duration<double>(fleet.now() - recovery_time).count());
+}
+
+TEST(UsageTest, APageOfAnOldLeaderEndsTheAccrualOfAnEarlierChange) {
+  for (const int64_t clock_lead_ms : {-600'000, 0, 600'000}) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    const proto::Allocation allocation = fleet.Create(1280);
+    fleet.RunFor(seconds(3));
+    fleet.RunChange(MakeResize(allocation, {2560}));
+    const std::string memory_usage = fleet.store.values.at(GetMemoryUsageKey(0, 1));
+    fleet.RunChange(MakeDelete(allocation));
+    // A leader of release 0.2.0 neither reads nor writes the record of the resize.
+    proto::UsagePage page;
+    page.set_unix_time_ms(fleet.GetUnixTimeMs() + clock_lead_ms);
+    page.add_entries()->mutable_usage()->set_tenant_id(1);
+    fleet.RunFor(seconds(20));
+    fleet.store.values[GetMemoryUsageKey(0, 1)] = memory_usage;
+    fleet.store.values[GetUsagePageKey(0, 0)] = page.SerializeAsString();
+    for (uint32_t id = 1; id <= 3; ++id) fleet.RestartReplica(id);
+    EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 3, 100) << clock_lead_ms;
+  }
+}
+
 TEST(UsageTest, BillsTheWholeTimeOfMovesBetweenCells) {
   RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(1280);

@@ -24,7 +24,7 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
       Totals& totals = GetTotals(usage.tenant_id());
       totals = {
           usage.capsule_count(), usage.word_hours(), usage.word_count(), context_.now, {}, usage,
-          PageTime(page)};
+          PageTime(page),        page.unix_time_ms()};
       for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
         totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
       }
@@ -38,6 +38,8 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
       if (entry.usage().word_hours() > totals.word_hours)
         ScheduleWrite(entry.usage().tenant_id() / kTenantsPerPage);
       totals.word_hours = entry.usage().word_hours();
+      // A later page has no more word-hours if a recovery or release 0.2.0 wrote it.
+      if (page.base_page_unix_time_ms() != totals.page_unix_time_ms) continue;
       totals.word_count = entry.usage().word_count();
       totals.loaded_time = PageTime(page);
     }
@@ -220,6 +222,7 @@ void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals, double added_w
   usage.set_tenant_id(tenant_id);
   usage.set_word_hours(totals.word_hours);
   usage.set_word_count(word_count);
+  page.set_base_page_unix_time_ms(totals.page_unix_time_ms);
   AppendPage(GetMemoryUsageKey(context_.options.cell, tenant_id), std::move(page));
 }
 
@@ -244,16 +247,19 @@ void UsageMeter::WritePage(uint32_t page_number) {
       included.is_in_page = true;
     }
   }
-  AppendPage(GetUsagePageKey(context_.options.cell, page_number), std::move(page));
+  const int64_t unix_time_ms =
+      AppendPage(GetUsagePageKey(context_.options.cell, page_number), std::move(page));
+  for (auto& [id, totals] : pages_.at(page_number).tenants) totals.page_unix_time_ms = unix_time_ms;
 }
 
-void UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
+int64_t UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
   page.set_unix_time_ms(context_.options.get_unix_time_ms());
   page.set_steady_time_ms(context_.GetSteadyTimeMs());
   Mutation mutation;
   mutation.writes.push_back({std::move(key), page.SerializeAsString()});
   mutation.is_deferrable = true;
   ledger_.Append(std::move(mutation));
+  return page.unix_time_ms();
 }
 
 }  // namespace capsule::allocator

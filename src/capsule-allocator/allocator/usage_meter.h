@@ -70,6 +70,8 @@ class UsageMeter {
     proto::TenantUsage stored;
     // Replaces `accrual_time` at the first accrual. The SteadyClock may have no time at the load.
     std::optional<PageTime> loaded_time;
+    // UsagePage.unix_time_ms of the tenant's latest page. 0 while no page has the tenant.
+    int64_t page_unix_time_ms = 0;
   };
   struct Page {
     std::map<uint32_t, Totals> tenants;
@@ -92,7 +94,8 @@ class UsageMeter {
   void AccrueMemory(uint32_t tenant_id, Totals& totals, double added_word_hours = 0);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
-  void AppendPage(std::string key, proto::UsagePage page);
+  // Returns the unix_time_ms that it gives the page.
+  int64_t AppendPage(std::string key, proto::UsagePage page);
   TimePoint GetWriteTime(const PageTime& time) const;
 
   Context& context_;
