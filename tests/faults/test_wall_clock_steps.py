@@ -6,7 +6,16 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from harness import INCREMENT, Fleet, check_promise, get_program_path, start_fleet, try_call
+from harness import (
+    INCREMENT,
+    Fleet,
+    check_promise,
+    get_program_path,
+    known_bug,
+    start_fleet,
+    try_call,
+    wait_until,
+)
 from harness.store import wait_for_members
 
 import capsule
@@ -121,3 +130,24 @@ def test_follower_that_boots_with_a_wrong_clock_adds_no_word_hours():
     fleet.wait_until_ready()
 
     check_billed_time(fleet, 6, start_time)
+
+
+@pytest.mark.parametrize("is_at_start", [False, pytest.param(True, marks=known_bug("B398"))])
+def test_request_id_of_a_correct_clock_runs_after_a_corrected_step(is_at_start):
+    fleet = start_fleet(1)
+    fleet.terminate("a3")
+    set_clock_offset(STEP_S if is_at_start else 0)
+    start_allocators(fleet, "a3")
+    wait_for_members(fleet)
+    wait_until(lambda: fleet.connect_api("a3").try_call("ListTenants").ok)
+    for offset_s in (0, STEP_S, 0):
+        set_clock_offset(offset_s)
+        time.sleep(3)
+    fleet.create_tenant("acme")
+    # The command takes the time of its IDs from the fleet, and a tenant name keeps 64 results.
+    for _ in range(65):
+        assert "error" in fleet.try_cli("tenant", "create", "acme", "--output-profile", "unused")
+
+    result = fleet.connect_api().try_call("UpdateTenant", name="acme", suspended=True)
+
+    check_promise(result.ok, f"a new request gets {result}")

@@ -25,7 +25,22 @@ int64_t FleetClock::AdvanceTo(int64_t time_ms) {
   return (monotonic_time + offset_).count();
 }
 
-int64_t FleetClock::GetTimeMs() { return AdvanceTo(absl::ToUnixMillis(absl::Now())); }
+int64_t FleetClock::GetTimeMs() { return AdvanceTo(GetConfirmedWallTimeMs()); }
+
+int64_t FleetClock::GetConfirmedWallTimeMs() {
+  const int64_t wall_time_ms = absl::ToUnixMillis(absl::Now());
+  const std::optional<int64_t> steady_time_ms = steady_clock_->FindTimeMs(Clock::now());
+  if (!steady_time_ms) return wall_time_ms;
+  const std::lock_guard lock(mutex_);
+  int64_t max_other_time_ms = 0;
+  for (const auto& [id, offset_ms] : record_.wall_offsets_ms()) {
+    if (id != replica_id_)
+      max_other_time_ms = std::max(max_other_time_ms, *steady_time_ms - offset_ms);
+  }
+  const bool is_ahead =
+      max_other_time_ms != 0 && wall_time_ms > max_other_time_ms + kMaxClockLeadMs;
+  return is_ahead ? max_other_time_ms : wall_time_ms;
+}
 
 int64_t FleetClock::EstimateSteadyTimeMs() {
   const int64_t time_ms = GetTimeMs();
@@ -58,7 +73,9 @@ Task<absl::Status> FleetClock::Synchronize() {
   transaction.expected_value = *value;
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::FleetClockRecord>(
                                                kClockKey, transaction.expected_value.value_or("")));
-  AdvanceTo(record.time_ms());
+  // The offsets in the first record may predate an outage, so the own wall clock counts before
+  // them.
+  AdvanceTo(std::max(record.time_ms(), GetTimeMs()));
   {
     const std::lock_guard lock(mutex_);
     record_ = record;

@@ -1,6 +1,7 @@
-// The time that request IDs carry: milliseconds since 1970 on the most advanced wall clock that any
-// allocator has had. The replicas share it through the store, so it does not go back when a wall
-// clock is corrected, which would make every new request seem older than the dropped results.
+// The time that request IDs carry: milliseconds since 1970 on the most advanced wall clock that two
+// allocators have had, or one at its start. The replicas share it through the store, so it does not
+// go back when a wall clock is corrected, which would make every new request seem older than the
+// dropped results.
 #pragma once
 
 #include <memory>
@@ -34,6 +35,9 @@ class FleetClock {
   Task<absl::Status> Synchronize();
 
  private:
+  // This replica's wall clock, or the most advanced other one if that is over 1 s behind.
+  int64_t GetConfirmedWallTimeMs();
+
   store::StoreClient& store_;
   const uint32_t replica_id_;
   const std::shared_ptr<allocator::SteadyClock> steady_clock_ =
