@@ -17,10 +17,13 @@ class CellBinding {
  public:
   enum class Result { kOwnCell, kOtherCell, kChangedCell };
 
-  Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_contents_to_lose) {
+  Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_allocations,
+                     bool has_contents_to_lose) {
     if (!probe.has_cell()) return Result::kOwnCell;
     const bool is_other_cell = IsOtherCell(probe);
-    const bool is_outdated = probe.has_ledger_time_ms() && probe.ledger_time_ms() < ledger_time_ms_;
+    // The steady clock can go back in a restore, which must not keep an empty switch from a cell.
+    const bool is_outdated =
+        has_allocations && probe.has_ledger_time_ms() && probe.ledger_time_ms() < ledger_time_ms_;
     if (is_other_cell &&
         (now < probe_time_ + kMaxPauseDuration || has_contents_to_lose || is_outdated)) {
       return Result::kOtherCell;

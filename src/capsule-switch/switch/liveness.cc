@@ -59,7 +59,8 @@ bool Liveness::HasContentsToLose(const proto::Probe& probe) const {
 }
 
 void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
-  const CellBinding::Result result = binding_.HandleProbe(now_, probe, HasContentsToLose(probe));
+  const CellBinding::Result result =
+      binding_.HandleProbe(now_, probe, has_allocations_, HasContentsToLose(probe));
   if (result == CellBinding::Result::kOtherCell) return;
   if (result == CellBinding::Result::kChangedCell) {
     unanswered_probes_.clear();
