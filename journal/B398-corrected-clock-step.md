@@ -1,6 +1,6 @@
 # B398: after a corrected clock step, new request IDs got `UNKNOWN` (partly fixed)
 
-**Found by** the independent tester of the clients' histories.
+**Found by** the independent tester who checked request histories.
 
 **Symptom.** One allocator's wall clock was a day ahead for 6 s. Once results had been dropped, every new ID from a correct clock got `UNKNOWN`.
 IDs with the time of `GetAllocators`, such as the libraries', still ran.

@@ -112,6 +112,7 @@ TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
   proto::CellRequest next = MakeCreate(100);
   next.set_request_time_ms(create.request_time_ms() + 1);
   fleet.RunChange(next);
+  EXPECT_EQ(fleet.min_fleet_time_ms, next.request_time_ms());
 }
 
 TEST(RetryWindowTest, LongResultsAreBoundedByTheirSize) {

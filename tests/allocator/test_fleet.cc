@@ -153,6 +153,9 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
         time_ms = std::max(time_ms, GetUnixTimeMs() + lead_ms);
       return time_ms;
     };
+    options.advance_fleet_time = [this](int64_t time_ms) {
+      min_fleet_time_ms = std::max(min_fleet_time_ms, time_ms);
+    };
     options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
     options.allows_two_step_resize = [this] { return !shape_.has_old_replica; };
     Replica& replica = GetReplica(replica_id);

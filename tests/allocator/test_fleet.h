@@ -106,6 +106,8 @@ class TestFleet {
   MemoryStore store;
   // By replica ID: how far its wall clock is ahead. Replicas have a fleet clock only with an entry.
   std::map<uint32_t, int64_t> wall_clock_leads_ms;
+  // The highest that a leader has passed to CellOptions::advance_fleet_time.
+  int64_t min_fleet_time_ms = 0;
   uint64_t transaction_count = 0;
   // Of the keys and values written, and of the batches for watchers.
   uint64_t written_byte_count = 0;

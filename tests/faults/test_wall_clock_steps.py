@@ -16,7 +16,7 @@ from harness import (
     try_call,
     wait_until,
 )
-from harness.store import wait_for_members
+from harness.store import is_ready, wait_for_members
 
 import capsule
 
@@ -151,3 +151,35 @@ def test_request_id_of_a_correct_clock_runs_after_a_corrected_step(is_at_start):
     result = fleet.connect_api().try_call("UpdateTenant", name="acme", suspended=True)
 
     check_promise(result.ok, f"a new request gets {result}")
+
+
+def test_outage_ignores_one_clock_that_is_set_at_its_boot():
+    fleet = start_fleet(1)
+    start_time = time.monotonic()
+    fleet.connect_api(profile=fleet.create_tenant("acme")).create_allocation()
+    wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators))
+    # Each allocator stores the offset of its clock within 0.4 s.
+    time.sleep(3)
+    fleet.kill(*fleet.allocators, "s1")
+
+    set_clock_offset(STEP_S)
+    start_allocators(fleet, "a2")
+    fleet.start("a1", "a3")
+    wait_for_members(fleet)
+    time.sleep(2)
+
+    def pass_leadership_to_a2():
+        leader = fleet.wait_for_leader()
+        if leader != "a2":
+            fleet.start(*(node for node in fleet.allocators if node not in fleet.processes))
+            wait_for_members(fleet)
+            fleet.terminate(leader)
+        return leader == "a2"
+
+    wait_until(pass_leadership_to_a2, 120)
+    fleet.start("s1")
+    fleet.wait_until_ready()
+
+    usage = fleet.run_cli("tenant", "show", "acme")["usage"]
+    billed_s = usage["word_hours"] * 3600 / usage["word_count"]
+    check_promise(billed_s < time.monotonic() - start_time + 1, f"{billed_s} s are billed")

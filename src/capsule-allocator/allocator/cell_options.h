@@ -38,11 +38,16 @@ struct CellOptions {
   std::function<int64_t()> get_unix_time_ms;
   // The clock that request times follow. See replica/fleet_clock.h.
   std::function<int64_t()> get_fleet_time_ms = [] { return int64_t{0}; };
+  std::function<void(int64_t time_ms)> advance_fleet_time = [](int64_t /*time_ms*/) {};
   std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
   // The time of `steady_clock` if no node remembers it.
   std::function<int64_t()> estimate_steady_time_ms = [] { return int64_t{0}; };
   // See StoreFormat.first_added_cell.
   std::function<bool(uint32_t cell)> is_added_cell = [](uint32_t /*cell*/) { return false; };
+  // The cells that pass on no tenant's call, because the store is unconfirmed or has lost writes.
+  std::function<std::vector<uint32_t>()> list_blocked_cells = [] {
+    return std::vector<uint32_t>();
+  };
   // Whether every replica that may take over can finish a resize in two steps.
   std::function<bool()> allows_two_step_resize = [] { return true; };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.

@@ -4,6 +4,7 @@
 
 #include "allocator/placer.h"
 #include "allocator_limits/limits.h"
+#include "base/allocation_id.h"
 
 namespace capsule::allocator {
 namespace {
@@ -13,6 +14,10 @@ using std::chrono::seconds;
 }  // namespace
 
 void Maintenance::Tick() {
+  if (context_.now >= next_lost_expiry_time_) {
+    for (const uint32_t cell : context_.options.list_blocked_cells())
+      blocked_times_[cell] = context_.now;
+  }
   ExpireTokens();
   DeleteExpiredLostAllocations();
 }
@@ -86,6 +91,11 @@ void Maintenance::DeleteExpiredLostAllocations() {
 }
 
 void Maintenance::DeleteIdleAllocation(Record record) {
+  const auto blocked = blocked_times_.find(GetCreatingCell(record.id()));
+  if (blocked != blocked_times_.end() &&
+      context_.now < blocked->second + seconds(record.spec().ttl_s()) + kLostExpiryMargin) {
+    return;
+  }
   context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", record.id(),
                        record.spec().ttl_s());
   BeginDeletion(record);

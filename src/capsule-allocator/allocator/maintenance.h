@@ -34,6 +34,7 @@ class Maintenance {
   bool IsIdleFor(AllocationId id, Duration duration);
   void DeleteExpiredAllocations(SwitchId switch_id);
   void DeleteExpiredLostAllocations();
+  // Does nothing unless calls, which start in its creating cell, could reach it for a whole TTL.
   void DeleteIdleAllocation(Record record);
   void RebalanceSwitch(SwitchId switch_id);
   void MoveLoadAway(SwitchId switch_id, double min_load, placement::LoadMetric metric);
@@ -44,6 +45,8 @@ class Maintenance {
   const Scheduler& scheduler_;
   absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
   TimePoint idle_start_time_;
+  // By cell: when it was last in CellOptions::list_blocked_cells.
+  absl::flat_hash_map<uint32_t, TimePoint> blocked_times_;
   TimePoint next_lost_expiry_time_;
 };
 

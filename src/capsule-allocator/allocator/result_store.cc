@@ -93,6 +93,8 @@ bool ResultStore::IsOldestPageExpired(int64_t now_unix_ms) const {
 }
 
 void ResultStore::Tick() {
+  // A replica may have accepted a request time and crashed before it stored its clock.
+  context_.options.advance_fleet_time(GetMaxDroppedTimeMs() + 1);
   CopyRecentResults();
   const size_t min_byte_count =
       kPageBytes *

@@ -52,7 +52,19 @@ int64_t FleetClock::EstimateSteadyTimeMs() {
   // still during an outage.
   const auto offset = record_.wall_offsets_ms().find(replica_id_);
   if (offset == record_.wall_offsets_ms().end()) return time_ms + record_.steady_offset_ms();
-  return std::max(record_.steady_time_ms(), wall_time_ms + offset->second);
+  std::vector<int64_t> estimates_ms = {wall_time_ms + offset->second};
+  for (const auto& [id, offset_ms] : record_.wall_offsets_ms()) {
+    const auto other = wall_offsets_.find(id);
+    if (id == replica_id_ || other == wall_offsets_.end()) continue;
+    estimates_ms.push_back((GetMonotonicTime() + other->second).count() + offset_ms);
+  }
+  if (estimates_ms.size() > 2) std::ranges::sort(estimates_ms);
+  return std::max(record_.steady_time_ms(), estimates_ms[(estimates_ms.size() - 1) / 2]);
+}
+
+void FleetClock::ObserveWallTime(uint32_t replica_id, int64_t time_ms) {
+  const std::lock_guard lock(mutex_);
+  wall_offsets_[replica_id] = milliseconds(time_ms) - GetMonotonicTime();
 }
 
 Task<void> FleetClock::SynchronizeForever() {

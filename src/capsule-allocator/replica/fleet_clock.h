@@ -4,6 +4,7 @@
 // dropped results.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -25,8 +26,10 @@ class FleetClock {
   int64_t AdvanceTo(int64_t time_ms);
 
   const std::shared_ptr<allocator::SteadyClock>& steady_clock() const { return steady_clock_; }
-  // For a fleet whose nodes have all restarted: wall clocks measure the outage.
+  // For a fleet whose nodes have all restarted: wall clocks measure the outage. From three
+  // replicas on, their median counts, because a boot can set a clock.
   int64_t EstimateSteadyTimeMs();
+  void ObserveWallTime(uint32_t replica_id, int64_t time_ms);
 
   // Start it once the store is initialized.
   Task<void> SynchronizeForever();
@@ -45,6 +48,8 @@ class FleetClock {
   std::mutex mutex_;
   // As last read. Guarded by mutex_.
   proto::FleetClockRecord record_;
+  // By replica ID: its wall clock minus this monotonic clock. Guarded by mutex_.
+  std::map<uint32_t, std::chrono::milliseconds> wall_offsets_;
   // The fleet's time minus the monotonic clock. Guarded by mutex_.
   std::chrono::milliseconds offset_ = std::chrono::milliseconds::min();
 };

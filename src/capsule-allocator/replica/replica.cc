@@ -116,11 +116,13 @@ void Replica::CreateComponents() {
   clock_.emplace(*store_, options_.id);
   allocator::CellOptions cell_options;
   cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
+  cell_options.advance_fleet_time = [this](int64_t time_ms) { clock_->AdvanceTo(time_ms); };
   cell_options.steady_clock = clock_->steady_clock();
   cell_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
   cell_options.is_added_cell = [this](uint32_t cell) {
     return first_added_cell_ != 0 && cell >= first_added_cell_;
   };
+  cell_options.list_blocked_cells = [this] { return ListBlockedCells(options_.fleet, *host_); };
   cell_options.allows_two_step_resize = [this] { return heartbeats_.AllSupportTwoStepResize(); };
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this), cell_options);
@@ -298,6 +300,7 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
   if (const auto time_ms = clock_->steady_clock()->FindTimeMs(Clock::now())) {
     heartbeat.set_steady_time_ms(*time_ms);
   }
+  heartbeat.set_wall_time_ms(absl::ToUnixMillis(absl::Now()));
   heartbeat.set_supports_two_step_resize(true);
   heartbeat.set_fleet_supports_two_step_resize(heartbeats_.AllSupportTwoStepResize());
   heartbeats_.RecordHeartbeat(options_.id, heartbeat);
@@ -351,6 +354,8 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
         clock_->steady_clock()->ObserveReplicaTime(Clock::now(),
                                                    message.heartbeat().steady_time_ms());
       }
+      if (message.heartbeat().has_wall_time_ms())
+        clock_->ObserveWallTime(message.sender_id(), message.heartbeat().wall_time_ms());
       if (message.heartbeat().has_event_digest()) {
         host_->HandleEventDigest(message.sender_id(), message.heartbeat().event_digest());
       }

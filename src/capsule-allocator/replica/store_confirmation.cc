@@ -35,4 +35,16 @@ absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& h
       "`capsule status`"));
 }
 
+std::vector<uint32_t> ListBlockedCells(const Fleet& fleet, const CellHost& host) {
+  const bool accepts_credentials = FindConfirmedCell(fleet, host).ok();
+  std::vector<uint32_t> cells;
+  for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
+    if (!accepts_credentials ||
+        host.GetCell(cell).GetConfirmation() != proto::LedgerHead::CONFIRMATION_GIVEN) {
+      cells.push_back(cell);
+    }
+  }
+  return cells;
+}
+
 }  // namespace capsule::replica

@@ -15,4 +15,7 @@ std::vector<uint32_t> ListConfirmingCells(const Fleet& fleet);
 // Otherwise FAILED_PRECONDITION for a halt, or else UNAVAILABLE. Thread-safe.
 absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host);
 
+// See CellOptions::list_blocked_cells. Thread-safe.
+std::vector<uint32_t> ListBlockedCells(const Fleet& fleet, const CellHost& host);
+
 }  // namespace capsule::replica
