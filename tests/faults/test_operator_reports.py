@@ -11,7 +11,7 @@ from harness import (
     start_fleet,
     wait_until,
 )
-from harness.store import restore_backup
+from harness.store import poll_for_allocations, restore_backup
 
 
 def test_allocator_is_not_ready_while_its_etcd_member_is_cut_off():
@@ -83,3 +83,22 @@ def test_recovery_outlasts_the_default_timeout_of_other_commands():
 
     check_promise(command.result().returncode == 0, command.result().stderr)
     assert "recovered cells 0" in command.result().stdout
+
+
+def test_verify_reports_a_switch_that_blocks_a_recovery():
+    fleet = start_fleet(4, allocator_count=1)
+    fleet.run_cli("alloc", "create", "counts", "--rack", 3)
+    save_backup(fleet)
+    fleet.partition(["s4"], ["a1"])
+    restore_backup(fleet, "backup")
+    fleet.run_cli("recover")
+
+    def get_states():
+        return [switch["state"] for switch in fleet.run_cli("switch", "list")["switches"]]
+
+    wait_until(lambda: get_states()[3] != "up")
+    problems = list(fleet.connect_api().call("VerifyFleet").problems)
+    check_promise(any("the recovery needs" in text for text in problems), f"problems: {problems}")
+    fleet.heal_partitions()
+    assert poll_for_allocations(fleet, ["counts"])
+    assert not fleet.connect_api().call("VerifyFleet").problems

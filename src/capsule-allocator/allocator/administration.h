@@ -45,6 +45,10 @@ class Administration {
   void Tick();
   // Takes a message that has a recovery_term.
   void HandleMessage(const proto::CellMessage& message);
+  // Whether a recovery waits for a switch of this cell.
+  bool HasUnclearedSwitch() const {
+    return state_.cell().recovering() && !ListUnclearedSwitches().empty();
+  }
   // For the operator. Empty unless a recovery is overdue.
   std::string DescribeRecoveryWait() const;
 

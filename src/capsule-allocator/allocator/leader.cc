@@ -28,7 +28,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       filler_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
                       lifecycle_),
-      verifier_(context, ledger_, state_) {
+      verifier_(context, ledger_, state_, administration_) {
   StartLoad();
 }
 

@@ -91,7 +91,12 @@ void Verifier::Tick() {
 void Verifier::ContinueVerification() {
   if (!check_) {
     if (waiting_handles_.empty()) return;
+    // Such a switch may enforce bounds that the ledger lacks. It is a problem once it is overdue.
+    const bool has_uncleared_switch = administration_.HasUnclearedSwitch();
+    const std::string wait_reason = administration_.DescribeRecoveryWait();
+    if (has_uncleared_switch && wait_reason.empty()) return;
     check_ = Check();
+    if (has_uncleared_switch) check_->result.add_problems(wait_reason);
     check_->handles = std::exchange(waiting_handles_, {});
     if (state_.IsHalted()) check_->result.add_problems(state_.cell().halt_reason());
     for (const auto& [id, record] : state_.switches()) check_->remaining_switch_ids.push_back(id);

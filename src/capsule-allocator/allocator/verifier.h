@@ -9,14 +9,15 @@
 #include <optional>
 #include <vector>
 
+#include "allocator/administration.h"
 #include "allocator/cell_state.h"
 
 namespace capsule::allocator {
 
 class Verifier {
  public:
-  Verifier(Context& context, Ledger& ledger, CellState& state)
-      : context_(context), ledger_(ledger), state_(state) {}
+  Verifier(Context& context, Ledger& ledger, CellState& state, const Administration& administration)
+      : context_(context), ledger_(ledger), state_(state), administration_(administration) {}
 
   void Start(RequestHandle handle);
   void HandleInspection(const proto::Inspection& inspection);
@@ -60,6 +61,7 @@ class Verifier {
   Context& context_;
   Ledger& ledger_;
   CellState& state_;
+  const Administration& administration_;
   std::optional<Check> check_;
   // These share the next check.
   std::vector<RequestHandle> waiting_handles_;
