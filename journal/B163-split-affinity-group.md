@@ -20,4 +20,4 @@ the fix.
 
 ## Cost
 
-The drain of such a group stalls, as in 0.2.0.
+The drain of such a group stalled, as in 0.2.0, until the move groups of K18.

@@ -30,6 +30,6 @@ moves back as soon as a returning switch lets the group fit, before any request 
 Keeping it without a limit was rejected: two groups could each reserve the room that the other needs.
 
 **Still open.** A member that serves in another rack reserves nothing in its former one, so a request can take that room before the group
-fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. A group with two serving members cannot
+fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. A group that serves on two switches cannot
 [change its rack](K18-blocked-drains.md) at all. Giving the second no switch would leave it lost beside free memory for the whole outage. In both cases
-a member stays lost until memory is freed. The last two tests of `LostReservationTest` are the expected failures.
+a member stays lost until memory is freed. Two tests of `LostReservationTest` are the expected failures.

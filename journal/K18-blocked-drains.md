@@ -10,21 +10,30 @@ No step moved a group as a whole, or took an allocation with a quota out of its 
 ## Fix
 
 As a last resort an allocation with a quota goes to another cell, and [the home cell counts it
-there](B50-stale-word-count.md). The affinity group stays open: moving it was built twice and
-[undone](B163-split-affinity-group.md). Its drain is blocked, and the reason names the group.
+there](B50-stale-word-count.md). Moving an affinity group with independent handovers was built twice and
+[undone](B163-split-affinity-group.md).
 
-Moving a group so that it never serves in two racks is an atomic commit of all its handovers: every source must stop
-before the first destination starts. If the deciding node fails then, every member stays stopped, although healthy switches
-must serve without an allocator and a move must end without one. So the drain waits, which loses nothing and keeps the constraint:
-the promise of a shared rack (A13) comes before that of a finished drain (O10).
+A group that never serves in two racks needs an atomic commit of its handovers. That was first judged impossible, because the members would stay
+stopped if a deciding allocator failed. But the destination switch already decides a single move, and can decide several. Members on one switch now
+move to one other as a [move group](../docs/allocator.md#affinity-groups), which involves no node that a single move does not.
+
+## Still open
+
+A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.
+Its drain waits and says why, as does that of a group of over 64 members or with a member that is always busy. That loses nothing: the promise of a shared
+rack (A13) comes before that of a finished drain (O10).
 
 ## Test
 
 `RelocationTest.AQuotaKeepsNoAllocationInAFullCell` and
 `test_allocation_that_a_drain_takes_from_a_full_cell_counts_toward_the_quota` in
 `tests/faults/test_quota_between_cells.py` fail on f9d3b18. `ABlockedDrainNamesTheQuota` expected the stall, and now
-checks the reason of a drain that the default quota blocks. The script is for the group, and still fails.
+checks the reason of a drain that the default quota blocks.
+
+`test_drain_moves_an_affinity_group_to_another_rack` was an expected failure, and passes. `MoveGroupFaultTest` injects five kinds of fault at each
+step of a move group. `MoveGroupTest.ADrainMovesAGroupThatIsOnTwoSwitches` is the expected failure.
 
 ## Cost
 
-Such an allocation can grow only when its home cell has room for it again.
+An allocation that has left its cell can grow only when its home cell has room for it again. A move group has two additive fields, and each member pauses until
+the last has been sealed.

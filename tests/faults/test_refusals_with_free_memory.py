@@ -86,7 +86,6 @@ def test_move_waits_for_a_concurrent_move_that_takes_300_ms():
         assert result.ok
 
 
-@known_bug("K18")
 def test_drain_moves_an_affinity_group_to_another_rack():
     api = start_fleet().connect_api()
     members = [api.create_allocation(racks={"affinity_group": "pair"}) for _ in range(2)]

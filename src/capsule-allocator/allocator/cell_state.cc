@@ -111,10 +111,15 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
 }
 
 void CellState::StoreRevision(Record record, Mutation mutation) {
+  AddRevision(std::move(record), mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+void CellState::AddRevision(Record record, Mutation& mutation) {
   CheckRecord(record);
   ApplyNewestPolicy(record);
   const AllocationId id = record.id();
-  ReplaceAllocation(id, std::make_shared<const Record>(std::move(record)), std::move(mutation));
+  ReplaceAllocation(id, std::make_shared<const Record>(std::move(record)), mutation);
 }
 
 void CellState::StoreAllocation(Record record, Mutation mutation) {
@@ -122,11 +127,22 @@ void CellState::StoreAllocation(Record record, Mutation mutation) {
   StoreRevision(std::move(record), std::move(mutation));
 }
 
-void CellState::EraseAllocation(AllocationId id, Mutation mutation) {
-  ReplaceAllocation(id, nullptr, std::move(mutation));
+void CellState::StoreAllocations(std::vector<Record> records) {
+  Mutation mutation;
+  for (Record& record : records) {
+    record.set_revision(GetNextRevision(record));
+    AddRevision(std::move(record), mutation);
+  }
+  ledger_.Append(std::move(mutation));
 }
 
-void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation) {
+void CellState::EraseAllocation(AllocationId id, Mutation mutation) {
+  ReplaceAllocation(id, nullptr, mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record,
+                                  Mutation& mutation) {
   const RecordPointer previous = allocations_.Replace(id, record);
   if (previous && record) CheckTransition(*previous, *record);
   const size_t released_count = previous ? ReleaseBlocks(*previous) : 0;
@@ -152,7 +168,6 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
     publisher_.ApplyAllocation(previous.get(), record.get());
     Wake(id);
   });
-  ledger_.Append(std::move(mutation));
 }
 
 void CellState::RecordChange(const Record& record) {

@@ -35,6 +35,8 @@ class CellState {
   void StoreRevision(Record record, Mutation mutation = {});
   // Stores the record with GetNextRevision(record).
   void StoreAllocation(Record record, Mutation mutation = {});
+  // StoreAllocation for each, in one transaction.
+  void StoreAllocations(std::vector<Record> records);
   void EraseAllocation(AllocationId id, Mutation mutation = {});
 
   // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
@@ -142,7 +144,9 @@ class CellState {
 
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
                      Mutation mutation);
-  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation);
+  // These two add to `mutation`, which the caller appends to the ledger.
+  void AddRevision(Record record, Mutation& mutation);
+  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation);
   // Wakes the allocations of a failed switch in an order that gives each tenant an equal share of
   // the transactions, so that no tenant's loss notice waits for all the records of another.
   void WakeLostAllocations(const AllocationIdSet& ids);

@@ -12,6 +12,11 @@ namespace {
 
 using GroupKind = AllocationIndex::GroupKind;
 
+// The records of a proto::MoveGroup must fit one transaction.
+constexpr size_t kMaxMoveGroupSize = 64;
+constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
+static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
+
 struct Member {
   RecordPointer record;
   placement::Demand demand;
@@ -80,11 +85,55 @@ bool PlanInRack(const placement::CellMemory& memory, std::vector<Member>& member
   return true;
 }
 
-void StartPlans(CellState& state, const std::vector<Member>& members, uint32_t rack) {
-  const auto is_busy = [](const Member& member) {
+bool HasBusyMember(const std::vector<Member>& members) {
+  return std::ranges::any_of(members, [](const Member& member) {
     return member.record->has_primary() && IsBusy(*member.record);
-  };
-  if (std::ranges::any_of(members, is_busy)) return;
+  });
+}
+
+// Release 0.2.0 lacks both.
+bool SupportsMoveGroups(const CellState& state, SwitchId switch_id) {
+  return state.switches().at(switch_id).supports_cell_lease();
+}
+
+// The rack that the members with a switch can leave as a proto::MoveGroup.
+std::optional<uint32_t> FindSourceRack(const CellState& state, const std::vector<Member>& members) {
+  const proto::Residency* source = nullptr;
+  size_t move_count = 0;
+  size_t byte_count = 0;
+  for (const Member& member : members) {
+    if (!member.record->has_primary()) continue;
+    const proto::Residency& primary = member.record->primary();
+    if (source != nullptr && source->generation() != primary.generation()) return std::nullopt;
+    source = &primary;
+    byte_count += member.record->ByteSizeLong();
+    ++move_count;
+    if (byte_count > kMaxMoveGroupBytes) return std::nullopt;
+  }
+  if (move_count < 2 || !state.IsLive(*source) ||
+      !SupportsMoveGroups(state, source->host().switch_id()))
+    return std::nullopt;
+  return source->rack();
+}
+
+void StoreMoveGroup(CellState& state, const std::vector<Member>& members) {
+  std::vector<Record> records;
+  for (const auto& [record, demand, plan] : members) {
+    if (!plan || !record->has_primary()) continue;
+    BeginMoveWithinCell(state, records.emplace_back(*record), plan->switch_id,
+                        record->spec().tables(), plan->layout);
+  }
+  for (Record& record : records) {
+    proto::MoveGroup& group = *record.mutable_move()->mutable_group();
+    group.set_allocation_id(records.front().id());
+    group.set_move_version(records.front().move().version());
+    group.set_move_count(records.size());
+  }
+  state.StoreAllocations(std::move(records));
+}
+
+void StartPlans(CellState& state, const std::vector<Member>& members, uint32_t rack) {
+  if (HasBusyMember(members)) return;
   // The lost members follow once that move has ended.
   const bool changes_rack = std::ranges::any_of(members, [&](const Member& member) {
     return member.record->has_primary() && member.record->primary().rack() != rack;
@@ -142,6 +191,28 @@ bool FitsInVacatedRack(const CellState& state, const placement::CellMemory& memo
 bool MoveAffinityGroup(CellState& state, const Record& record) {
   return !record.spec().racks().affinity_group().empty() &&
          MoveToOneRack(state, record, std::nullopt);
+}
+
+std::optional<SwitchId> StartMoveGroup(CellState& state, const Record& record,
+                                       const std::set<SwitchId>& excluded_ids) {
+  if (GetAffinityGroup(state, record).size() > kMaxMoveGroupSize) return std::nullopt;
+  std::vector<Member> members = ListMembers(state, record);
+  const std::optional<uint32_t> source_rack = FindSourceRack(state, members);
+  if (!source_rack || state.cell().recovering()) return std::nullopt;
+  for (const auto& [switch_id, host] : state.memory().switches()) {
+    if (!host.accepts_placements || host.rack == *source_rack || excluded_ids.contains(switch_id) ||
+        !SupportsMoveGroups(state, switch_id)) {
+      continue;
+    }
+    for (Member& member : members) {
+      if (member.record->has_primary()) member.demand.switch_id = switch_id;
+    }
+    if (!PlanInRack(state.memory(), members, host.rack)) continue;
+    if (HasBusyMember(members)) return 0;
+    StoreMoveGroup(state, members);
+    return switch_id;
+  }
+  return std::nullopt;
 }
 
 void MoveGroupsToReservedRacks(CellState& state) {

@@ -5,10 +5,16 @@
 
 namespace capsule::allocator {
 
-// Gives the affinity group of `record` one rack that has room for all members. Two moves do not end
-// at one instant, so the group changes its rack only if at most one member has a switch. Returns
+// Gives the affinity group of `record` one rack that has room for all members. Separate moves do
+// not end at one instant, so this changes its rack only if at most one member has a switch. Returns
 // false if no rack will do, and true, with nothing started, while a member is busy.
 bool MoveAffinityGroup(CellState& state, const Record& record);
+
+// If several members of the affinity group of `record` have a switch, and it is the same, moves
+// them as a proto::MoveGroup to one switch in another rack that has room for all members. Returns
+// that switch, which is not in `excluded_ids`, or 0, with nothing started, while a member is busy.
+std::optional<SwitchId> StartMoveGroup(CellState& state, const Record& record,
+                                       const std::set<SwitchId>& excluded_ids);
 
 // Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
 // FindReservedRack of another.

@@ -21,6 +21,33 @@ bool HasPhase(const Status* status, Status::Phase phase) {
   return status != nullptr && status->phase() == phase;
 }
 
+// A move to another cell stays in the record.
+void ApplyCommit(Record& record, uint32_t pause_us) {
+  proto::ChangeResult& result = *record.mutable_operation()->mutable_result();
+  result.set_moved(true);
+  result.set_move_pause_us(pause_us);
+  RevokePrimary(record, false);
+  record.set_version(record.move().version());
+  if (record.move().has_peer_cell()) return;
+  *record.mutable_primary() = record.move().destination();
+  *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();
+  record.clear_move();
+}
+
+std::vector<Record> ListOtherMovesOfGroup(const AllocationIndex& index, const Record& record) {
+  std::vector<Record> records;
+  if (!record.move().has_group()) return records;
+  const proto::MoveGroup& group = record.move().group();
+  for (const AllocationId id : index.moving_ids()) {
+    const RecordPointer other = index.Find(id);
+    if (id != record.id() && other->move().group().allocation_id() == group.allocation_id() &&
+        other->move().group().move_version() == group.move_version()) {
+      records.push_back(*other);
+    }
+  }
+  return records;
+}
+
 }  // namespace
 
 MoveCoordinator::MoveCoordinator(Context& context, Ledger& ledger, CellState& state,
@@ -257,11 +284,10 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
 }
 
 void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
-  proto::ChangeResult& result = *record.mutable_operation()->mutable_result();
-  result.set_moved(true);
-  result.set_move_pause_us(pause_us);
-  RevokePrimary(record, false);
-  record.set_version(record.move().version());
+  // The destination has activated these too.
+  std::vector<Record> records = ListOtherMovesOfGroup(state_.allocations(), record);
+  for (Record& other : records) ApplyCommit(other, pause_us);
+  ApplyCommit(record, pause_us);
   if (record.move().has_peer_cell()) {
     const Record owned = record;
     record.set_ownership(Record::OWNERSHIP_EXPORTED);
@@ -274,10 +300,8 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     // After the record: without that, a later leader could still run those requests.
     return requests_.StorePendingRequests(owned);
   }
-  *record.mutable_primary() = record.move().destination();
-  *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();
-  record.clear_move();
-  state_.StoreAllocation(std::move(record));
+  records.push_back(std::move(record));
+  state_.StoreAllocations(std::move(records));
 }
 
 void MoveCoordinator::Resume(Record record, const absl::Status& status) {

@@ -129,6 +129,11 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
   return demand;
 }
 
+bool AcceptsPlacements(const CellState& state, SwitchId switch_id) {
+  const placement::SwitchMemory* host = state.memory().switches().Find(switch_id);
+  return host != nullptr && host->accepts_placements;
+}
+
 uint64_t FindMaxFreeWords(const CellState& state) {
   uint64_t block_count = 0;
   for (const auto& [switch_id, host] : state.memory().switches()) {
@@ -221,11 +226,17 @@ void AssignPrimary(const CellState& state, Record& record, const placement::Plan
       plan.switch_id, record.version(), EncodeLayout(record.spec().tables(), plan.layout));
 }
 
-void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
-               const placement::BlockLayout& blocks) {
+proto::MoveRecord& BeginMoveWithinCell(const CellState& state, Record& record, SwitchId destination,
+                                       const Tables& tables, const placement::BlockLayout& blocks) {
   proto::MoveRecord& move = BeginMove(record);
   *move.mutable_destination() =
       state.MakeResidency(destination, move.version(), EncodeLayout(tables, blocks));
+  return move;
+}
+
+void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
+               const placement::BlockLayout& blocks) {
+  BeginMoveWithinCell(state, record, destination, tables, blocks);
   state.StoreAllocation(std::move(record));
 }
 

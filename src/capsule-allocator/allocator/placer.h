@@ -20,6 +20,7 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
                                             const Tables& tables);
 
+bool AcceptsPlacements(const CellState& state, SwitchId switch_id);
 // Of one switch that accepts placements.
 uint64_t FindMaxFreeWords(const CellState& state);
 
@@ -49,6 +50,9 @@ void AssignPrimary(const CellState& state, Record& record, const placement::Plan
 // Starts a move of an idle record to `blocks` on `destination`, where it will hold `tables`.
 void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
                const placement::BlockLayout& blocks);
+// The same, but the caller stores the record.
+proto::MoveRecord& BeginMoveWithinCell(const CellState& state, Record& record, SwitchId destination,
+                                       const Tables& tables, const placement::BlockLayout& blocks);
 
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(CellState& state, const placement::Move& move);

@@ -374,6 +374,7 @@ std::string EncodePlacement(const Record& record, const proto::Residency& reside
     placement.set_role(is_source ? proto::Placement::ROLE_SEND : proto::Placement::ROLE_RECEIVE);
     *placement.mutable_peer() = move.has_peer() ? move.peer() : counterpart.host();
     placement.set_move_version(move.version());
+    if (move.has_group()) *placement.mutable_move_group() = move.group();
     placement.set_cancel_move(is_source ? move.cancel_at_source() : move.cancel_at_destination());
   } else {
     placement.set_report_result(record.operation().evicts());

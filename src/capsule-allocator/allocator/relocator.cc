@@ -19,11 +19,6 @@ bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
 
-bool AcceptsPlacements(const CellState& state, SwitchId switch_id) {
-  const placement::SwitchMemory* host = state.memory().switches().Find(switch_id);
-  return host != nullptr && host->accepts_placements;
-}
-
 bool IsAnySwitchDown(const CellState& state) {
   return std::ranges::any_of(state.switches(), [](const auto& entry) {
     return entry.second.state() == proto::SWITCH_STATE_DOWN;
@@ -377,7 +372,17 @@ bool Relocator::MoveWholeGroup(const Record& record) {
 }
 
 bool Relocator::MoveGroupMembers(const Record& record) {
-  return MoveWholeGroup(record) || VacateRack(state_, record);
+  if (MoveWholeGroup(record) || VacateRack(state_, record)) return true;
+  // Release 0.2.0, which lacks that resize too, would run the moves separately.
+  if (record.spec().racks().affinity_group().empty() || !context_.options.allows_two_step_resize())
+    return false;
+  if (!record.has_primary()) return StartMoveGroup(state_, record, {}).has_value();
+  Drain& drain = drains_[record.primary().host().switch_id()];
+  const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
+  if (!destination_id) drain.failed_destination_ids.clear();
+  if (destination_id.value_or(0) == 0) return false;
+  drain.destination_ids[record.id()] = *destination_id;
+  return true;
 }
 
 void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {

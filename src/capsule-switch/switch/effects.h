@@ -15,6 +15,7 @@
 #include "capsule/node.pb.h"
 #include "pipeline/job.h"
 #include "switch/block_owners.h"
+#include "switch/move_barrier.h"
 #include "switch/removed_histories.h"
 #include "switch/snapshot_sender.h"
 #include "switch/snapshot_store.h"
@@ -88,6 +89,7 @@ struct SwitchContext {
   SnapshotStore snapshots = {};
   RemovedHistories removed_histories{snapshots};
   SnapshotSender snapshot_sender = {};
+  MoveBarrier::Registry move_barriers = {};
   // The match-table entries that only redirect the clients of an allocation that has left.
   uint32_t redirect_count = 0;
 

@@ -26,7 +26,8 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
       source_(placement.peer_node_address),
       source_id_(placement.message.peer().switch_id()),
       tables_(placement.message.layout().tables()),
-      blocks_(std::move(blocks)) {
+      blocks_(std::move(blocks)),
+      barrier_(context.move_barriers, placement.message.move_group()) {
   ack_.set_allocation_id(placement.message.allocation_id());
   ack_.set_epoch(placement.message.epoch());
   ack_.set_move_version(placement.message.move_version());
@@ -35,6 +36,7 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
 }
 
 MoveDestination::State MoveDestination::state() const {
+  if (AwaitsGroup()) return State::kReceiving;
   return state_ == State::kReceiving && gate_ && gate_->HasAccepted() ? State::kActivating : state_;
 }
 
@@ -74,7 +76,8 @@ void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
 }
 
 void MoveDestination::Cancel() {
-  if (CloseGate()) state_ = State::kCancelled;
+  if (AwaitsGroup() || CloseGate()) state_ = State::kCancelled;
+  barrier_.Withdraw();
 }
 
 void MoveDestination::Activate() {
@@ -97,6 +100,7 @@ void MoveDestination::AcceptChunk(const proto::Transfer& chunk) {
     state_ = State::kCancelled;
   } else if (chunk.last()) {
     state_ = State::kActivating;
+    barrier_.Arrive();
   } else {
     ack_.set_next_chunk_index(chunk.chunk_index() + 1);
     gate_->Open(ack_.next_chunk_index());
@@ -158,7 +162,9 @@ void MoveDestination::SendAck(bool chunks_missing) {
   ack_.set_chunks_missing(chunks_missing);
   ack_.set_grants_forwarding_lease(true);
   ack_.set_sent_at_ns(GetNanoseconds(context_.now));
-  *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
+  proto::TransferAck& ack = *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
+  // A handover datagram would activate this move alone.
+  if (barrier_.HasGroup()) ack.clear_handover_key();
 }
 
 }  // namespace capsule::control

@@ -60,6 +60,7 @@ class MoveDestination {
   void Activate();
 
  private:
+  bool AwaitsGroup() const { return state_ == State::kActivating && !barrier_.IsOpen(); }
   // Returns true if the state is kReceiving, and keeps the packet thread from changing it.
   bool CloseGate();
   void AcceptChunk(const proto::Transfer& chunk);
@@ -76,6 +77,8 @@ class MoveDestination {
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
   const std::shared_ptr<std::atomic<bool>> activation_ = std::make_shared<std::atomic<bool>>();
+  // Opens when every move of the group has its last chunk. Until then state() is kReceiving.
+  MoveBarrier barrier_;
   // Null until chunk 0 has arrived.
   std::shared_ptr<memory::HandoverGate> gate_;
   // Identifies the move and holds the next chunk index.

@@ -24,6 +24,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
     : context_(context),
       destination_(placement.peer_node_address),
       time_offset_us_(time_offset_us),
+      barrier_(context.move_barriers, placement.message.move_group()),
       query_timeout_(kMinQueryTimeout) {
   const proto::Placement& message = placement.message;
   header_.set_allocation_id(message.allocation_id());
@@ -52,6 +53,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
 void MoveSource::Cancel() {
   if (IsSealed()) return;
   phase_ = Status::PHASE_CANCELLED;
+  barrier_.Withdraw();
   job_.reset();
   unacknowledged_chunks_.clear();
 }
@@ -59,6 +61,10 @@ void MoveSource::Cancel() {
 std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds) {
   while (job_ != nullptr && !job_->IsComplete() &&
          unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
+    if (job_->finished_pass_count() > 0) {
+      barrier_.Arrive();
+      if (!barrier_.IsOpen()) return nullptr;
+    }
     if (handover_key_) job_->EnableHandover(*handover_key_);
     // The job may seal. Its end can be handled after the destination has begun to serve.
     if (!IsSealed()) {

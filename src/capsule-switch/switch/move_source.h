@@ -69,6 +69,8 @@ class MoveSource {
   SwitchContext& context_;
   const Address destination_;
   const int64_t time_offset_us_;
+  // Opens when every move of the group has sent its first pass, so that none is sealed meanwhile.
+  MoveBarrier barrier_;
   // The fields that every chunk has.
   proto::Transfer header_;
   proto::PlacementStatus::Phase phase_ = proto::PlacementStatus::PHASE_WORKING;

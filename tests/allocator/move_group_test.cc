@@ -1,0 +1,187 @@
+// An affinity group changes its rack as a whole or not at all.
+#include <gtest/gtest-spi.h>
+
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+class GroupFleet : public RunningFleet {
+ public:
+  // Creates one member on each of `switch_ids`.
+  explicit GroupFleet(FleetShape shape = {}, const std::vector<SwitchId>& switch_ids = {1, 1, 1})
+      : RunningFleet(shape) {
+    for (const SwitchId switch_id : switch_ids) {
+      proto::CellRequest request = MakeCreate(100);
+      request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+      const proto::Allocation created = RunChange(request).allocation();
+      members.push_back(RunChange(MakeMove(created, switch_id)).allocation());
+    }
+  }
+
+  void StartDrain() { Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1)); }
+
+  // Sends each member's first epoch a capsule on every switch. Returns how many members answer.
+  size_t CheckMembers() {
+    std::vector<SwitchId> switch_ids;
+    std::set<uint32_t> watched_racks;
+    for (const proto::Allocation& member : members) {
+      for (SwitchId id = 1; id <= switch_count(); ++id) {
+        const std::optional<Word> sum =
+            GetSwitch(id).process ? Increment(member, id) : std::nullopt;
+        if (!sum) continue;
+        EXPECT_EQ(*sum, ++sums_[member.id()]);
+        switch_ids.push_back(id);
+      }
+      const proto::Allocation& watched = watched_allocations.at(member.id());
+      if (watched.switch_id() != 0) watched_racks.insert(watched.rack());
+    }
+    EXPECT_LE(std::set(switch_ids.begin(), switch_ids.end()).size(), 1);
+    EXPECT_LE(watched_racks.size(), 1);
+    return switch_ids.size();
+  }
+
+  void RunWithChecks(Duration duration) {
+    for (const TimePoint end_time = now() + duration;
+         now() < end_time && !testing::Test::HasFailure(); Step())
+      CheckMembers();
+  }
+
+  bool IsDrained() { return GetCellStatus().switches(0).allocation_count() == 0; }
+
+  std::vector<proto::Allocation> members;
+
+ private:
+  std::map<AllocationId, Word> sums_;
+};
+
+enum class Fault : uint8_t { kLeader, kEveryReplica, kSource, kDestination, kLink };
+
+class MoveGroupFaultTest : public testing::TestWithParam<Fault> {};
+
+TEST_P(MoveGroupFaultTest, TheGroupNeverServesInTwoRacks) {
+  for (int step_count = 0; step_count < 40 && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    GroupFleet fleet;
+    fleet.max_slices_per_step = 1;
+    fleet.StartDrain();
+    const proto::Allocation& watched = fleet.watched_allocations.at(fleet.members[0].id());
+    ASSERT_TRUE(fleet.RunUntil([&] { return watched.move_destination_switch_id() == 2; }));
+    fleet.RunWithChecks(step_count * kStepDuration);
+    switch (GetParam()) {
+      case Fault::kLeader:
+        fleet.KillReplica(fleet.FindLeader().value_or(0));
+        break;
+      case Fault::kEveryReplica:
+        for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.KillReplica(id);
+        fleet.RunWithChecks(milliseconds(200));
+        EXPECT_EQ(fleet.CheckMembers(), 3);
+        for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+        break;
+      case Fault::kSource:
+        fleet.KillSwitch(1);
+        break;
+      case Fault::kDestination:
+        fleet.KillSwitch(2);
+        break;
+      case Fault::kLink:
+        fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+        fleet.RunWithChecks(milliseconds(1500));
+        fleet.node_message_filter = nullptr;
+    }
+    fleet.RunWithChecks(seconds(3));
+
+    if (GetParam() != Fault::kSource && GetParam() != Fault::kDestination) {
+      EXPECT_EQ(fleet.CheckMembers(), 3);
+    }
+    for (const proto::Allocation& member : fleet.members) fleet.WaitUntilServing(member);
+    EXPECT_TRUE(fleet.IsDrained());
+    fleet.ExpectConsistent();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, MoveGroupFaultTest,
+                         testing::Values(Fault::kLeader, Fault::kEveryReplica, Fault::kSource,
+                                         Fault::kDestination, Fault::kLink));
+
+TEST(MoveGroupTest, KeepsOneRackAndEveryWriteUnderRandomFaults) {
+  for (uint32_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GroupFleet fleet;
+    std::mt19937 random(seed);
+    fleet.max_slices_per_step = 1 + seed % 3;
+    fleet.draw_link_delays = [&](const auto& /*sender*/, const auto& /*recipient*/) {
+      std::vector<Duration> delays(random() % 10 == 0 ? random() % 3 : 1);
+      for (Duration& delay : delays) delay = milliseconds(random() % 8);
+      return delays;
+    };
+    for (int round = 0; round < 8; ++round) {
+      const SwitchId source_id = fleet.watched_allocations.at(fleet.members[0].id()).switch_id();
+      fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, source_id));
+      fleet.RunWithChecks(milliseconds(random() % 120));
+      TestFleet::Node* node = &fleet.GetReplica(fleet.FindLeader().value_or(1));
+      if (random() % 3 > 0) node = &fleet.GetSwitch(1 + random() % 2);
+      bool& has_fault = random() % 2 == 0 ? node->is_paused : node->is_isolated;
+      has_fault = true;
+      fleet.RunFor(milliseconds(random() % 1000));
+      has_fault = false;
+      fleet.RunWithChecks(milliseconds(700));
+      fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, source_id));
+    }
+    fleet.draw_link_delays = nullptr;
+    fleet.RunWithChecks(seconds(2));
+    for (const proto::Allocation& member : fleet.members) fleet.WaitUntilServing(member);
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(MoveGroupTest, EveryMemberResumesIfOneLacksItsLastChunk) {
+  GroupFleet fleet;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !message.transfer().last() ||
+           message.transfer().allocation_id() != fleet.members[1].id();
+  };
+  fleet.StartDrain();
+  fleet.RunWithChecks(milliseconds(500));
+  ASSERT_EQ(fleet.CheckMembers(), 0);
+  fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 1));
+  fleet.RunWithChecks(seconds(2));
+
+  EXPECT_EQ(fleet.CheckMembers(), 3);
+  EXPECT_EQ(fleet.GetCellStatus().switches(0).allocation_count(), 3);
+}
+
+TEST(MoveGroupTest, NoMemberPausesWhileTheCopyOfAnotherStallsAndTheDrainTriesAnotherSwitch) {
+  GroupFleet fleet;
+  const uint64_t incarnation = fleet.GetSwitch(2).process->peer().incarnation();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.transfer().incarnation() != incarnation ||
+           message.transfer().allocation_id() != fleet.members[1].id();
+  };
+  fleet.StartDrain();
+  for (int step = 0; step < 4000; ++step, fleet.Step()) ASSERT_EQ(fleet.CheckMembers(), 3);
+  fleet.RunWithChecks(seconds(14));
+
+  EXPECT_EQ(fleet.CheckMembers(), 3);
+  EXPECT_TRUE(fleet.IsDrained());
+}
+
+TEST(MoveGroupTest, NoneStartsWhileAnOldReplicaMayLead) {
+  GroupFleet fleet({.has_old_replica = true});
+  fleet.StartDrain();
+  fleet.RunWithChecks(seconds(2));
+  EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(),
+              testing::HasSubstr("its affinity group"));
+}
+
+// The expected failure of the known issue K18.
+TEST(MoveGroupTest, ADrainMovesAGroupThatIsOnTwoSwitches) {
+  GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
+  fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+  fleet.StartDrain();
+  fleet.RunFor(seconds(10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fleet.IsDrained()), "IsDrained");
+}
+
+}  // namespace
+}  // namespace capsule::allocator
