@@ -8,10 +8,8 @@
 
 **Fix.** An origin records the versions that its own conditional updates create, and counts only the others.
 
-**Test.** `test_origin_resumes_after_its_own_late_takeover_record` passes without the fix, because `Serve` now waits for that record
-(B123). A late renewal of the lease is still such an update: `test_origin_does_not_count_its_own_late_lease_renewal` fails without the fix.
+**Test.** `test_origin_does_not_count_its_own_updates_as_a_successor` in `tests/faults/test_cache_origin.py` fails without the fix. Its origin
+makes an update for a restoration that fails, after one update of another process. Two earlier tests no longer depend on the fix: `Serve` now waits for its
+record (B123), and a renewal of the lease is a read (B380).
 
 **Cost and limits.** An own update with an unknown outcome counts as foreign.
-
-**Since B380** a renewal is a read, so no late update occurs in that test. A reviewer showed that it now passes without this fix, which the
-updates of a restoration and of a late takeover record still need. No test covers those.

@@ -16,9 +16,11 @@ from harness import (
     try_call,
     wait_until,
 )
+from harness.network import add_nft_rules
 
 import capsule
 
+ORIGIN_GROUP_ID = 6000
 ORIGIN_SOURCE = """
 import sys, capsule
 def adopt_epoch(notice):
@@ -60,10 +62,10 @@ def create_cache(client, endpoints=()):
     return client.create_allocation(capsule.Cache.make_tables(10000), endpoints=list(endpoints))
 
 
-def start_origin(fleet, allocation, is_behind_nat=False):
+def start_origin(fleet, allocation, is_behind_nat=False, group=None):
     """Returns the process and its address. Behind a NAT, it serves after a line of input."""
     options = ["--behind-nat"] if is_behind_nat else []
-    process = start_python(ORIGIN_SOURCE, fleet.profile, allocation.id, *options)
+    process = start_python(ORIGIN_SOURCE, fleet.profile, allocation.id, *options, group=group)
     return process, process.stdout.readline().strip()
 
 
@@ -212,7 +214,44 @@ def test_origin_resumes_after_its_own_late_takeover_record():
     check_promise(poll_until(lambda: try_call(cache.get, "key")[0], 30), "reads did not resume")
 
 
-def test_origin_does_not_count_its_own_late_lease_renewal():
+def test_origin_does_not_count_its_own_updates_as_a_successor():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
+    _, address = start_origin(fleet, allocation, group=ORIGIN_GROUP_ID)
+    first_version = api.get_allocation(allocation.id).spec.metadata_version
+    # The origin still gets forwards, and without a lease makes an update to restore its table.
+    rule = f"meta skgid {ORIGIN_GROUP_ID} ip daddr {fleet.ip_prefix}.2.0/24 mark set 1"
+    add_nft_rules("origin", "type filter hook output priority 0", [rule])
+    add_filter_rules(f"mark 1 udp sport != {address.split(':')[1]} drop")
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    cache = capsule.Cache(allocation, timeout=1)
+
+    api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"")
+
+    def has_own_update():
+        return api.get_allocation(allocation.id).spec.metadata_version >= first_version + 2
+
+    def end_lease():
+        time.sleep(1)
+        fleet.pause(*fleet.allocators)
+        try_call(cache.get, "key")
+        time.sleep(6)
+        fleet.resume(*fleet.allocators)
+        return poll_until(has_own_update, 6)
+
+    wait_until(end_lease, 60)
+    # An update permits a restoration for 5 s.
+    time.sleep(6)
+    clear_filter_rules()
+
+    has_resumed = poll_until(lambda: try_call(cache.put, "key", "value")[1] is None, 30)
+    check_promise(has_resumed, "writes did not resume")
+
+
+def test_origin_resumes_after_an_outage_with_one_foreign_update():
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
