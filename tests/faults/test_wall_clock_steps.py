@@ -180,6 +180,23 @@ def test_outage_ignores_one_clock_that_is_set_at_its_boot():
     fleet.start("s1")
     fleet.wait_until_ready()
 
-    usage = fleet.run_cli("tenant", "show", "acme")["usage"]
-    billed_s = usage["word_hours"] * 3600 / usage["word_count"]
-    check_promise(billed_s < time.monotonic() - start_time + 1, f"{billed_s} s are billed")
+    check_billed_time(fleet, 0, start_time)
+
+
+def test_cell_without_switches_takes_the_time_from_the_switches_of_another():
+    fleet = start_fleet_with_fake_clocks()
+    for switch_id in (3, 4):
+        fleet.run_cli("switch", "remove", switch_id)
+    fleet.kill("s3", "s4")
+    start_time = time.monotonic()
+    fleet.connect_api(profile=fleet.create_tenant("acme")).create_allocation()
+    fleet.kill(*fleet.allocators)
+    # The empty cell gets its leader before any switch answers.
+    fleet.partition(fleet.allocators)
+
+    set_clock_offset(2 * STEP_S)
+    start_allocators(fleet, *fleet.allocators)
+    fleet.wait_for_leader(1)
+    fleet.heal_partitions()
+
+    check_billed_time(fleet, 0, start_time)

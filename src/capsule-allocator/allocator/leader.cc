@@ -215,7 +215,9 @@ void Leader::RunWorkList() {
       ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
                                                     : monitor_.HasFinishedFirstProbeRound());
   if (!IsActive()) return;
-  if (!std::exchange(has_started_clock_, true)) {
+  // A cell without switches is active before those of the others have reported the time.
+  const bool may_start_clock = state_.switches().size() > 0 || context_.options.cell_count == 1;
+  if (may_start_clock && !std::exchange(has_started_clock_, true)) {
     context_.options.steady_clock->Start(context_.now, context_.GetSteadyTimeMs());
   }
   detector_.FinishElectionCheck();
