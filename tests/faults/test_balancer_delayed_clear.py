@@ -4,12 +4,10 @@ import ast
 import time
 
 from harness import (
-    add_filter_rules,
-    clear_filter_rules,
+    Fleet,
     known_bug,
     poll_until,
     run_in_background,
-    start_fleet,
     start_python,
     try_call,
     wait_until,
@@ -19,6 +17,7 @@ from test_balancer_bypass import (
     ROUTING_SOURCE,
     check_backends_until_bypassed,
 )
+from test_switch_registration import DelayingRelay
 
 import capsule
 
@@ -26,7 +25,9 @@ import capsule
 @known_bug("B292", is_deterministic=False)
 def test_bypass_does_not_follow_a_pin_that_a_delayed_clear_has_erased(monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
-    fleet, flow_count = start_fleet(1, allocator_count=1), 50
+    fleet, flow_count = Fleet(1, allocator_count=1), 50
+    relay = DelayingRelay(fleet.get_ip("s1"))
+    fleet.start_all()
     allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(20_000))
     backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
     first_address, second_address, _ = backends.stdout.readline().split()
@@ -37,8 +38,7 @@ def test_bypass_does_not_follow_a_pin_that_a_delayed_clear_has_erased(monkeypatc
     balancer.set_backend(first_address, 0)
 
     api = fleet.connect_api()
-    switch_ip = allocation.info.switch_address.split(":")[0]
-    add_filter_rules(f"ip daddr {switch_ip} ip protocol tcp drop")
+    relay.delayed_ip = fleet.get_ip("a1")
     clear = run_in_background(
         lambda: api.try_call("AccessMemory", allocation_id=allocation.id, epoch=1, clear=True)
     )
@@ -48,10 +48,10 @@ def test_bypass_does_not_follow_a_pin_that_a_delayed_clear_has_erased(monkeypatc
     )
     time.sleep(0.2)
     fleet.pause("a1")
-    # The sender scans the pins 0.5 s after the announcement, and the connection fails after 1 s.
-    time.sleep(0.45)
-    # The kernel retransmits the command. A packet faults once that has erased the pool.
-    clear_filter_rules()
+    # The sender scans the pins 0.5 s after the announcement.
+    time.sleep(2)
+    relay.delay_ended.set()
+    # A packet faults once the command has erased the pool.
     poll_until(lambda: try_call(balancer.route, flow_count)[1], 5)
     fleet.kill("a1")
     clear.result()
