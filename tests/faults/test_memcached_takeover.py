@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -25,6 +26,7 @@ from harness.memcached import (
 )
 
 SECOND_PORT = 11214
+IP_LOCAL_PORT_RANGE = 51
 
 
 def is_hit(client, key):
@@ -115,20 +117,47 @@ def has_hits():
     return poll_until(lambda: is_hit(client, "key"), 20)
 
 
-def start_front_end_and_cut_off_origin():
+def share_port_of_lock():
+    """Returns a listener, and a connection to it from the port of the front end's lock."""
+    origin = Connection(ORIGIN_PORT)
+
+    def find_lock_address():
+        stats = origin.get_stats("conns")
+        names = [name for name, value in stats.items() if value == "conn_swallow"]
+        return names and stats[names[0].replace("state", "addr")]
+
+    port = int(wait_until(find_lock_address).rsplit(":", 1)[1])
+    origin.close()
+    listener, connection = socket.create_server(("127.0.0.1", 9000)), socket.socket()
+    try:
+        connection.setsockopt(
+            socket.IPPROTO_IP, IP_LOCAL_PORT_RANGE, 2 * port.to_bytes(2, "little")
+        )
+    except OSError:
+        pytest.skip("IP_LOCAL_PORT_RANGE needs Linux 6.3")
+    connection.connect(listener.getsockname())
+    return listener, connection
+
+
+def start_front_end_and_cut_off_origin(before_outage=lambda: None):
     # The outage must outlast the retransmissions of the closed lock connection.
     run_shell("echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
     fleet = start_fleet(1, allocator_count=1)
     start_memcached_with_fake_clock()
     front_end = start_front_end(fleet)
     assert has_hits()
+    before_outage()
     add_filter_rules(f"tcp dport {ORIGIN_PORT} drop")
     time.sleep(20)
     return fleet, front_end
 
 
-def test_clean_restart_caches_after_an_earlier_outage():
-    fleet, front_end = start_front_end_and_cut_off_origin()
+@pytest.mark.parametrize("is_port_shared", [False, True])
+def test_clean_restart_caches_after_an_earlier_outage(is_port_shared):
+    sockets = []
+    fleet, front_end = start_front_end_and_cut_off_origin(
+        lambda: sockets.extend(share_port_of_lock() if is_port_shared else [])
+    )
     clear_filter_rules()
     time.sleep(8)
     assert has_hits()

@@ -14,6 +14,8 @@ namespace {
 
 // Three SYN packets, which is 7 s.
 constexpr int kSynRetryCount = 2;
+// IP_LOCAL_PORT_RANGE of Linux 6.3, which the headers of Debian 12 lack.
+constexpr int kLocalPortRangeOption = 51;
 
 void SetOption(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
@@ -29,7 +31,12 @@ void ClearBuffer(std::string& buffer) {
 bool ResetHalfOpenConnection(Address local_address, Address peer) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const sockaddr_in source = local_address.ToSockaddr();
-  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)) != 0) {
+  // bind also fails if a connection to another peer shares the port. connect, with a range of that
+  // one port, fails only for a connection to `peer`.
+  const uint32_t port_range = uint32_t{local_address.port} << 16 | local_address.port;
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)) != 0 &&
+      setsockopt(socket.get(), IPPROTO_IP, kLocalPortRangeOption, &port_range,
+                 sizeof(port_range)) != 0) {
     return false;
   }
   const sockaddr_in target = peer.ToSockaddr();

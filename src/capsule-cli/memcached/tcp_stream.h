@@ -18,7 +18,8 @@ void ClearBuffer(std::string& buffer);
 
 // Makes `peer` end its connection with `local_address` if this host has no socket for it any more.
 // The peer answers a SYN with an ACK, which this host answers with a reset.
-// Does not block. Returns false, and sends nothing, if `local_address` is in use.
+// Does not block. Returns false, and sends nothing, if that socket exists, or before Linux 6.3 if
+// any socket has the port. `local_address` must have the IP of the route to `peer`.
 bool ResetHalfOpenConnection(Address local_address, Address peer);
 
 // Not thread-safe. Views into the input are valid until the next call that receives.
