@@ -13,13 +13,19 @@ or one of release 0.2.0, hands over now makes the record.
 **Second fix.** After a clear, the successor still did not wait for that origin's lease and kept no digests. The first clear or load of an
 allocation with one endpoint now raises `memory_change_count` before it runs, and an origin is the first only while that is 0.
 
+**Regression.** The independent reviewer found that a handle without a `Client` could then not serve a new cache that had been cleared. It
+now waits for the lease and keeps digests instead, without a record.
+
 **Rejected.** Refusing every handle without a `Client` would end programs that work with 0.2.0. Waiting in every first `Serve` would cost
 each new cache 5.6 s. Counting without an endpoint would delay other services' clears for an origin that gets no request.
 
 **Still open.** A successor without a `Client` cannot see a count that is newer than its handle. An allocator of 0.2.0 does not count.
+Without a record, an origin of 0.2.0 that gets the successor's address back can resume. A load that the switch refuses is counted too: the
+count must precede the command, and only the switch knows the row counts at that point.
 
 **Test.** In `tests/faults/test_cache_fencing.py`, `test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear` fails without the
-first fix, and `test_successor_after_a_clear_waits_for_an_origin_without_a_client` without the second. Its case `before_clear` is the expected failure.
+first fix, and `test_successor_after_a_clear_waits_for_an_origin_without_a_client` without the second. Its case `before_clear`
+and `test_refused_load_is_not_counted` are expected failures.
 
 **Cost.** Each write of such an origin takes a second round trip, and does not refill its row. The first clear or load takes an update.
 A cache that is cleared before its first `Serve` is treated as after a crash of its switch.

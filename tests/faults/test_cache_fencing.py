@@ -172,13 +172,21 @@ def test_successor_after_a_clear_waits_for_an_origin_without_a_client(successor_
     assert fleet.connect_api().get_allocation(allocation.id).spec.memory_change_count <= 1
 
     start_time = time.monotonic()
-    _, error = try_call(capsule.CacheServer(SECOND_ADDRESS).serve, handle)
+    capsule.CacheServer(SECOND_ADDRESS).serve(handle)
     duration_s = time.monotonic() - start_time
 
-    if successor_handle == "with_client":
-        assert error is None
-    is_refused = "without an open Client" in str(error)
-    check_promise(is_refused or duration_s > LEASE_DURATION_S, f"Serve took {duration_s:.1f} s")
+    check_promise(duration_s > LEASE_DURATION_S, f"Serve took {duration_s:.1f} s")
+
+
+@known_bug("B358")
+def test_refused_load_is_not_counted():
+    fleet = start_fleet(1, allocator_count=1)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    assert "load has 1 arrays" in str(try_call(client.load_memory, allocation, [[1, 2, 3]])[1])
+
+    count = fleet.connect_api().get_allocation(allocation.id).spec.memory_change_count
+    check_promise(count == 0, f"memory_change_count is {count}")
 
 
 def test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear():

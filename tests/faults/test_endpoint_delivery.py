@@ -13,6 +13,7 @@ from harness import (
     start_python,
     try_call,
 )
+from test_cache_fencing import crash_switch
 
 import capsule
 
@@ -114,11 +115,21 @@ def test_first_forward_is_delivered_long_after_a_move(delay_s):
     check_promise(error is None, f"the capsule failed with {error!r}")
 
 
-@pytest.mark.parametrize("rotation_count", [1, 40, 256])
-def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count):
-    _, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+@pytest.mark.parametrize(
+    ("rotation_count", "has_crash"),
+    [
+        (1, False),
+        (40, False),
+        (256, False),
+        pytest.param(256, True, marks=known_bug("B375", is_deterministic=False)),
+    ],
+)
+def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count, has_crash):
+    fleet, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
     print(file=endpoint.stdin, flush=True)
     cut_off_from_allocators(endpoint)
+    if has_crash:
+        crash_switch(fleet, allocation)
     for _ in range(rotation_count):
         client.rotate_token(allocation, 600)
     channel = capsule.Channel()

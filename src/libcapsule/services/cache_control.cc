@@ -137,9 +137,9 @@ class TakeoverRun {
                                RecordTakeoverAtAllocator(allocation_, result_.own_versions));
       // An origin without a Client, or of release 0.2.0, leaves none, but the clear is counted.
       const AllocationSpec spec = allocation_.GetInfo().spec;
-      is_first_origin_ = spec.memory_change_count == 0 &&
-                         result_.own_versions->CountForeignVersions(0, spec.metadata_version) <
+      may_be_first_origin_ = result_.own_versions->CountForeignVersions(0, spec.metadata_version) <
                              kTakeoverUpdateCount;
+      is_first_origin_ = may_be_first_origin_ && spec.memory_change_count == 0;
     }
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
@@ -183,7 +183,8 @@ class TakeoverRun {
     if (has_recorded_takeover_) return absl::OkStatus();
     CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
                              RecordTakeoverAtAllocator(allocation_, result_.own_versions));
-    if (has_recorded_takeover_) return absl::OkStatus();
+    // A handle without a Client must be able to serve a new cache that has been cleared.
+    if (has_recorded_takeover_ || may_be_first_origin_) return absl::OkStatus();
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {} may have an earlier origin that has not handed over, and a "
                      "handle without an open Client cannot fence it at the allocators; serve a "
@@ -340,6 +341,8 @@ class TakeoverRun {
   Channel& channel_;
   // 0 unless the origin is endpoint 0.
   Word packed_address_ = 0;
+  // Neither the switch nor the allocators have a record of an earlier origin.
+  bool may_be_first_origin_ = false;
   bool is_first_origin_ = false;
   bool has_recorded_takeover_ = false;
   // What the switch is expected to hold.
