@@ -25,6 +25,11 @@ removed. `me` of 1.6.18 prints `exp=-1` both for an item that never expires and 
 reply for the same cas value and generation, once the origin's own clock has advanced. The case `restart` of that test fails without the fix, and
 `test_items_that_precede_the_front_end_are_cached_until_their_expiry` covers the lifetimes.
 
+The independent reviewer found two faults in that fix. A write of another key of the same stripe ended the proof, so 20,000 sets a second lowered the hit
+rate from 0.99 to 0.68. Now only a write of the key itself, or an event that discards the whole cache, does (`ProofOutlastsOnlyWritesOfOtherKeys`). And a front end
+that resumed after another had served used `mg` until its takeover. It now uses `me` without the lock
+(`test_resumed_front_end_keeps_the_cas_value_of_an_item_that_became_stale`).
+
 **Rejected, from reading.**
 
 - Keeping the token and handing it to the next meta get: a kill of the front end would lose it, as in B36.

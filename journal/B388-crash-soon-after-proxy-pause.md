@@ -22,8 +22,16 @@ the same capsule that reads it. The order in which they reach the switch no long
 `test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear` in `tests/faults/test_udp_proxy_agreement.py` fail without the fix. So do
 three cases of `test_lost_pin_follows_the_proxy_that_the_client_used_last` in `tests/faults/test_udp_proxy_lost_pins.py`.
 
-**Still open.** The server's datagrams do not extend the pin of such a flow, so it ends one idle timeout after the client's last datagram.
-`test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause` is the expected failure. A row has no room for a second time.
+**Two regressions,** which the independent reviewer found. Their tests in that file fail without the repairs.
+
+- A proxy that had missed a server's failure replaced newer pins after a load, because only unchecked flows compared deadlines. Now every lost pin
+  does (`test_proxy_that_has_missed_a_failure_keeps_newer_loaded_pins`).
+- The server's datagrams never extended a restored pin, even one that had only expired in a partition. They now do from half an idle timeout after
+  the client's last datagram, and 5 s after a loss (`test_datagrams_of_the_server_restore_a_pin_that_expired_in_a_partition`).
+
+**Still open.** If the proxy with the newer entry is paused for longer than that, a server that keeps sending wins the flow back.
+`test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout` is the expected failure. During those 5 s, a flow whose client has been silent for
+the idle timeout has no pin. A row has no room for a second time.
 
 **Cost.** One capsule for each open flow after a clear or a load. Until the proxy with the newer entry has pinned the flow, a third proxy follows
 the older entry instead of the hash. A proxy of 0.2.0 does not compare deadlines.

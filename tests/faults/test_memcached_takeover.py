@@ -15,6 +15,7 @@ from harness import (
     poll_until,
     run_shell,
     start_fleet,
+    try_call,
     wait_until,
 )
 from harness.memcached import (
@@ -194,3 +195,25 @@ def test_no_successor_caches_while_a_paused_front_end_without_a_lock_is_connecte
         check_promise(not has_hit, "the successor caches although a write can still arrive")
         successor.terminate()
         successor.wait()
+
+
+def test_resumed_front_end_keeps_the_cas_value_of_an_item_that_became_stale():
+    start_memcached()
+    fleet = start_fleet(1, allocator_count=1)
+    front_end = start_front_end(fleet, "--admission-probability", 1)
+    client = Connection(timeout_s=60)
+    client.set_value("page", "old")
+    assert has_hits()
+    # No worker is in the middle of a batch.
+    time.sleep(0.5)
+    front_end.send_signal(signal.SIGSTOP)
+    successor = start_front_end(fleet, port=SECOND_PORT)
+    assert Connection(SECOND_PORT).call("md page I") == "HD"
+    successor.terminate()
+    successor.wait()
+
+    client.send_request("get page")
+    front_end.send_signal(signal.SIGCONT)
+    wait_until(lambda: try_call(lambda: Connection().get_value("page"))[0] == "old")
+    reply = Connection(ORIGIN_PORT).call("mg page c")
+    check_promise(reply == "HD c3 X W", f"the meta get returned {reply}")

@@ -4,10 +4,17 @@ import signal
 import time
 
 import pytest
-from harness import check_promise, known_bug, poll_until, wait_until
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    poll_until,
+    wait_until,
+)
 from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
 from test_udp_proxy_agreement import run_memory_command, wait_for_servers
-from test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
+from test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
 from test_udp_proxy_flows import (
     SECOND_PORT,
     check_second_proxy_agrees,
@@ -46,13 +53,12 @@ def check_new_proxy_agrees(balancer, clients, expected, options=PROXY_OPTIONS):
     check_promise(names == expected, f"a new proxy chose {names} instead of {expected}")
 
 
-@pytest.mark.parametrize("first_to_resume", ["outdated", "current"])
-@pytest.mark.parametrize("loss", ["crash", "clear"])
-def test_lost_pin_follows_the_proxy_that_the_client_used_last(loss, first_to_resume):
+def erase_pins_of_moved_flows(loss, options):
+    """The flows of A have left the first of two proxies. Both are paused."""
     servers = start_servers()
     balancer = create_balancer(servers)
-    outdated_proxy = balancer.start_proxy(*PROXY_OPTIONS)
-    current_proxy = balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    outdated_proxy = balancer.start_proxy(*options)
+    current_proxy = balancer.start_proxy(*options, port=SECOND_PORT)
     clients = create_clients(60)
     assert set(query_servers(clients, timeout_s=10)) == set("ABC")
     outdated_proxy.send_signal(signal.SIGSTOP)
@@ -66,7 +72,13 @@ def test_lost_pin_follows_the_proxy_that_the_client_used_last(loss, first_to_res
     time.sleep(1.5)
 
     erase_pins(balancer, loss)
-    proxies = [outdated_proxy, current_proxy]
+    return balancer, servers, [outdated_proxy, current_proxy], clients, names
+
+
+@pytest.mark.parametrize("first_to_resume", ["outdated", "current"])
+@pytest.mark.parametrize("loss", ["crash", "clear"])
+def test_lost_pin_follows_the_proxy_that_the_client_used_last(loss, first_to_resume):
+    balancer, servers, proxies, clients, names = erase_pins_of_moved_flows(loss, PROXY_OPTIONS)
     for proxy in proxies if first_to_resume == "outdated" else reversed(proxies):
         proxy.send_signal(signal.SIGCONT)
         # A proxy visits each flow every 2 s. Meanwhile A sends on the flows that have left it.
@@ -93,6 +105,53 @@ def test_idle_flows_are_pinned_after_a_loss_during_a_pause_of_their_proxy(loss):
 
 
 @known_bug("B388", is_deterministic=False)
+def test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout():
+    options = ["--idle-timeout", 30]
+    _, servers, proxies, clients, names = erase_pins_of_moved_flows("crash", options)
+    for proxy, duration_s in zip(proxies, [18, 3], strict=True):
+        proxy.send_signal(signal.SIGCONT)
+        send_updates(servers[:1], duration_s)
+    check_second_proxy_agrees(clients, names)
+
+
+def test_proxy_that_has_missed_a_failure_keeps_newer_loaded_pins():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy("--idle-timeout", 3000, "--health-interval", 0)
+    balancer.start_proxy("--idle-timeout", 3000, "--health-interval", 0.2, port=SECOND_PORT)
+    clients = create_clients(60)
+    assert set(query_servers(clients, timeout_s=10)) == set("ABC")
+    # Longer than the delay of a capsule.
+    time.sleep(2)
+    servers[0].stop()
+    wait_for_servers("BC", SECOND_ADDRESS)
+    names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    servers[0].start()
+    wait_for_servers("ABC", SECOND_ADDRESS)
+    time.sleep(2)
+
+    run_memory_command(balancer, "snapshot", "-o", "pins")
+    run_memory_command(balancer, "load", "pins")
+    # A proxy visits each flow every 2 s.
+    time.sleep(8)
+    check_new_proxy_agrees(balancer, clients, names, ["--idle-timeout", 3000])
+
+
+def test_datagrams_of_the_server_restore_a_pin_that_expired_in_a_partition(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 8]
+    balancer.start_proxy(*options)
+    clients = create_clients(30)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[1])
+    add_filter_rules(SILENCE_RULE)
+    send_updates(servers, 9)
+    clear_filter_rules()
+    send_updates(servers, 8)
+    check_new_proxy_agrees(balancer, clients, names, options)
+
+
 def test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause():
     servers = start_servers()
     balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 8]
@@ -104,7 +163,8 @@ def test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause():
     time.sleep(1.5)
     erase_pins(balancer, "crash")
     proxy.send_signal(signal.SIGCONT)
-    send_updates(servers, 10)
+    # They extend a restored pin only after 5 s.
+    send_updates(servers, 15)
     check_new_proxy_agrees(balancer, clients, names, options)
 
 

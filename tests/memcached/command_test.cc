@@ -6,6 +6,7 @@
 
 #include "memcached/binary_protocol.h"
 #include "memcached/coherence.h"
+#include "memcached/expiry_detector.h"
 
 namespace capsule::memcached {
 namespace {
@@ -140,6 +141,23 @@ TEST(CoherenceTest, WritesFlushesAndSuspensionsPreventFills) {
   coherence.BeginWrite(1);
   EXPECT_EQ(coherence.GetGeneration(1), 6);
   EXPECT_EQ(coherence.GetGeneration(2), 3);
+}
+
+TEST(ExpiryDetectorTest, ProofOutlastsOnlyWritesOfOtherKeys) {
+  const auto detector = std::make_unique<ExpiryDetector>();
+  const auto confirm_generation = [&](uint32_t generation) {
+    return detector->ConfirmNoExpiry({.key_hash = 1, .generation = generation},
+                                     detector->GetTickCount());
+  };
+  for (int64_t time_s = 1; time_s <= 3; ++time_s) {
+    EXPECT_FALSE(confirm_generation(0));
+    detector->RecordOriginTime(time_s);
+  }
+  EXPECT_TRUE(confirm_generation(0));
+  detector->RecordWrite(1 + (Word{1} << 32));
+  EXPECT_TRUE(confirm_generation(1));
+  detector->RecordWrite(1);
+  EXPECT_FALSE(confirm_generation(2));
 }
 
 }  // namespace

@@ -65,6 +65,8 @@ inline constexpr std::chrono::milliseconds kOverriddenPinTimeout{2500};
 // After a longer pause or partition of a proxy, another may have moved its flows off a server that
 // has since recovered.
 inline constexpr std::chrono::seconds kMaxUnobservedTime{1};
+// Within this time after a loss of the pins, each running proxy has restored its own.
+inline constexpr std::chrono::seconds kPinRestoreTime{5};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};

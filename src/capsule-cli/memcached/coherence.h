@@ -46,6 +46,8 @@ class Coherence {
   uint32_t GetGeneration(Word key_hash) const {
     return generation_ + stripes_[key_hash % kStripeCount].generation;
   }
+  // The part of it that writes of single keys do not raise.
+  uint32_t GetGlobalGeneration() const { return generation_; }
   void Prefetch(Word key_hash) const { __builtin_prefetch(&stripes_[key_hash % kStripeCount]); }
 
   // Records, after BeginWrite, that the item may be stale in the sense of `md KEY I`, with a

@@ -18,6 +18,8 @@ class ExpiryDetector {
   struct ItemVersion {
     Word key_hash = 0;
     uint64_t cas = 0;
+    // Coherence::GetGlobalGeneration and GetGeneration.
+    uint32_t global_generation = 0;
     uint32_t generation = 0;
 
     bool operator==(const ItemVersion&) const = default;
@@ -32,14 +34,27 @@ class ExpiryDetector {
   // Records a reply with `exp=-1` to a request that followed `request_tick_count`. Returns whether
   // an earlier such reply proves that the item never expires.
   bool ConfirmNoExpiry(const ItemVersion& item, uint32_t request_tick_count) {
+    has_replies_ = true;
     const std::scoped_lock lock(mutex_);
     Reply& reply = replies_[item.key_hash % replies_.size()];
-    if (reply.item == item) return request_tick_count >= reply.tick_count + kRequiredTickCount;
+    // Writes of other keys raise the generation too. One of this key would have erased the proof.
+    if (reply.is_confirmed) reply.item.generation = item.generation;
+    if (reply.item == item) {
+      reply.is_confirmed |= request_tick_count >= reply.tick_count + kRequiredTickCount;
+      return reply.is_confirmed;
+    }
     if (reply.item.key_hash == item.key_hash || reply.item == ItemVersion() ||
         tick_count_ > reply.tick_count + 2 * kRequiredTickCount) {
       reply = {item, tick_count_};
     }
     return false;
+  }
+  // Call after Coherence::BeginWrite.
+  void RecordWrite(Word key_hash) {
+    if (!has_replies_) return;
+    const std::scoped_lock lock(mutex_);
+    Reply& reply = replies_[key_hash % replies_.size()];
+    if (reply.item.key_hash == key_hash) reply = {};
   }
 
  private:
@@ -49,10 +64,12 @@ class ExpiryDetector {
   struct Reply {
     ItemVersion item;
     uint32_t tick_count = 0;
+    bool is_confirmed = false;
   };
 
   std::atomic<int64_t> origin_time_s_ = 0;
   std::atomic<uint32_t> tick_count_ = 0;
+  std::atomic<bool> has_replies_ = false;
   std::mutex mutex_;
   // By key hash.
   std::array<Reply, size_t{1} << 17> replies_{};

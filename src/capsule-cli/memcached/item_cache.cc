@@ -95,12 +95,14 @@ void ItemCache::RecordMiss(Lookup& lookup) {
     ++counts_[kUnadmittedMisses];
     return;
   }
+  lookup.tick_count = shared_.monitor.GetExpiryDetector().GetTickCount();
   const std::optional<uint32_t> generation =
       shared_.coherence.GetFillGeneration(lookup.cache_key.hash, now_);
   lookup.is_admitted = generation.has_value();
   if (!generation) ++counts_[kContendedMisses];
-  lookup.may_be_stale = shared_.coherence.MayHaveUnknownOffer(lookup.cache_key.hash);
-  lookup.tick_count = shared_.monitor.GetExpiryDetector().GetTickCount();
+  // Without the lock, another front end may have served since the last takeover.
+  lookup.may_be_stale =
+      !lock_.IsHeld(now_) || shared_.coherence.MayHaveUnknownOffer(lookup.cache_key.hash);
   // Fill adds the item's lifetime.
   lookup.header = {.generation = generation.value_or(0),
                    .deadline_s = static_cast<uint32_t>(ToSeconds(now_))};
@@ -185,7 +187,9 @@ void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s)
 
 bool ItemCache::ConfirmNoExpiry(const Lookup& lookup) {
   return shared_.monitor.GetExpiryDetector().ConfirmNoExpiry(
-      {lookup.cache_key.hash, lookup.header.cas, lookup.header.generation}, lookup.tick_count);
+      {lookup.cache_key.hash, lookup.header.cas, shared_.coherence.GetGlobalGeneration(),
+       lookup.header.generation},
+      lookup.tick_count);
 }
 
 void ItemCache::CancelFill(Lookup& lookup) {

@@ -287,6 +287,7 @@ void Session::RegisterWrite(std::string_view key, RecacheEffect recache_effect) 
     }
   }
   coherence.BeginWrite(hash);
+  context_.shared.monitor.GetExpiryDetector().RecordWrite(hash);
   if (recache_effect == RecacheEffect::kOffersToken) coherence.AddRecacheOffer(hash);
 }
 

@@ -35,12 +35,12 @@ struct Flow {
   TimePoint client_datagram_time{};
   // Of the last renewal that found no pin to another server.
   TimePoint verification_time{};
+  // An earlier renewal may find only the pin that the owner has restored itself.
+  TimePoint earliest_verification_time{};
   TimePoint next_renewal_time{};
   // The switch's pin in `pin_epoch` lasts for the idle timeout after
   // `pinned_datagram_time`. The epoch is 0 if there may be no pin.
   uint32_t pin_epoch = 0;
-  // The pin was lost before a renewal had shown whether another proxy has moved the flow.
-  bool is_unverifiable = false;
   TimePoint pinned_datagram_time{};
   // AllocationSpec::memory_change_count when the pin was sent.
   uint64_t pin_change_count = 0;

@@ -15,13 +15,14 @@ bool Proxy::SubmitPin(const Flow& flow, TimePoint end_time, TimePoint now) {
   const Duration idle_timeout = options_.flows.idle_timeout;
   // A delay of the capsule must not replace a pin that another proxy has moved.
   const Duration margin = IsPinLost(flow) ? Duration() : kMaxUnobservedTime;
+  const bool replaces_any_pin = HasStableServer(flow) && !IsPinLost(flow);
   const std::array<Word, 6> arguments = {
       services::HashKey(GetFlowId(flow.client)),
       usable_servers_.at(flow.server.peer).backend,
       get_lifetime_us(end_time),
-      get_lifetime_us(HasStableServer(flow) ? end_time : std::max(end_time, now + idle_timeout)),
-      HasStableServer(flow) ? UINT64_MAX
-                            : get_lifetime_us(flow.client_datagram_time + idle_timeout - margin),
+      get_lifetime_us(replaces_any_pin ? end_time : std::max(end_time, now + idle_timeout)),
+      replaces_any_pin ? UINT64_MAX
+                       : get_lifetime_us(flow.client_datagram_time + idle_timeout - margin),
       services::GetPoolGeneration(record_.metadata_version + 1)};
   return channel_->Submit(balancer_.GetAllocation(), pin_program_,
                           {.arguments = arguments, .tag = ++last_tag_, .idempotent = true});
@@ -58,7 +59,7 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
       flow.unknown_pool_word != 0 &&
       !services::IsLaterPool(flow.unknown_pool_word, record_.metadata_version);
   const bool is_pinned = flow.pin_epoch != 0 && !IsPinLost(flow) && !can_repeat_refused_pin;
-  if (is_pinned && (is_verified || flow.is_unverifiable) &&
+  if (is_pinned && (is_verified || now < flow.earliest_verification_time) &&
       (flow.pinned_datagram_time == datagram_time || now - flow.pinned_datagram_time < interval)) {
     return;
   }
@@ -89,15 +90,20 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   const auto server = usable_servers_.find(flow->server.peer);
   if (!reply.ok() || server == usable_servers_.end()) return;
   const bool is_new = reply->state == services::PinState::kNew;
-  // A later renewal would only find the pin that this one has stored.
-  flow->is_unverifiable |=
-      !IsVerified(*flow) && (IsPinLost(*flow) || (is_new && flow->pin_epoch != 0));
+  const TimePoint now = Clock::now();
+  if (!IsVerified(*flow) && (IsPinLost(*flow) || (is_new && flow->pin_epoch != 0))) {
+    // A proxy with a newer entry can replace the restored pin until that needs an extension.
+    flow->earliest_verification_time =
+        std::max({flow->earliest_verification_time,
+                  flow->client_datagram_time + options_.flows.idle_timeout / 2,
+                  IsPinLost(*flow) ? now + kPinRestoreTime : now});
+  }
   if (std::exchange(flow->pin_epoch, completion.epoch) != completion.epoch || is_new) {
     RecordNewPin(renewal.client, server->second.backend);
   }
   RecordPinVersion(*flow, renewal.record, completion.results.back());
   if (reply->backend == server->second.backend) {
-    if (!flow->is_unverifiable) flow->verification_time = Clock::now();
+    if (now >= flow->earliest_verification_time) flow->verification_time = now;
   } else if (!HasStableServer(*flow)) {
     // Another proxy has moved the flow. The lookup for its next datagram resumes the renewals.
     flow->next_renewal_time = TimePoint::max();

@@ -177,7 +177,7 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
   flow->next_renewal_time = {};
   flow->pin_epoch =
       usable_servers_.at(flow->server.peer).backend == lookup.backend ? lookup.epoch : 0;
-  flow->is_unverifiable = false;
+  flow->earliest_verification_time = {};
   flow->client_datagram_time = flow->pinned_datagram_time = lookup.start_time;
   RecordPinVersion(*flow, lookup.record, lookup.pool_word);
   if (!lookup.backend && unpinned_clients_.size() < kMaxFlowCount) {

@@ -88,9 +88,9 @@ class Proxy {
   // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
   // failure.
   Flow* AddFlow(const Lookup& lookup);
-  // Pins `flow` to its server, which must be usable, until `end_time`. Without HasStableServer, a
-  // pin that has been used since the client's last datagram through this proxy keeps its server.
-  // The capsule has last_tag_. Returns false if the channel is full.
+  // Pins `flow` to its server, which must be usable, until `end_time`. With IsPinLost or without
+  // HasStableServer, a pin that has been used since the client's last datagram through this proxy
+  // keeps its server. The capsule has last_tag_. Returns false if the channel is full.
   bool SubmitPin(const Flow& flow, TimePoint end_time, TimePoint now);
   // Whether a new epoch, a clear or a load may have erased the pin of `flow`.
   bool IsPinLost(const Flow& flow) const;
