@@ -9,14 +9,14 @@
 **Fix.** From a forward that has its own secret in second place, an endpoint learns the first, and accepts it in bypasses until its own token changes.
 Whoever could forge that forward can already forge a bypass.
 
-**Second fix.** That takes one forward after the rotation. A bypass now also has the secret of the token that its handle had before.
-The handle does not know the grace period, but the secret goes only to a registered endpoint.
+**Reverted.** A bypass also had the secret of its handle's previous token. A handle does not know the grace period, and the independent
+reviewer showed that an endpoint with a revoked token then answered bypasses. `test_endpoint_with_a_revoked_token_accepts_no_bypass` covers that.
 
-**Still open.** Without a forward, the endpoint refuses a handle that was opened after the rotation or has received two. An endpoint that has
+**Still open.** It takes one forward after the rotation. An endpoint that has
 the new token refuses a bypass with only the replaced one, whose deadline it does not know.
 
 **Rejected.** The replaced secrets in each record: there are up to 256, and a bypass has room for one. The new secret in the answer to a
 probe with the replaced token: the holder of a leaked token would learn it.
 
-**Test.** `test_origin_with_a_replaced_token_accepts_a_bypass` in `tests/faults/test_endpoint_delivery.py` has a case that fails without each fix.
-Its case with a new handle and no forward is the expected failure.
+**Test.** `test_origin_with_a_replaced_token_accepts_a_bypass` in `tests/faults/test_endpoint_delivery.py` fails without the fix.
+Its cases without a forward are expected failures.

@@ -75,7 +75,11 @@ def check_read_without_the_switch(cache):
 
 @pytest.mark.parametrize(
     ("has_forward", "is_new_handle"),
-    [(True, True), (False, False), pytest.param(False, True, marks=known_bug("B372"))],
+    [
+        (True, True),
+        pytest.param(False, False, marks=known_bug("B372")),
+        pytest.param(False, True, marks=known_bug("B372")),
+    ],
 )
 def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handle):
     fleet, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
@@ -91,6 +95,15 @@ def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handl
     if has_forward:
         cache.put("key", "value")
     check_read_without_the_switch(cache)
+
+
+def test_endpoint_with_a_revoked_token_accepts_no_bypass():
+    _, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    cache = open_cache_with_value(allocation)
+    cut_off_from_allocators(origin)
+    client.rotate_token(allocation, 0)
+    add_filter_rules("udp dport 7410 drop")
+    check_promise(try_call(cache.get, "key")[1], "the origin answered with the revoked token")
 
 
 @pytest.mark.parametrize("ip", ["127.0.0.1", "127.0.0.2"])

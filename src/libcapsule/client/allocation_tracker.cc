@@ -66,11 +66,6 @@ std::optional<Address> AllocationTracker::FindEndpoint(size_t index) const {
   return address.ok() ? std::optional(*address) : std::nullopt;
 }
 
-wire::Token AllocationTracker::GetPreviousToken() const {
-  const std::scoped_lock lock(mutex_);
-  return previous_token_;
-}
-
 UpdateFunction AllocationTracker::GetUpdateFunction() const {
   const std::scoped_lock lock(mutex_);
   return update_function_;
@@ -136,7 +131,6 @@ void AllocationTracker::Update(const AllocationInfo& info) {
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
   if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
   state_.SetToken(info.token);
-  if (info.token != info_.token) previous_token_ = info_.token;
   if (info.spec.metadata_version != info_.spec.metadata_version) metadata_revision_ = info.revision;
   info_ = info;
   if (info.epoch > state_.latest_epoch) {

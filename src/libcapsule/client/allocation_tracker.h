@@ -44,8 +44,6 @@ class AllocationTracker {
   void AdoptEpoch(uint32_t epoch);
   uint64_t GetRevision() const;
   std::optional<Address> FindEndpoint(size_t index) const;
-  // The token that the handle had before the current one, or else the current one.
-  wire::Token GetPreviousToken() const;
   // Null for a handle without a Client.
   UpdateFunction GetUpdateFunction() const;
   void SetUpdateFunction(UpdateFunction function);
@@ -86,7 +84,6 @@ class AllocationTracker {
 
   mutable ForkSafeMutex mutex_;
   AllocationInfo info_;
-  wire::Token previous_token_ = info_.token;
   UpdateFunction update_function_;
   ReadFunction read_function_;
   TimePoint confirmed_time_;

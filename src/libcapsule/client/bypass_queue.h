@@ -24,8 +24,6 @@ struct BypassQueue {
     uint64_t sequence;
     TimePoint first_send_time;
     TimePoint deadline;
-    // Of the handle's previous token, for an endpoint that has missed the rotation.
-    uint64_t previous_secret;
     // TimePoint() until the first send.
     TimePoint next_send_time{};
   };

@@ -66,8 +66,7 @@ void Channel::Impl::StartBypass(uint32_t slot_index) {
   slot.RecordStartTime(now);
   slot.datagram_index = CapsuleSlot::kBypassing;
   bypass_->entries.push_back({slot_index, slot.generation, *endpoint, bypass_->next_sequence++, now,
-                              slot.start_time.Expand(now) + options_.timeout,
-                              wire::DeriveForwardSecret(tracker->GetPreviousToken())});
+                              slot.start_time.Expand(now) + options_.timeout});
   ++bypass_->unsent_count;
   ScheduleTimers(TimePoint());
 }
@@ -205,7 +204,7 @@ bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,
        .allocation_id = route.allocation_id,
        .unacknowledged_count =
            static_cast<uint32_t>(entry.sequence - bypass_->entries.front().sequence),
-       .secrets = {secret, entry.previous_secret},
+       .secrets = {secret, secret},
        .stream_id = bypass_->GetStreamId(entry.endpoint),
        .number = entry.sequence << wire::kForwardPositionBits,
        .execution_time_ns = slot.progress.idempotent && !slot.progress.expect_reply
