@@ -27,9 +27,15 @@ group was in another rack. A member of an anti-affinity group did so while anoth
 step has failed with no switch down, and a plan for the whole group counts that room as the member's. The one serving member of an affinity group
 moves back as soon as a returning switch lets the group fit, before any request runs. Three more tests of `LostReservationTest` and the last of
 `tests/faults/test_request_known_issues.py` fail without this. The cost is that the room can stay reserved for as long as a switch is down.
-Keeping it without a limit was rejected: two groups could each reserve the room that the other needs.
+Keeping it without a limit was rejected: two groups could each reserve the room that the other needs. The independent reviewer found that the room
+was also kept for a drained switch. It no longer is (`NoMemberWaitsForADrainedSwitch`). A failover also restored a reservation whose room had been taken, and the member kept it.
+It now must still fit (`AFailoverRestoresNoReservationWhoseBlocksAreTaken`).
 
 **Still open.** A member that serves in another rack reserves nothing in its former one, so a request can take that room before the group
 fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. A group that serves on two switches cannot
 [change its rack](K18-blocked-drains.md) at all. Giving the second no switch would leave it lost beside free memory for the whole outage. In both cases
 a member stays lost until memory is freed. Two tests of `LostReservationTest` are the expected failures.
+
+The waiting member also keeps its room from other lost allocations, until the switches that are down return, or are drained or removed. Yielding it to them
+was built and dropped: the allocations of the switch that returns next took the room, and the member stayed lost for good.
+`AWaitingMemberYieldsItsBlocksToAnotherLostAllocation` is the expected failure.

@@ -13,6 +13,9 @@ whose affinity group has no member with a switch. A create respects that rack al
 
 **Rejected.** Placing group members at once would bring back the long step for thousands of them, and would miss a member that is not fenced yet.
 
+**Regression.** The independent reviewer found that a drain or removal of the switch did not wake the queue. It now does, which
+`AQueuedCreateGetsTheRackOfALostMemberOnceItsSwitchIsGivenUp` checks.
+
 **Test.** The three tests `LostReservationTest.NoCreate...` fail without the fix. The tester's scripts for both kinds of group pass.
 
 **Cost.** Such a create is refused or queued where it would have displaced the member, until the member has a switch or is deleted, or its switch is removed.

@@ -6,9 +6,11 @@
 
 **Cause.** The command is recorded with an update, and the cell began no update without a quorum of its switches.
 
-**Fix.** An update that only records the command needs no quorum. The leader still tells the switches that it reaches, and answers when the wait for
-the others ends. The quorum serves to detect a rollback, and the count matters only within the epoch, whose switch is among those that are told.
+**Fix.** An update that only records the command needs no quorum. The leader still tells the switches that it reaches, but does not wait for
+a quorum that it knows to be missing. The quorum serves to detect a rollback, and the count matters only within the epoch, whose switch is among those that are told.
 
 **Test.** `MemoryChangeTest.OnlyItsRecordIsAnsweredWithoutTheQuorumOfTheCell` fails without the fix.
 
-**Cost.** Without a quorum, each of the command's records takes that wait.
+**First version.** It waited 0.5 s for each record. The independent reviewer found that 64 of 100 concurrent loads then timed out.
+
+**Cost.** Without a quorum, the record can be answered just before any switch has heard of it.

@@ -140,7 +140,9 @@ TEST(MemoryChangeTest, OnlyItsRecordIsAnsweredWithoutTheQuorumOfTheCell) {
 
   proto::CellRequest request = MakeUpdate(allocation);
   request.mutable_update()->set_records_memory_change(true);
+  const TimePoint start_time = fleet.now();
   EXPECT_EQ(fleet.RunChange(request).allocation().spec().memory_change_count(), 1);
+  EXPECT_LT(fleet.now() - start_time, milliseconds(100));
 
   request = MakeUpdate(allocation);
   request.mutable_update()->set_records_memory_change(true);

@@ -203,6 +203,72 @@ TEST(LostReservationTest, NoCreateDisplacesAMemberWhoseSwitchIsDown) {
   }
 }
 
+// The expected failure of the known issue B368.
+TEST(LostReservationTest, AWaitingMemberYieldsItsBlocksToAnotherLostAllocation) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  fleet.CreateMember(1, 20);
+  fleet.CreateMember(2, 90);
+  const proto::Allocation bystander = fleet.CreateMember(1, 50, {});
+  fleet.CreateConfinedToRack(3, 75);
+  fleet.CrashSwitches({1, 2});
+
+  fleet.RestartSwitch(2);
+  fleet.RunFor(seconds(15));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.Get(bystander).switch_id(), 2), "bystander");
+}
+
+TEST(LostReservationTest, NoMemberWaitsForADrainedSwitch) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  fleet.CreateMember(1, 20);
+  fleet.CreateMember(2, 90);
+  fleet.CreateConfinedToRack(3, 75);
+  fleet.CrashSwitches({1, 2});
+  ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1))));
+  const auto call = fleet.QueueCreate(50);
+
+  fleet.RestartSwitch(2);
+
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
+TEST(LostReservationTest, AQueuedCreateGetsTheRackOfALostMemberOnceItsSwitchIsGivenUp) {
+  using Change = proto::ChangeSwitchRequest;
+  for (const Change::Action action : {Change::ACTION_DRAIN, Change::ACTION_REMOVE}) {
+    ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 3});
+    proto::RackConstraints racks;
+    racks.set_anti_affinity_group("group");
+    fleet.CreateMember(1, 80, racks);
+    for (const SwitchId switch_id : {2, 3}) fleet.CreateConfinedToRack(switch_id, 60);
+    fleet.CrashSwitches({1});
+    const auto call = fleet.QueueCreate(30, racks);
+
+    proto::CellRequest change = MakeSwitchChange(action, 1);
+    change.mutable_change_switch()->set_force(action == Change::ACTION_REMOVE);
+    ASSERT_OK(GetStatus(fleet.Run(change)));
+
+    EXPECT_OK(GetStatus(fleet.Wait(call))) << action;
+  }
+}
+
+TEST(LostReservationTest, AFailoverRestoresNoReservationWhoseBlocksAreTaken) {
+  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  fleet.CreateMember(1, 20);
+  fleet.CreateMember(2, 90);
+  const proto::Allocation bystander = fleet.CreateMember(1, 50, {});
+  fleet.CreateConfinedToRack(3, 75);
+  fleet.CrashSwitches({1, 2});
+  ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1))));
+  fleet.RestartSwitch(2);
+  fleet.WaitUntilServing(bystander, 2);
+  ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 1))));
+
+  fleet.RestartReplica(fleet.FindLeader().value_or(0));
+  fleet.RunFor(seconds(3));
+
+  EXPECT_OK(GetStatus(fleet.Run(MakeSizedCreate(30))));
+}
+
 // The second member stays lost, because the first no longer fits its former rack.
 TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchIsUp) {
   ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});

@@ -25,7 +25,8 @@ TEST(MixedReleaseTest, ACopyFromAnOldFrontEndIsNotAskedForAWordCount) {
   fleet.RunChange(MakeDelete(blocker));
   const proto::CellResponse count_request = fleet.Wait(new_call);
   ASSERT_TRUE(count_request.has_word_count_position());
-  fleet.RunFor(milliseconds(200));
+  // The new front end may have given up.
+  EXPECT_OK(GetStatus(fleet.Wait(old_call)));
   *new_copy.mutable_word_count_position() = count_request.word_count_position();
 
   const proto::Allocation created = fleet.RunChange(new_copy).allocation();

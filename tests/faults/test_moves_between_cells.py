@@ -54,19 +54,19 @@ def test_usage_includes_an_allocation_between_cells():
 
     wait_until(is_committed)
     operator = fleet.connect_api()
-
-    def get_usage():
-        return wait_until(lambda: operator.try_call("GetTenant", name="acme").value).usage
-
-    first = get_usage()
-    time.sleep(1)
-    second = get_usage()
-    assert not (move.is_done() and move.wait_for_result().ok)
-    billed_s = (second.word_hours - first.word_hours) * 3600 / 12800
-    check_promise(
-        first.word_count == 12800 and billed_s >= 0.98,
-        f"the usage has {first.word_count} words, and {billed_s} s of 1 s were billed",
-    )
+    first = operator.call("GetTenant", name="acme").usage
+    start_time = time.monotonic()
+    # The source cell changes its leader once, which delays one call and so weakens its bound.
+    for _ in range(3):
+        time.sleep(1)
+        held_s = time.monotonic() - start_time
+        usage = operator.call("GetTenant", name="acme").usage
+        billed_s = (usage.word_hours - first.word_hours) * 3600 / 12800
+        check_promise(
+            first.word_count == usage.word_count == 12800 and billed_s >= held_s - 0.02,
+            f"the usage has {usage.word_count} words, and {billed_s} s of {held_s} s were billed",
+        )
+    assert not move.is_done()
 
 
 def test_usage_counts_allocations_once_while_they_change_cells():

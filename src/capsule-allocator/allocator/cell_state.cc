@@ -90,6 +90,8 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
   }
   WakeWaiters(switch_id);
   ++switch_change_count_;
+  // Its lost allocations no longer keep their rack from the creates of their groups.
+  if (!record || record->draining()) ++release_count_;
   Mutation::Write& write = mutation.writes.emplace_back();
   write.key = GetSwitchKey(context_.options.cell, switch_id);
   if (record) {

@@ -6,6 +6,7 @@
 #include "allocator/placer.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "placement/stage_fit.h"
 
 namespace capsule::allocator {
 namespace {
@@ -236,9 +237,21 @@ void MoveGroupsToReservedRacks(CellState& state) {
 bool AwaitsMoveOfMember(const CellState& state, const Record& record) {
   const std::optional<uint32_t> rack = FindReservedRack(state.memory(), record);
   if (!rack || !IsInRackGroup(record.spec())) return false;
+  // A failover or a change of the record restores a reservation whose blocks may be taken.
+  placement::FreeBlocks free_blocks =
+      state.memory().switches().at(record.former_switch_id()).free_blocks;
+  free_blocks.SetReservedCounts({});
+  const auto former_blocks = FindFormerBlocks(record);
+  if (!former_blocks || !placement::FitSameStages(free_blocks, *former_blocks)) return false;
   const placement::Demand demand = MakeDemandWithoutAffinity(state, record, record.spec().tables());
   return std::ranges::count(demand.racks.excluded, *rack) > 0 ||
          CanAffinityGroupMoveTo(state, record, *rack);
+}
+
+bool IsAnySwitchDown(const CellState& state) {
+  return std::ranges::any_of(state.switches(), [](const auto& entry) {
+    return entry.second.state() == proto::SWITCH_STATE_DOWN && !entry.second.draining();
+  });
 }
 
 bool IsAffinityGroupLost(const CellState& state, const Record& record) {

@@ -23,6 +23,9 @@ void MoveGroupsToReservedRacks(CellState& state);
 // Whether another member keeps the lost `record` out of FindReservedRack, and could move.
 bool AwaitsMoveOfMember(const CellState& state, const Record& record);
 
+// Drained switches do not count, because their return makes no room.
+bool IsAnySwitchDown(const CellState& state);
+
 // Whether `record` is in an affinity group of which no member has a switch.
 bool IsAffinityGroupLost(const CellState& state, const Record& record);
 

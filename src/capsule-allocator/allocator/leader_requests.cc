@@ -139,8 +139,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     ledger_.RunAfterCommit([this, handle] { barrier_.Respond(handle, {}); });
     return std::nullopt;
   }
-  if (request.has_recover() || IsForcedRemoval(request) || RecordsOnlyMemoryChange(request))
-    barrier_.Exempt(handle);
+  if (request.has_recover() || IsForcedRemoval(request)) barrier_.Exempt(handle);
+  if (RecordsOnlyMemoryChange(request)) barrier_.ExemptWithoutWait(handle);
   if (request.has_tenant()) state_.policies().Observe(request);
   if (request.has_apply_tenant()) {
     ApplyTenantPolicy(handle, request);

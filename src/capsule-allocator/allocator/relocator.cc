@@ -19,12 +19,6 @@ bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
 
-bool IsAnySwitchDown(const CellState& state) {
-  return std::ranges::any_of(state.switches(), [](const auto& entry) {
-    return entry.second.state() == proto::SWITCH_STATE_DOWN;
-  });
-}
-
 bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
   const proto::SwitchRecord* host = state.FindSwitch(record.former_switch_id());
   return !record.has_primary() && host != nullptr && host->state() == proto::SWITCH_STATE_UP &&

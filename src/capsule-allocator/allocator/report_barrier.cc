@@ -13,6 +13,10 @@ namespace capsule::allocator {
 void ReportBarrier::Respond(RequestHandle handle, proto::CellResponse response) {
   const bool is_exempt = exempt_handles_.contains(handle);
   if (is_exempt && !CanSendSequence()) return context_.Respond(handle, std::move(response));
+  if (is_exempt && exempt_handles_.at(handle) && !CanReachQuorum()) {
+    RequireSequence(ledger_.head().sequence());
+    return context_.Respond(handle, std::move(response));
+  }
   AddWaiter([this, handle, is_exempt, response = std::move(response)](bool has_quorum) mutable {
     context_.Respond(handle, has_quorum || is_exempt ? std::move(response)
                                                      : MakeResponse(DescribeMissingQuorum()));
@@ -49,8 +53,8 @@ void ReportBarrier::Tick() {
   }
   FinishRoundIfReported();
   RunCallbacks();
-  absl::erase_if(exempt_handles_, [this](RequestHandle handle) {
-    return !context_.unanswered_handles.contains(handle);
+  absl::erase_if(exempt_handles_, [this](const auto& entry) {
+    return !context_.unanswered_handles.contains(entry.first);
   });
   if (std::exchange(previous_tick_round_sequence_, round_sequence_) == round_sequence_ &&
       IsRoundInFlight() && CanSendSequence()) {

@@ -13,7 +13,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -41,7 +40,9 @@ class ReportBarrier {
   // Sends `message` under the same condition, or drops it.
   void Send(proto::CellMessage message);
   // Makes Respond answer `handle` even without a quorum. For the requests that restore one.
-  void Exempt(RequestHandle handle) { exempt_handles_.insert(handle); }
+  void Exempt(RequestHandle handle) { exempt_handles_[handle] = false; }
+  // The same, and Respond does not wait for a quorum that is known to be missing.
+  void ExemptWithoutWait(RequestHandle handle) { exempt_handles_[handle] = true; }
 
   // Whether a quorum knows the committed `sequence`. If not, the switches are told.
   bool RequireSequence(uint64_t sequence);
@@ -102,7 +103,8 @@ class ReportBarrier {
   const SwitchMonitor& monitor_;
   // In ascending order of sequence and deadline.
   std::deque<Waiter> waiters_;
-  absl::flat_hash_set<RequestHandle> exempt_handles_;
+  // True for ExemptWithoutWait.
+  absl::flat_hash_map<RequestHandle, bool> exempt_handles_;
   absl::flat_hash_map<SwitchId, SwitchProgress> progress_;
   uint64_t required_sequence_ = 0;
   uint64_t round_sequence_ = 0;

@@ -42,10 +42,12 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
 
 void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellRequest& request) {
   const auto entry = entries_.find(identity.key);
-  if (entry == entries_.end() || !entry->second.awaits_word_count || !identity.has_home_cell ||
+  if (entry == entries_.end() || !entry->second.awaits_word_count ||
       entry->second.change.identity.digest != identity.digest)
     return;
   proto::CellRequest& waiting = entry->second.change.request;
+  // It continues as a request of release 0.2.0, whose only count is that of the copy.
+  if (!request.has_home_cell()) waiting.clear_home_cell();
   waiting.set_words_in_other_cells(request.words_in_other_cells());
   *waiting.mutable_word_count_position() = request.word_count_position();
   *waiting.mutable_cell_word_counts() = request.cell_word_counts();
