@@ -36,5 +36,5 @@ that resumed after another had served used `mg` until its takeover. It now uses 
 - Timing the second `me` on the front end's clock: a paused origin can answer before its clock advances.
 - A rise of the field `la` as proof of that: reads of a hot item can keep it at 0.
 
-**Cost of the third fix.** 4 MiB. After such a takeover, an item without an expiry is first cached 2 to 3 s later. If only other commands than `set`,
-`replace`, `delete`, `mg`, `ms` and `md` write it, that delay follows each write. A stale item that a client made directly at the origin can still get a new cas value.
+**Cost of the third fix.** 5 MiB. After such a takeover, an item without an expiry is first cached 2 to 3 s later. If only other commands than `set`, `add`, `cas`,
+`replace`, `delete`, `mg`, `ms` and `md` write it, that delay follows each write: an earlier counter that `incr` changes every 2 s is never cached. A stale item that a client made directly at the origin can still get a new cas value.

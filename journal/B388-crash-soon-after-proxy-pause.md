@@ -29,6 +29,11 @@ three cases of `test_lost_pin_follows_the_proxy_that_the_client_used_last` in `t
 - The server's datagrams never extended a restored pin, even one that had only expired in a partition. They now do from half an idle timeout after
   the client's last datagram, and 5 s after a loss (`test_datagrams_of_the_server_restore_a_pin_that_expired_in_a_partition`).
 
+The case `clear-outdated` then failed once under load. Reading gave two races with a late record, and both were closed. A proxy took a pin that a later pool
+had kept it from replacing for another proxy's move. And a retransmitted check verified a flow by the pin that its first copy had stored.
+The case still failed in 2 of 56 runs. It stopped failing after two more changes, which were not measured apart: lifetimes use a fresh
+reading of the clock, not one from before a pause, and a flow that never had a pin is not verified at once.
+
 **Still open.** If the proxy with the newer entry is paused for longer than that, a server that keeps sending wins the flow back.
 `test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout` is the expected failure. During those 5 s, a flow whose client has been silent for
 the idle timeout has no pin. A row has no room for a second time.

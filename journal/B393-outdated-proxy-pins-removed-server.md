@@ -8,7 +8,8 @@ restart, they went to the added server.
 **Cause.** The first proxy's renewals stored the index from its outdated record, whatever pool the switch had.
 
 **Fix.** A renewal carries the generation that the proxy knows. Under a later pool it extends an existing pin and stores no backend. The proxy
-repeats it once it has received that pool.
+repeats it once it has received that pool, or after 5 s. Without the latter, the independent reviewer showed, a pin that a
+[loaded pool](B392-loaded-pool-stays.md) had refused stayed missing (`test_idle_flows_are_pinned_after_a_load_of_a_higher_generation`).
 
 **Test.** `test_outdated_proxy_does_not_pin_flows_to_the_index_of_a_removed_server` in `tests/faults/test_udp_proxy_lost_pins.py` fails without the fix.
 

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import (
@@ -67,6 +68,9 @@ def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
         "DONT_FAKE_MONOTONIC": "1",
     }
     start_memcached(env=os.environ | variables)
+    origin = Connection(ORIGIN_PORT)
+    assert abs(int(origin.get_stats()["time"]) - time.time() - int(clock_offset)) < 60
+    origin.close()
     start_front_end(start_fleet(2, allocator_count=1))
     client = Connection()
     client.set_value("key", "old")

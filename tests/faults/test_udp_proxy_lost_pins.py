@@ -212,3 +212,24 @@ def test_stored_pool_replaces_the_loaded_pool_of_another_balancer(extra_change_c
     check_promise(has_pool, "new flows follow the loaded pool")
     balancer.change_server("remove", servers[1])
     wait_for_servers("C")
+
+
+def test_idle_flows_are_pinned_after_a_load_of_a_higher_generation():
+    servers = start_servers()
+    balancer = create_balancer(servers[:2])
+    for _ in range(20):
+        balancer.change_server("drain", servers[0])
+    run_memory_command(balancer, "snapshot", "-o", "other_pool")
+    run_memory_command(balancer, "delete")
+    balancer.change_server("create", servers[0])
+    # At this rate, replacing the loaded pool takes as long as a part of the renewals.
+    balancer.fleet.run_cli("tenant", "update", "games", "--max-rate", 3000)
+    balancer.start_proxy(*PROXY_OPTIONS, "--max-ports", 4096)
+    clients = create_clients(100)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[1])
+    balancer.change_server("drain", servers[0])
+
+    run_memory_command(balancer, "load", "other_pool")
+    time.sleep(20)
+    check_new_proxy_agrees(balancer, clients, names)

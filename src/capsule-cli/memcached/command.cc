@@ -93,7 +93,8 @@ Command MakeItemCommand(const Tokens& tokens) {
       .kind = CommandKind::kRelay, .reply_count = tokens.GetReplyCount(), .keys = tokens.items[1]};
   if (IsOneOf(tokens.items[0], {"md", "ms"}) && tokens.HasFlag('I')) {
     command.recache_effect = RecacheEffect::kOffersToken;
-  } else if (IsOneOf(tokens.items[0], {"set", "replace", "delete", "mg", "md", "ms"}) &&
+  } else if (IsOneOf(tokens.items[0],
+                     {"set", "add", "cas", "replace", "delete", "mg", "md", "ms"}) &&
              !MayFailSilently(tokens)) {
     command.recache_effect = RecacheEffect::kRemovesToken;
   }

@@ -8,7 +8,9 @@
 
 namespace capsule::udp_proxy {
 
-bool Proxy::SubmitPin(const Flow& flow, TimePoint end_time, TimePoint now) {
+bool Proxy::SubmitPin(const Flow& flow, TimePoint end_time) {
+  // The caller's time may precede a pause, which would extend each lifetime.
+  const TimePoint now = Clock::now();
   const auto get_lifetime_us = [now](TimePoint time) -> Word {
     return std::max(time - now, Duration()) / std::chrono::microseconds(1);
   };
@@ -34,8 +36,11 @@ bool Proxy::IsPinLost(const Flow& flow) const {
 }
 
 bool Proxy::IsVerified(const Flow& flow) const {
+  // Between a clear and its record, a repeated renewal finds the pin of its own first copy.
+  const bool is_invalid = flow.pin_change_count != record_.memory_change_count &&
+                          flow.verification_time + kPinRestoreTime > memory_change_time_;
   return usable_servers_.at(flow.server.peer).usable_since <=
-         std::max(flow.lookup_time, flow.verification_time);
+         std::max(flow.lookup_time, is_invalid ? TimePoint() : flow.verification_time);
 }
 
 void Proxy::RecordPinVersion(Flow& flow, RecordVersion record, Word pool_word) {
@@ -55,9 +60,11 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
   const bool is_verified = IsVerified(flow);
   // A server may keep sending on a flow that its client has left.
   const TimePoint datagram_time = is_verified ? flow.last_datagram_time : flow.client_datagram_time;
+  // No record brings a pool that was loaded from another balancer. The stored one replaces it.
   const bool can_repeat_refused_pin =
       flow.unknown_pool_word != 0 &&
-      !services::IsLaterPool(flow.unknown_pool_word, record_.metadata_version);
+      (!services::IsLaterPool(flow.unknown_pool_word, record_.metadata_version) ||
+       now - flow.next_renewal_time >= kPinRestoreTime);
   const bool is_pinned = flow.pin_epoch != 0 && !IsPinLost(flow) && !can_repeat_refused_pin;
   if (is_pinned && (is_verified || now < flow.earliest_verification_time) &&
       (flow.pinned_datagram_time == datagram_time || now - flow.pinned_datagram_time < interval)) {
@@ -69,7 +76,7 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
   }
   // A rare renewal also covers the datagrams until the next one.
   const Duration extension = is_throttled && is_verified ? interval : Duration();
-  if (!SubmitPin(flow, datagram_time + idle_timeout + extension, now)) return;
+  if (!SubmitPin(flow, datagram_time + idle_timeout + extension)) return;
   renewals_[last_tag_] = {flow.client, flow.lookup_time, datagram_time, record_};
   flow.next_renewal_time = now + std::min<Duration>(interval / 2, kRenewalRetryInterval);
   ScheduleChannelPoll();
@@ -91,7 +98,8 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   if (!reply.ok() || server == usable_servers_.end()) return;
   const bool is_new = reply->state == services::PinState::kNew;
   const TimePoint now = Clock::now();
-  if (!IsVerified(*flow) && (IsPinLost(*flow) || (is_new && flow->pin_epoch != 0))) {
+  if (!IsVerified(*flow) && (IsPinLost(*flow) || is_new || flow->pin_epoch == 0)) {
+    flow->verification_time = {};
     // A proxy with a newer entry can replace the restored pin until that needs an extension.
     flow->earliest_verification_time =
         std::max({flow->earliest_verification_time,
@@ -104,7 +112,7 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   RecordPinVersion(*flow, renewal.record, completion.results.back());
   if (reply->backend == server->second.backend) {
     if (now >= flow->earliest_verification_time) flow->verification_time = now;
-  } else if (!HasStableServer(*flow)) {
+  } else if (!HasStableServer(*flow) && flow->unknown_pool_word == 0) {
     // Another proxy has moved the flow. The lookup for its next datagram resumes the renewals.
     flow->next_renewal_time = TimePoint::max();
   }

@@ -84,8 +84,7 @@ bool Proxy::SubmitLookup(const Path& client, TimePoint start_time) {
   const Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
     // If the pin is lost, a plain lookup would pin the open flow to its hashed server.
-    const TimePoint now = Clock::now();
-    if (!SubmitPin(*flow, now + options_.flows.idle_timeout, now)) return false;
+    if (!SubmitPin(*flow, Clock::now() + options_.flows.idle_timeout)) return false;
   } else if (!balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
     return false;
   }
@@ -328,6 +327,7 @@ void Proxy::ReadPool() {
   const AllocationSpec spec = balancer_.GetAllocation().GetInfo().spec;
   // The skipped versions may have removed a server and added it again.
   if (spec.metadata_version > record_.metadata_version + 1) InvalidateLookups(Clock::now());
+  if (spec.memory_change_count != record_.memory_change_count) memory_change_time_ = Clock::now();
   record_ = {spec.metadata_version, spec.memory_change_count};
   std::vector<Backend> backends = balancer_.ListBackends();
   if (const auto pool = services::ParseStoredPool(spec.metadata)) {

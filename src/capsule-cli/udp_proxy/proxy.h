@@ -91,7 +91,7 @@ class Proxy {
   // Pins `flow` to its server, which must be usable, until `end_time`. With IsPinLost or without
   // HasStableServer, a pin that has been used since the client's last datagram through this proxy
   // keeps its server. The capsule has last_tag_. Returns false if the channel is full.
-  bool SubmitPin(const Flow& flow, TimePoint end_time, TimePoint now);
+  bool SubmitPin(const Flow& flow, TimePoint end_time);
   // Whether a new epoch, a clear or a load may have erased the pin of `flow`.
   bool IsPinLost(const Flow& flow) const;
   // Whether no other proxy has moved `flow`, whose server must be usable, as far as is known.
@@ -142,6 +142,8 @@ class Proxy {
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
   RecordVersion record_;
+  // When record_.memory_change_count last changed.
+  TimePoint memory_change_time_;
   std::vector<services::Backend> backends_;
   // As in the switch, regardless of health.
   services::PoolSlots pool_slots_{};
