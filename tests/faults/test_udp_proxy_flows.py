@@ -191,7 +191,11 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
         clear_filter_rules()
         time.sleep(2)
         add_filter_rules(rule)
-        return None not in query_servers(create_clients(30))
+        # Each proxy scans the pins for itself.
+        return all(
+            None not in query_servers(create_clients(30), ("127.0.0.1", proxy_port))
+            for proxy_port in (PROXY_PORT, SECOND_PORT)
+        )
 
     if starts_in_silence:
         add_filter_rules(rule)
