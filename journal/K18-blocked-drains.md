@@ -17,6 +17,10 @@ A group that never serves in two racks needs an atomic commit of its handovers. 
 stopped if a deciding allocator failed. But the destination switch already decides a single move, and can decide several. Members on one switch now
 move to one other as a [move group](../docs/allocator.md#affinity-groups), which involves no node that a single move does not.
 
+The independent reviewer found that only the member that started a move group remembered an unreachable destination, so a large group
+tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`). With a busy member or
+no reachable destination, the drain's reason still names a lack of room.
+
 ## Still open
 
 A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.

@@ -166,6 +166,17 @@ TEST(MoveGroupTest, NoMemberPausesWhileTheCopyOfAnotherStallsAndTheDrainTriesAno
   EXPECT_TRUE(fleet.IsDrained());
 }
 
+TEST(MoveGroupTest, NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain) {
+  GroupFleet fleet({}, std::vector<SwitchId>(61, 1));
+  const uint64_t incarnation = fleet.GetSwitch(2).process->peer().incarnation();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.transfer().incarnation() != incarnation;
+  };
+  fleet.StartDrain();
+  fleet.RunFor(seconds(9));
+  EXPECT_TRUE(fleet.IsDrained());
+}
+
 TEST(MoveGroupTest, NoneStartsWhileAnOldReplicaMayLead) {
   GroupFleet fleet({.has_old_replica = true});
   fleet.StartDrain();

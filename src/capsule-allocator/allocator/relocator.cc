@@ -375,7 +375,12 @@ bool Relocator::MoveGroupMembers(const Record& record) {
   const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
   if (!destination_id) drain.failed_destination_ids.clear();
   if (destination_id.value_or(0) == 0) return false;
-  drain.destination_ids[record.id()] = *destination_id;
+  // Any member may start the next attempt.
+  for (const AllocationId id :
+       state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
+                                     record.spec().racks().affinity_group())) {
+    drain.destination_ids[id] = *destination_id;
+  }
   return true;
 }
 
