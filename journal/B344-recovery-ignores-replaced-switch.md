@@ -28,6 +28,9 @@ Its first heartbeat after the recovery now counts too.
 lost epochs. `capsule recover` now asks both addresses, and waits until the operator has stopped one. Removing a running predecessor was rejected:
 it may grant leases that its replacement then confirms as revoked.
 
+**A reused address.** The independent reviewer gave the predecessor's address to a new switch, whose answer then blocked the recovery. An address that the fleet file
+gives to another switch is no longer asked. A predecessor that still runs there is thus missed, like a silent one.
+
 **Test.** `tests/faults/test_recovery_replaced_switch.py`. Each of these cases has a test that fails without its fix.
 
 **Cost.** A recovery takes 2 s longer if one of those addresses is silent.

@@ -9,6 +9,9 @@ IDs with the time of `GetAllocators`, such as the libraries', still ran.
 
 **Fix.** A running allocator advances the fleet's clock only as far as another's wall clock confirms, by the offsets that the store already has.
 
+**Regression.** The independent reviewer restored a backup of three allocators to one, and the fleet's clock no longer followed its corrected clock. Only the offsets of
+allocators in the fleet file now count. `test_fleet_clock_needs_no_confirmation_by_removed_allocators` fails without that.
+
 **Open.** A step of two clocks, or of one at its allocator's start, still counts. The stored offsets may then predate an outage or a restore, and
 a recovery's time must not be behind any lost request. Setting the fleet's clock back would run dropped requests again. Keeping
 gaps in the times of dropped results would change every place that has one bound, which includes the switches and the formats of 0.2.0.

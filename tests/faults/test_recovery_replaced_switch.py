@@ -65,6 +65,23 @@ def check_rack_serves(fleet, expected_ip):
     fleet.run_cli("verify")
 
 
+def test_recovery_ends_after_another_switch_has_taken_a_replaced_address():
+    fleet = remove_switch_after_backup()
+    former_ip = fleet.get_ip("s4")
+    fleet.ips["s4"] = "127.77.2.44"
+    add_switch(fleet, 4)
+    fleet.switches["s5"] = {"rack": RACK + 1, "cell": 0}
+    fleet.ips["s5"] = former_ip
+    add_switch(fleet, 5)
+    restore_backup(fleet)
+
+    output = fleet.try_cli("recover")
+
+    check_promise("error" not in output, f"no switch is obsolete, but the recovery got {output}")
+    fleet.run_cli("switch", "remove", 4, "--force")
+    check_rack_serves(fleet, "127.77.2.44")
+
+
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "started_later"])
 def test_recovery_registers_the_new_data_address(is_running):
     fleet = remove_switch_after_backup()

@@ -12,11 +12,18 @@ from harness import (
     check_promise,
     get_program_path,
     known_bug,
+    poll_until,
     start_fleet,
     try_call,
     wait_until,
 )
-from harness.store import is_ready, wait_for_members
+from harness.store import (
+    is_ready,
+    list_halt_reasons,
+    move_disks_aside,
+    save_backup,
+    wait_for_members,
+)
 
 import capsule
 
@@ -28,14 +35,14 @@ def set_clock_offset(offset_s):
     os.truncate("clock", offset_s)
 
 
-def start_allocators(fleet, *nodes):
+def start_allocators(fleet, *nodes, **options):
     """Their wall clocks follow `set_clock_offset`."""
     variables = {
         "LD_PRELOAD": str(get_program_path("wall_clock")),
         "WALL_CLOCK_FILE": str(Path("clock").absolute()),
     }
     with mock.patch.dict(os.environ, variables):
-        fleet.start(*nodes or fleet.allocators)
+        fleet.start(*nodes or fleet.allocators, **options)
     if not nodes:
         fleet.wait_until_ready()
 
@@ -200,3 +207,27 @@ def test_cell_without_switches_takes_the_time_from_the_switches_of_another():
     fleet.heal_partitions()
 
     check_billed_time(fleet, 0, start_time)
+
+
+def test_fleet_clock_needs_no_confirmation_by_removed_allocators():
+    fleet = start_fleet(2)
+    wait_for_members(fleet)
+    # Each allocator stores the offset of its wall clock meanwhile.
+    time.sleep(3)
+    save_backup(fleet)
+    move_disks_aside(fleet)
+    fleet.allocators = ["a1"]
+    fleet.write_fleet_file()
+    set_clock_offset(0)
+    start_allocators(fleet, "a1", arguments=["--restore", "ledger.backup"])
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    fleet.run_cli("recover")
+    fleet.wait_until_ready()
+    api = fleet.connect_api()
+
+    set_clock_offset(STEP_S)
+
+    has_followed = poll_until(
+        lambda: api.call("GetAllocators").time_ms / 1000 > time.time() + STEP_S / 2, 15
+    )
+    check_promise(has_followed, "the fleet's clock ignores that of its only allocator")

@@ -34,7 +34,7 @@ int64_t FleetClock::GetConfirmedWallTimeMs() {
   const std::lock_guard lock(mutex_);
   int64_t max_other_time_ms = 0;
   for (const auto& [id, offset_ms] : record_.wall_offsets_ms()) {
-    if (id != replica_id_)
+    if (id != replica_id_ && replica_ids_.contains(id))
       max_other_time_ms = std::max(max_other_time_ms, *steady_time_ms - offset_ms);
   }
   const bool is_ahead =

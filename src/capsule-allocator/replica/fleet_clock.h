@@ -7,6 +7,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <utility>
 
 #include "allocator/steady_clock.h"
 #include "capsule/store.pb.h"
@@ -17,8 +19,9 @@ namespace capsule::replica {
 // The tasks run on the front-end thread only. The other functions are thread-safe.
 class FleetClock {
  public:
-  explicit FleetClock(store::StoreClient& store, uint32_t replica_id = 0)
-      : store_(store), replica_id_(replica_id) {}
+  explicit FleetClock(store::StoreClient& store, uint32_t replica_id = 0,
+                      std::set<uint32_t> replica_ids = {})
+      : store_(store), replica_id_(replica_id), replica_ids_(std::move(replica_ids)) {}
 
   // Never decreases.
   int64_t GetTimeMs();
@@ -43,6 +46,8 @@ class FleetClock {
 
   store::StoreClient& store_;
   const uint32_t replica_id_;
+  // Of the fleet file. The store also has the offsets of removed replicas.
+  const std::set<uint32_t> replica_ids_;
   const std::shared_ptr<allocator::SteadyClock> steady_clock_ =
       std::make_shared<allocator::SteadyClock>();
   std::mutex mutex_;

@@ -113,7 +113,9 @@ void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
   member_reports_.emplace(fleet, *bus_);
-  clock_.emplace(*store_, options_.id);
+  std::set<uint32_t> replica_ids;
+  for (const AllocatorConfig& config : fleet.allocators) replica_ids.insert(config.id);
+  clock_.emplace(*store_, options_.id, std::move(replica_ids));
   allocator::CellOptions cell_options;
   cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
   cell_options.advance_fleet_time = [this](int64_t time_ms) { clock_->AdvanceTo(time_ms); };

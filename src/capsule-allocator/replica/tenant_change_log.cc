@@ -180,6 +180,10 @@ Task<absl::Status> TenantChangeLog::CheckReplacedSwitches(proto::RecoveryStep st
     const absl::StatusOr<SwitchConfig> config = fleet_.FindSwitch(spec.id());
     CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(spec.node_address()));
     if (!config.ok() || config->node_address == address) continue;
+    // An answer from an address that another switch has taken shows no predecessor.
+    if (config->cell == spec.cell() &&
+        std::ranges::count(fleet_.switches, address, &SwitchConfig::node_address) > 0)
+      continue;
     replacements.emplace_back(*config, &spec);
     node_addresses.insert(address);
     node_addresses.insert(config->node_address);
