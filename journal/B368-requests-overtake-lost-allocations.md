@@ -32,9 +32,9 @@ was also kept for a drained switch. It no longer is (`NoMemberWaitsForADrainedSw
 It now must still fit (`AFailoverRestoresNoReservationWhoseBlocksAreTaken`).
 
 **Still open.** A member that serves in another rack reserves nothing in its former one, so a request can take that room before the group
-fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. A group that serves on two switches cannot
+fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. Except in a drain, a group with two serving members cannot
 [change its rack](K18-blocked-drains.md) at all. Giving the second no switch would leave it lost beside free memory for the whole outage. In both cases
-a member stays lost until memory is freed. Two tests of `LostReservationTest` are the expected failures.
+a member stays lost until memory is freed. Three tests of `LostReservationTest` are the expected failures.
 
 The waiting member also keeps its room from other lost allocations, until the switches that are down return, or are drained or removed. Yielding it to them
 was built and dropped: the allocations of the switch that returns next took the room, and the member stayed lost for good.

@@ -21,6 +21,9 @@ The independent reviewer found that only the member that started a move group re
 tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`). With a busy member or
 no reachable destination, the drain's reason still names a lack of room.
 
+At first a lost member could start a move group too. The reviewer found that it retried an unreachable destination without a pause, and the changes
+of the healthy members timed out. That use was removed (`LostReservationTest.ALostMemberBlocksNoChangeOfTwoMembersThatCannotMove`).
+
 ## Still open
 
 A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.

@@ -269,6 +269,20 @@ TEST(LostReservationTest, AFailoverRestoresNoReservationWhoseBlocksAreTaken) {
   EXPECT_OK(GetStatus(fleet.Run(MakeSizedCreate(30))));
 }
 
+TEST(LostReservationTest, ALostMemberBlocksNoChangeOfTwoMembersThatCannotMove) {
+  ReservationFleet fleet({.switches_per_rack = 2});
+  const proto::Allocation member = fleet.CreateMember(1, 20);
+  fleet.CreateMember(1, 20);
+  fleet.CreateMember(2, 90);
+  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+  fleet.CrashSwitches({2});
+
+  const auto call = fleet.Submit(MakeResize(member, {100}));
+
+  ASSERT_TRUE(fleet.RunUntil([&] { return call->response.has_value(); }, seconds(1)));
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
 // The second member stays lost, because the first no longer fits its former rack.
 TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchIsUp) {
   ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
@@ -288,6 +302,7 @@ TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchI
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
 }
 
+// The expected failure of the known issue B368.
 TEST(LostReservationTest, AMemberReturnsAfterTwoOthersHaveGotAnotherRack) {
   ReservationFleet fleet({.switches_per_cell = 2});
   for (const uint32_t percent : {10, 10, 70}) fleet.CreateMember(1, percent);
@@ -297,7 +312,7 @@ TEST(LostReservationTest, AMemberReturnsAfterTwoOthersHaveGotAnotherRack) {
   fleet.RestartSwitch(1);
   fleet.RunFor(seconds(10));
 
-  EXPECT_EQ(fleet.CountLost(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
 }
 
 // The expected failure of the known issue B368.

@@ -370,7 +370,8 @@ bool Relocator::MoveGroupMembers(const Record& record) {
   // Release 0.2.0, which lacks that resize too, would run the moves separately.
   if (record.spec().racks().affinity_group().empty() || !context_.options.allows_two_step_resize())
     return false;
-  if (!record.has_primary()) return StartMoveGroup(state_, record, {}).has_value();
+  // Only a drain remembers the destinations that it cannot reach.
+  if (!record.has_primary()) return false;
   Drain& drain = drains_[record.primary().host().switch_id()];
   const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
   if (!destination_id) drain.failed_destination_ids.clear();
