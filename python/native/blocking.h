@@ -99,6 +99,8 @@ class Closable {
   explicit Closable(std::shared_ptr<Object> object) : object_(std::move(object)) {}
   ~Closable() { Close(); }
 
+  const ProcessOwner& owner() const { return owner_; }
+
   // Calls function(object) without the GIL.
   template <typename Function>
   auto Run(const Function& function) {

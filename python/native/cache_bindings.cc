@@ -1,5 +1,9 @@
 // Cache and CacheServer.
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
+#include <future>
 
 #include "capsule/services/cache.h"
 #include "capsule/services/cache_origin.h"
@@ -10,7 +14,6 @@ namespace {
 
 using namespace pybind11::literals;
 using services::Cache;
-using ClosableServer = Closable<services::CacheServer>;
 using OptionalValue = std::optional<std::string>;
 
 // Bounds the memory of the reads of a batch.
@@ -125,17 +128,49 @@ void PutMany(PythonCache& self, const py::object& items, std::optional<double> t
   self.WriteMany(writes, ConvertTtl(ttl_s));
 }
 
+// Shared by a server and its Python stores. Its destruction makes its future ready.
+using ServerLifetime = std::promise<void>;
+
+// The servers for whose stores this thread is running Python code.
+thread_local std::vector<const ServerLifetime*> calling_servers;
+
+class ClosableServer : public Closable<services::CacheServer> {
+ public:
+  explicit ClosableServer(
+      std::unique_ptr<services::CacheServer> server,
+      const std::shared_ptr<ServerLifetime>& lifetime = std::make_shared<ServerLifetime>())
+      : Closable({server.release(), [lifetime](services::CacheServer* object) { delete object; }}),
+        lifetime_(lifetime),
+        stopped_(lifetime->get_future()) {}
+
+  const std::weak_ptr<ServerLifetime>& GetLifetime() const { return lifetime_; }
+
+  // After Close, the server runs until the calls of other threads have returned. The code of a
+  // store cannot wait for that, because the server waits for the store.
+  void CloseAndWait() {
+    Close();
+    // Other threads do not exist in a forked child, and stop when the interpreter shuts down.
+    if (owner().IsInherited() || Py_IsInitialized() == 0) return;
+    if (std::ranges::count(calling_servers, lifetime_.lock().get()) > 0) return;
+    RunWithoutGil([this] { stopped_.wait(); });
+  }
+
+ private:
+  const std::weak_ptr<ServerLifetime> lifetime_;
+  const std::shared_future<void> stopped_;
+};
+
 // A Python mapping from bytes to bytes. The server's thread takes the GIL for each call.
 class MappingStore final : public services::CacheStore {
  public:
-  explicit MappingStore(py::object mapping)
+  MappingStore(py::object mapping, const ClosableServer& server)
       : mapping_(std::move(mapping)),
         has_get_ttl_(py::hasattr(mapping_, "get_ttl")),
         has_set_with_ttl_(py::hasattr(mapping_, "set_with_ttl")),
-        has_fence_(py::hasattr(mapping_, "fence_earlier_origins")) {}
+        has_fence_(py::hasattr(mapping_, "fence_earlier_origins")),
+        lifetime_(server.GetLifetime().lock()) {}
   ~MappingStore() override {
-    const py::gil_scoped_acquire acquire;
-    mapping_ = {};
+    RunWithGil([this] { mapping_ = {}; });
   }
 
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
@@ -189,25 +224,36 @@ class MappingStore final : public services::CacheStore {
   }
 
  private:
+  void RunWithGil(absl::FunctionRef<void()> function) const {
+    calling_servers.push_back(lifetime_.get());
+    const absl::Cleanup pop_server = [] { calling_servers.pop_back(); };
+    const py::gil_scoped_acquire acquire;
+    function();
+  }
+
   // Reports an exception through sys.unraisablehook, because it has no Python caller.
   absl::Status CallMapping(const std::function<void()>& call) {
-    const py::gil_scoped_acquire acquire;
-    try {
-      call();
-      return absl::OkStatus();
-    } catch (py::error_already_set& error) {
-      error.discard_as_unraisable("the store of a CacheServer");
-    } catch (const py::builtin_exception& error) {
-      error.set_error();
-      py::error_already_set().discard_as_unraisable("the store of a CacheServer");
-    }
-    return absl::InternalError("the store raised an exception");
+    bool has_returned = false;
+    RunWithGil([&] {
+      try {
+        call();
+        has_returned = true;
+      } catch (py::error_already_set& error) {
+        error.discard_as_unraisable("the store of a CacheServer");
+      } catch (const py::builtin_exception& error) {
+        error.set_error();
+        py::error_already_set().discard_as_unraisable("the store of a CacheServer");
+      }
+    });
+    return has_returned ? absl::OkStatus() : absl::InternalError("the store raised an exception");
   }
 
   py::object mapping_;
   const bool has_get_ttl_;
   const bool has_set_with_ttl_;
   const bool has_fence_;
+  // Initialized after the attribute lookups, whose Python code may close the server.
+  const std::shared_ptr<ServerLifetime> lifetime_;
   OptionalValue value_;
 };
 
@@ -215,7 +261,7 @@ void Serve(ClosableServer& self, const Allocation& allocation, const py::object&
            double max_age_s) {
   const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
   std::shared_ptr<services::CacheStore> store = std::make_shared<services::MemoryStore>();
-  if (!mapping.is_none()) store = std::make_shared<MappingStore>(mapping);
+  if (!mapping.is_none()) store = std::make_shared<MappingStore>(mapping, self);
   ThrowIfError(self.Run([&](auto& server) { return server.Serve(allocation, store, options); }));
 }
 
@@ -254,7 +300,8 @@ void BindServer(py::module_& module) {
       .def("_serve", Serve, "allocation"_a, "store"_a, "max_age"_a)
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
-      .def("close", &ClosableServer::Close, "Stops the thread.");
+      .def("close", &ClosableServer::CloseAndWait,
+           "Stops the thread and waits for it. From a store's method, it does not wait.");
 }
 
 }  // namespace

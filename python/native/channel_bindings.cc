@@ -131,12 +131,11 @@ class PythonChannel {
     WaitInSlices(timeout, [&](Duration slice) {
       auto lock = LockMutex(mutex_);
       const auto poll = [&] { return channel_->Poll(std::min(slice, kMaxLockedWait)); };
-      for (Completion completion : RunWithoutGil(poll)) {
-        free_indexes_.push_back(completion.tag);
-        completion.tag = std::exchange(pending_[completion.tag], {}).tag;
-        replies.append(MakeReply(completion));
+      if (const auto completions = RunWithoutGil(poll); !completions.empty()) {
+        replies = TakeReplies(completions, std::move(lock));
+        return true;
       }
-      if (!replies.empty() || slice <= kMaxLockedWait) return !replies.empty();
+      if (slice <= kMaxLockedWait) return false;
       const int descriptor = channel_->GetFileDescriptor();
       const TimePoint deadline = channel_->GetNextDeadline().value_or(TimePoint::max());
       lock.unlock();
@@ -159,6 +158,28 @@ class PythonChannel {
     py::object allocation;
     py::object program;
   };
+
+  // Unlocks before it creates or releases a Python object, because either can run a finalizer that
+  // uses this channel.
+  py::list TakeReplies(std::span<const Completion> completions, std::unique_lock<OwnerMutex> lock) {
+    StoredCompletions stored(completions.size());
+    std::vector<PendingCapsule> capsules(completions.size());
+    for (size_t index = 0; index < capsules.size(); ++index) {
+      Completion completion = completions[index];
+      free_indexes_.push_back(completion.tag);
+      capsules[index] = std::exchange(pending_[completion.tag], {});
+      completion.tag = index;
+      stored.Store(completion);
+    }
+    lock.unlock();
+    py::list replies;
+    for (size_t index = 0; index < capsules.size(); ++index) {
+      Completion completion = stored.Get(index);
+      completion.tag = capsules[index].tag;
+      replies.append(MakeReply(completion));
+    }
+    return replies;
+  }
 
   BlockingChannel blocking_;
   // Guards channel_. The other members change only with both this and the GIL.
