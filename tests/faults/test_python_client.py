@@ -179,3 +179,32 @@ print(capsule.Cache(allocation, timeout=10).get("key"))
 """
     output = start_python(source, start_fleet(1).profile).communicate(timeout=60)[0]
     check_promise("cannot call Serve" in output, f"the program printed {output!r}")
+
+
+def test_cache_store_can_close_its_server_and_a_later_close_waits():
+    source = """
+import sys, threading, time, capsule
+server, closed = capsule.CacheServer(), threading.Event()
+tables = capsule.Cache.make_tables(1000)
+allocation = capsule.Client(sys.argv[1]).create_allocation(tables, endpoints=[server.address])
+class Store(dict):
+    def get(self, key):
+        server.close()
+        closed.set()
+    def __del__(self):
+        server.close()
+        time.sleep(0.5)
+        print("released")
+server.serve(allocation, Store())
+while not closed.is_set():
+    try:
+        capsule.Cache(allocation).get("key")
+    except capsule.UnavailableError:
+        pass
+server.close()
+print("closed")
+"""
+    process = start_python(source, start_fleet(1).profile)
+    output = process.communicate(timeout=60)[0]
+    check_promise(output == "released\nclosed\n", f"the program printed {output!r}")
+    assert process.returncode == 0
