@@ -1,4 +1,4 @@
-# B409: a Python `CacheServer` acknowledges writes after `close` (open)
+# B409: a Python `CacheServer` acknowledges writes after `close`
 
 **Found by** the independent tester of the clients. Release 0.2.0 has it too.
 
@@ -9,8 +9,14 @@ Without a second thread it lacked none.
 **Cause.** `Closable::Close` in `python/native/blocking.h` only drops its reference. A call in progress holds another, so the
 server runs until that call returns.
 
-**Attempts.** None. `close` must wait for the calls of other threads, but not when a store's method calls it.
-A program avoids the bug by joining those threads first.
+**Fix.** Every `CacheServer.close`, also a repeated one, waits until the server and its Python stores are destroyed. It does not
+wait in a method or finalizer of one of those stores, in a forked child, or once the interpreter has stopped its threads.
 
-**Test.** `test_close_of_a_cache_server_waits_although_another_thread_calls_it` in
-`tests/faults/test_python_known_issues.py` is the expected failure.
+**Rejected.** A wait in `Closable` itself. A call of a `Client` can stay queued for its whole `queue_timeout`, so a daemon thread would
+hold up the exit, and a `Client` acknowledges nothing to others.
+
+**Cost.** `close`, and so the exit, lasts as long as another thread's `serve`, which can wait for a lease. Ctrl-C does not interrupt it.
+
+**Tests.** `test_close_of_a_cache_server_waits_although_another_thread_calls_it` in
+`tests/faults/test_python_close_and_finalizers.py`, and `test_cache_store_can_close_its_server_and_a_later_close_waits` in
+`tests/faults/test_python_client.py`. Both failed without the fix.

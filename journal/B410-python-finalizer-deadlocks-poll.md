@@ -1,4 +1,4 @@
-# B410: a Python finalizer deadlocks on its channel (open)
+# B410: a Python finalizer deadlocks on its channel
 
 **Found by** the independent tester of the clients. Release 0.2.0 has it too.
 
@@ -8,6 +8,9 @@ normally when they used another channel.
 **Cause.** `PythonChannel::Poll` creates its replies while it holds a mutex that is not recursive. Python 3.11 can collect
 garbage at each such allocation, so a finalizer waits for a mutex that its own thread holds.
 
-**Attempts.** None. `poll` could copy the completions, as `call_many` does, and convert them after unlocking.
+**Fix.** `poll` copies the completions, as `call_many` does. It converts them, and releases their handles and programs, after
+unlocking. `Endpoint.poll` already did so.
 
-**Test.** `test_finalizer_can_submit_during_poll` in `tests/faults/test_python_known_issues.py` is the expected failure.
+**Cost.** One more copy of each reply, not measured.
+
+**Test.** `test_finalizer_can_submit_during_poll` in `tests/faults/test_python_close_and_finalizers.py` failed without the fix.

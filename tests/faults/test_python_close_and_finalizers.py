@@ -1,11 +1,10 @@
-"""Open bugs of the Python package."""
+"""A close during a call of another thread, and a finalizer during a poll."""
 
 import sys
 import threading
 
 from harness import (
     check_promise,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -40,7 +39,6 @@ assert len(channel.poll()) >= 10000
 """
 
 
-@known_bug("B409")
 def test_close_of_a_cache_server_waits_although_another_thread_calls_it():
     client, server = start_fleet(1).connect_client(), capsule.CacheServer()
     tables = capsule.Cache.make_tables(1000)
@@ -79,7 +77,6 @@ def test_close_of_a_cache_server_waits_although_another_thread_calls_it():
     check_promise(saved_store.result() == store, "the origin wrote to its store after close")
 
 
-@known_bug("B410")
 def test_finalizer_can_submit_during_poll():
     process = start_python(FINALIZER_SOURCE, start_fleet(1).profile)
     assert process.stdout.readline() == "finalizing\n"
