@@ -1,6 +1,7 @@
 # B392: the loaded pool of another balancer stayed in the switch
 
-**Found by** the developer of the connectors, from a lead of an earlier review.
+**Found by** the developer of the connectors, from a lead of an earlier review, and separately by the independent tester of the clients,
+whose drain, addition and removal after such a load now take effect.
 
 **Symptom.** A balancer was deleted, created again and loaded with its earlier snapshot. New flows went to a drained server, also after a proxy's start.
 
