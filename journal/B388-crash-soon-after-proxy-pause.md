@@ -34,9 +34,14 @@ had kept it from replacing for another proxy's move. And a retransmitted check v
 The case still failed in 2 of 56 runs. It stopped failing after two more changes, which were not measured apart: lifetimes use a fresh
 reading of the clock, not one from before a pause, and a flow that never had a pin is not verified at once.
 
-**Still open.** If the proxy with the newer entry is paused for longer than that, a server that keeps sending wins the flow back.
+**A third regression,** from the same reviewer. A verification within 5 s of a clear or a load does not count, and each renewal refreshed its time.
+A flow whose server kept sending thus lost its verification long after a pause. The proxy now keeps the time of the first one.
+`test_load_keeps_the_pins_that_were_verified_long_before` fails without that.
+
+**Still open.** If the proxy with the newer entry is paused for longer than half of the idle timeout and 5 s, a server that keeps sending wins the flow back.
 `test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout` is the expected failure. During those 5 s, a flow whose client has been silent for
-the idle timeout has no pin. A row has no room for a second time.
+the idle timeout has no pin. A row has no room for a second time. The reviewer also showed it without a pause: a proxy that has missed
+a server's failure restores the pin with the time of that server's last datagram, which can be later than the client's.
 
 **Cost.** One capsule for each open flow after a clear or a load. Until the proxy with the newer entry has pinned the flow, a third proxy follows
 the older entry instead of the hash. A proxy of 0.2.0 does not compare deadlines.

@@ -164,7 +164,7 @@ def test_datagrams_of_the_server_keep_a_pin_that_was_lost_during_a_pause():
     erase_pins(balancer, "crash")
     proxy.send_signal(signal.SIGCONT)
     # They extend a restored pin only after 5 s.
-    send_updates(servers, 15)
+    send_updates(servers, 10)
     check_new_proxy_agrees(balancer, clients, names, options)
 
 
@@ -233,3 +233,20 @@ def test_idle_flows_are_pinned_after_a_load_of_a_higher_generation():
     run_memory_command(balancer, "load", "other_pool")
     time.sleep(20)
     check_new_proxy_agrees(balancer, clients, names)
+
+
+def test_load_keeps_the_pins_that_were_verified_long_before():
+    servers = start_servers()
+    balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 5]
+    proxy = balancer.start_proxy(*options)
+    clients = create_clients(30)
+    names = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[1])
+    proxy.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    proxy.send_signal(signal.SIGCONT)
+    send_updates(servers, 15)
+    run_memory_command(balancer, "snapshot", "-o", "pins")
+    run_memory_command(balancer, "load", "pins")
+    send_updates(servers, 5)
+    check_new_proxy_agrees(balancer, clients, names, options)

@@ -33,7 +33,7 @@ struct Flow {
   // The rest is for the owner of the table.
   TimePoint lookup_time{};
   TimePoint client_datagram_time{};
-  // Of the last renewal that found no pin to another server.
+  // Of the first renewal since the server became usable that found no pin to another server.
   TimePoint verification_time{};
   // An earlier renewal may find only the pin that the owner has restored itself.
   TimePoint earliest_verification_time{};

@@ -111,7 +111,10 @@ void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) 
   }
   RecordPinVersion(*flow, renewal.record, completion.results.back());
   if (reply->backend == server->second.backend) {
-    if (now >= flow->earliest_verification_time) flow->verification_time = now;
+    if (now >= flow->earliest_verification_time &&
+        flow->verification_time < server->second.usable_since) {
+      flow->verification_time = now;
+    }
   } else if (!HasStableServer(*flow) && flow->unknown_pool_word == 0) {
     // Another proxy has moved the flow. The lookup for its next datagram resumes the renewals.
     flow->next_renewal_time = TimePoint::max();
