@@ -16,4 +16,4 @@ of sockets, so it is only likely that it had this cause.
 
 **Test.** The case `True` of that test in `tests/faults/test_memcached_takeover.py` fails without the fix.
 
-**Cost.** A local client of the origin whose port is outside the ephemeral range causes up to 10 empty connections to the origin.
+**Cost.** A local client of the origin whose port is outside the ephemeral range causes about 12 empty connections to the origin.
