@@ -28,7 +28,7 @@ of the healthy members timed out. That use was removed (`LostReservationTest.ALo
 
 A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.
 Its drain waits and says why, as does that of a group of over 64 members or with a member that is always busy. That loses nothing: the promise of a shared
-rack (A13) comes before that of a finished drain (O10).
+rack (A13) comes before that of a finished drain (O10). With a busy member, no reachable destination or an allocator of 0.2.0, the reason wrongly names a lack of room.
 
 ## Test
 
