@@ -42,3 +42,6 @@ gives to another switch is no longer asked. A predecessor that still runs there 
   a recovery for good, because a halted cell removes no switch.
 - A data address, if the backup is of 0.2.0 or predates the switch's first start. Backup, fleet file and heartbeat are then the same as for a switch behind a NAT,
   whose address must stay.
+
+**Misleading message.** The library retries the refusal that names a switch to stop, and reports it only as the "last error" of
+"no allocator answered within the timeout". That is not fixed and has no test.

@@ -10,7 +10,10 @@ Without a second thread it lacked none.
 server runs until that call returns.
 
 **Fix.** Every `CacheServer.close`, also a repeated one, waits until the server and its Python stores are destroyed. It does not
-wait in a method or finalizer of one of those stores, in a forked child, or once the interpreter has stopped its threads.
+wait in a method or finalizer of any store, in a forked child, or once the interpreter has stopped its threads.
+
+**Regression.** At first a store's call skipped the wait only for its own server. An independent tester showed that two stores which
+each close both servers then deadlock (`test_two_stores_can_close_both_servers`).
 
 **Rejected.** A wait in `Closable` itself. A call of a `Client` can stay queued for its whole `queue_timeout`, so a daemon thread would
 hold up the exit, and a `Client` acknowledges nothing to others.

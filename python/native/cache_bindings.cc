@@ -131,8 +131,8 @@ void PutMany(PythonCache& self, const py::object& items, std::optional<double> t
 // Shared by a server and its Python stores. Its destruction makes its future ready.
 using ServerLifetime = std::promise<void>;
 
-// The servers for whose stores this thread is running Python code.
-thread_local std::vector<const ServerLifetime*> calling_servers;
+// Positive while this thread runs the Python code of a store.
+thread_local int store_call_depth = 0;
 
 class ClosableServer : public Closable<services::CacheServer> {
  public:
@@ -146,12 +146,12 @@ class ClosableServer : public Closable<services::CacheServer> {
   const std::weak_ptr<ServerLifetime>& GetLifetime() const { return lifetime_; }
 
   // After Close, the server runs until the calls of other threads have returned. The code of a
-  // store cannot wait for that, because the server waits for the store.
+  // store cannot wait for that, because the server or one of its stores may wait for it.
   void CloseAndWait() {
     Close();
     // Other threads do not exist in a forked child, and stop when the interpreter shuts down.
     if (owner().IsInherited() || Py_IsInitialized() == 0) return;
-    if (std::ranges::count(calling_servers, lifetime_.lock().get()) > 0) return;
+    if (store_call_depth > 0) return;
     RunWithoutGil([this] { stopped_.wait(); });
   }
 
@@ -224,9 +224,9 @@ class MappingStore final : public services::CacheStore {
   }
 
  private:
-  void RunWithGil(absl::FunctionRef<void()> function) const {
-    calling_servers.push_back(lifetime_.get());
-    const absl::Cleanup pop_server = [] { calling_servers.pop_back(); };
+  static void RunWithGil(absl::FunctionRef<void()> function) {
+    ++store_call_depth;
+    const absl::Cleanup end_call = [] { --store_call_depth; };
     const py::gil_scoped_acquire acquire;
     function();
   }

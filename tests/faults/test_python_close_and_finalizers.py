@@ -38,6 +38,35 @@ Session()
 assert len(channel.poll()) >= 10000
 """
 
+# Each store closes its own server, and then the other while that one's store is still running.
+MUTUAL_CLOSE_SOURCE = """
+import contextlib, sys, threading, capsule
+client = capsule.Client(sys.argv[1], timeout=60)
+servers, barrier = [capsule.CacheServer(), capsule.CacheServer()], threading.Barrier(2)
+
+class ClosingStore(dict):
+    def __init__(self, index):
+        self.index, self.is_called = index, False
+
+    def __setitem__(self, key, value):
+        if not self.is_called:
+            self.is_called = True
+            servers[self.index].close()
+            barrier.wait()
+            servers[1 - self.index].close()
+
+for index, server in enumerate(servers):
+    tables, store = capsule.Cache.make_tables(1000), ClosingStore(index)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    server.serve(allocation, store)
+    while not store.is_called:
+        with contextlib.suppress(capsule.CapsuleError):
+            capsule.Cache(allocation).put("key", "value")
+print("closing")
+for server in servers:
+    server.close()
+"""
+
 
 def test_close_of_a_cache_server_waits_although_another_thread_calls_it():
     client, server = start_fleet(1).connect_client(), capsule.CacheServer()
@@ -81,4 +110,11 @@ def test_finalizer_can_submit_during_poll():
     process = start_python(FINALIZER_SOURCE, start_fleet(1).profile)
     assert process.stdout.readline() == "finalizing\n"
     check_promise(poll_until(lambda: process.poll() is not None, 10), "poll did not return")
+    assert process.returncode == 0
+
+
+def test_two_stores_can_close_both_servers():
+    process = start_python(MUTUAL_CLOSE_SOURCE, start_fleet(1).profile)
+    assert process.stdout.readline() == "closing\n"
+    check_promise(poll_until(lambda: process.poll() is not None, 20), "close did not return")
     assert process.returncode == 0
