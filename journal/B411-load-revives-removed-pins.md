@@ -8,15 +8,12 @@ also after further pool changes. Each failed packet renewed its pin.
 **Cause.** A finished removal leaves an empty endpoint, which the pool no longer lists in `removed_backends`. The restore after a load
 therefore did not scan for its pins.
 
-**Fix.** If a balancer has been cleared or loaded, and the switch's complete generation is two or more behind the stored pool but not 0,
-an update also scans for each empty endpoint. It is the scan of a removal, so it stops if a later pool uses the index.
-If another backend already has the index, the loaded pins lead to that one.
+**Failed attempt.** If a balancer had been cleared or loaded, and the switch's complete generation was two or more behind the stored pool,
+an update also scanned for each empty endpoint. That repaired the load of a balancer's own snapshot. An independent tester then showed
+that `SetBackend` reuses exactly those indexes, which aborts and restarts the scans. With 100,000 flows, 8 empty endpoints and
+10,000 capsules/s, additions and `Open` blocked for 15 to 31 s after a harmless load, and one addition failed. The fix was undone.
 
-**Open.** Another balancer's snapshot can pin flows to any of the 64 indexes, and its generation proves nothing. A program accesses an array once,
-so a scan removes one index. One further scan with `swap_ge` could cover all indexes beyond the endpoints. It was not tried, for lack of time.
+**Not tried.** Dropping a reused index from the scan instead of aborting, with one scan for all indexes. Another balancer's snapshot can
+pin flows to any of the 64 indexes, which a further scan with `swap_ge` could cover.
 
-**Test.** In `tests/faults/test_balancer_loaded_pins.py`, both cases of `test_load_revives_no_pin_to_a_removed_backend` fail without the fix.
-`test_load_from_a_balancer_with_more_endpoints_fails_no_flow` is the expected failure.
-
-**Cost.** Such an update sends one capsule for each row of a way and each empty endpoint, from each process that starts one before the first ends.
-Concurrent changes of a balancer that has ever been cleared or loaded can cause the same scans.
+**Test.** Both tests in `tests/faults/test_balancer_loaded_pins.py` are expected failures.

@@ -23,6 +23,7 @@ def route_flows(balancer):
     return [reply and reply.backend for reply in replies]
 
 
+@known_bug("B411")
 @pytest.mark.parametrize("backend_count", [2, 3])
 def test_load_revives_no_pin_to_a_removed_backend(backend_count):
     fleet = start_fleet(1)

@@ -27,19 +27,6 @@ bool HasWeight(const Pool& pool, uint32_t backend) {
   return backend < pool.weights.size() && pool.weights[backend] > 0;
 }
 
-// The unused endpoint indexes that `pool` does not list, to which loaded memory may pin flows.
-std::vector<uint32_t> ListUnusedIndexes(const Pool& pool, const AllocationSpec& spec) {
-  std::vector<uint32_t> indexes;
-  if (spec.memory_change_count == 0) return indexes;
-  for (uint32_t index = 0; index < spec.endpoints.size(); ++index) {
-    if (spec.endpoints[index].empty() && !HasWeight(pool, index) &&
-        std::ranges::count(pool.removed_backends, index) == 0) {
-      indexes.push_back(index);
-    }
-  }
-  return indexes;
-}
-
 struct UpdatePrograms {
   const Program& raise_word = Assemble(R"(
     .argument slot, word
@@ -82,7 +69,6 @@ class PoolUpdate::Impl {
         slot_backends_(AssignPoolSlots(pool.weights)),
         removed_backends_(pool.removed_backends),
         listed_removal_count_(removed_backends_.size()),
-        unused_indexes_(ListUnusedIndexes(pool, info.spec)),
         tag_(tag),
         epoch_(info.epoch),
         generation_(GetGeneration(info.spec)) {
@@ -138,7 +124,6 @@ class PoolUpdate::Impl {
     } else if (completion.epoch != epoch_) {
       status_.Update(MakeEpochError());
     } else if (phase_ == Phase::kReadGeneration) {
-      RepeatUndoneRemovals(completion.results[0]);
       SkipCompletedWork(completion.results[0]);
     } else if (phase_ == Phase::kWriteSlots) {
       capsule_count_ = kPoolSlotCount;
@@ -154,14 +139,6 @@ class PoolUpdate::Impl {
 
   bool HasUnsentCapsules() const {
     return next_index_ < capsule_count_ || !throttled_indexes_.empty();
-  }
-
-  // A removal takes two generations, so memory that is as far behind may be a snapshot from before
-  // one. Cleared memory has generation 0, and no such pins.
-  void RepeatUndoneRemovals(Word complete_generation) {
-    if (complete_generation == 0 || complete_generation >= generation_ - kGenerationUnit) return;
-    removed_backends_.insert(removed_backends_.end(), unused_indexes_.begin(),
-                             unused_indexes_.end());
   }
 
   // An update of `complete_generation` has written every slot, and scanned for what its pool lists.
@@ -271,7 +248,6 @@ class PoolUpdate::Impl {
   // Those that remain to be scanned for. The ones that the pool lists come first.
   std::vector<uint32_t> removed_backends_;
   const uint32_t listed_removal_count_;
-  const std::vector<uint32_t> unused_indexes_;
   const uint64_t tag_;
   const uint32_t epoch_;
   const Word generation_;
