@@ -5,8 +5,9 @@ import subprocess
 import time
 
 import pytest
-from harness import check_promise, known_bug, run_shell, start_fleet
+from harness import check_promise, known_bug, start_fleet
 from harness.network import add_nft_rules
+from harness.store import copy_running_disks
 
 
 @pytest.mark.parametrize(
@@ -26,8 +27,7 @@ def test_earlier_restart_of_a_switch_lets_no_rollback_be_served(restarts_during_
     time.sleep(4)
     fleet.partition(["s3", "s4"])
     time.sleep(0.5)
-    for node in fleet.allocators:
-        run_shell(f"cp -a --sparse=always {fleet.directory / node} {node}.old")
+    copy_running_disks(fleet)
     if restarts_during_split:
         fleet.kill("s1")
         fleet.start("s1")

@@ -9,11 +9,10 @@ from harness import (
     check_promise,
     known_bug,
     poll_until,
-    run_shell,
     start_fleet,
     wait_until,
 )
-from harness.store import restore_backup, save_backup
+from harness.store import copy_running_disks, restore_backup, save_backup
 
 import capsule
 
@@ -23,8 +22,7 @@ def lose_change(fleet, uninformed_switches, make_change):
     # The switches join, and get their witnesses.
     time.sleep(2)
     fleet.partition(uninformed_switches, fleet.allocators)
-    for node in fleet.allocators:
-        run_shell(f"cp -a --sparse=always {fleet.directory / node} {node}.old")
+    copy_running_disks(fleet)
     result = make_change()
     fleet.kill(*fleet.allocators)
     fleet.heal_partitions()

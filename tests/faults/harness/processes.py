@@ -101,6 +101,11 @@ def signal_processes(processes, signal_number):
         os.close(descriptor)
 
 
+def is_stopped(process):
+    """Whether SIGSTOP has stopped every thread. One that is in a system call finishes it first."""
+    return os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT) is not None
+
+
 def kill_started_processes():
     """Also prints the end of each log in the working directory, which pytest shows on failure."""
     signal_processes(_started_processes, signal.SIGKILL)

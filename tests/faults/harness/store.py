@@ -1,13 +1,14 @@
 """The operator's procedures for the store: backup, restore and the replacement of an allocator."""
 
 import json
+import re
 import shutil
 import subprocess
 
 import grpc
 from google.protobuf.wrappers_pb2 import BytesValue
 
-from harness.processes import poll_until, wait_until
+from harness.processes import is_stopped, poll_until, wait_until
 
 ETCD_CLIENT_PORT = 7403
 ETCD_PEER_PORT = 7404
@@ -35,8 +36,18 @@ def replace_disk(fleet, node, source_name=None):
         (fleet.directory / source_name).rename(fleet.directory / node)
 
 
+def copy_running_disks(fleet):
+    """Copies each allocator's directory to NODE.old. Only a temporary file may vanish meanwhile."""
+    for node in fleet.allocators:
+        command = ["cp", "-a", "--sparse=always", fleet.directory / node, f"{node}.old"]
+        result = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
+        is_temporary = re.fullmatch(r"(cp: .*/record-checksums\.\w{6}'.*\n)+", result.stderr)
+        assert result.returncode == 0 or is_temporary, result.stderr
+
+
 def copy_disk(fleet, node, name):
     fleet.pause(node)
+    wait_until(lambda: is_stopped(fleet.processes[node]), interval_s=0.001)
     shutil.copytree(fleet.directory / node / "etcd", fleet.directory / name / "etcd")
     fleet.resume(node)
 
