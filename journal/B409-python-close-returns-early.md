@@ -11,6 +11,7 @@ server runs until that call returns.
 
 **Fix.** Every `CacheServer.close`, also a repeated one, waits until the server and its Python stores are destroyed. It does not
 wait in a method or finalizer of any store, in a forked child, or once the interpreter has stopped its threads.
+A store that drops the last reference to another server still joins its thread ([B412](B412-stores-close-each-other.md)).
 
 **Regression.** At first a store's call skipped the wait only for its own server. An independent tester showed that two stores which
 each close both servers then deadlock (`test_two_stores_can_close_both_servers`).

@@ -7,7 +7,7 @@
 
 **Cause.** The copy began right after SIGSTOP was sent, before every thread had stopped. Two other tests copy a running allocator's directory.
 
-**Fix.** `copy_disk` waits until the allocator has stopped. `copy_running_disks` ignores an error for that temporary file only. No assertion changed.
+**Fix.** `copy_disk` waits until the allocator has stopped. `copy_running_disks` ignores only a temporary file that has vanished. No assertion changed.
 
 In the same run, three tests that need CPU time failed: `test_records_of_other_tenants_do_not_delay_the_notice`,
 `test_unprivileged_switch_on_an_overloaded_core` and `test_starved_switch_whose_fleet_file_has_outdated_allocator_addresses`. They passed

@@ -301,7 +301,7 @@ void BindServer(py::module_& module) {
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
       .def("close", &ClosableServer::CloseAndWait,
-           "Stops the thread and waits for it. From a store's method, it does not wait.");
+           "Stops the thread and waits for it. From its own stores, it does not wait.");
 }
 
 }  // namespace

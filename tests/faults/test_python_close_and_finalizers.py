@@ -3,8 +3,10 @@
 import sys
 import threading
 
+import pytest
 from harness import (
     check_promise,
+    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -38,7 +40,7 @@ Session()
 assert len(channel.poll()) >= 10000
 """
 
-# Each store closes its own server, and then the other while that one's store is still running.
+# Each store closes the other server while that one's store is still running.
 MUTUAL_CLOSE_SOURCE = """
 import contextlib, sys, threading, capsule
 client = capsule.Client(sys.argv[1], timeout=60)
@@ -51,7 +53,8 @@ class ClosingStore(dict):
     def __setitem__(self, key, value):
         if not self.is_called:
             self.is_called = True
-            servers[self.index].close()
+            if sys.argv[2] == "own":
+                servers[self.index].close()
             barrier.wait()
             servers[1 - self.index].close()
 
@@ -113,8 +116,11 @@ def test_finalizer_can_submit_during_poll():
     assert process.returncode == 0
 
 
-def test_two_stores_can_close_both_servers():
-    process = start_python(MUTUAL_CLOSE_SOURCE, start_fleet(1).profile)
+@pytest.mark.parametrize(
+    "first_server", ["own", pytest.param("other", marks=known_bug("B412", is_deterministic=False))]
+)
+def test_two_stores_can_close_both_servers(first_server):
+    process = start_python(MUTUAL_CLOSE_SOURCE, start_fleet(1).profile, first_server)
     assert process.stdout.readline() == "closing\n"
     check_promise(poll_until(lambda: process.poll() is not None, 20), "close did not return")
     assert process.returncode == 0

@@ -39,9 +39,17 @@ def replace_disk(fleet, node, source_name=None):
 def copy_running_disks(fleet):
     """Copies each allocator's directory to NODE.old. Only a temporary file may vanish meanwhile."""
     for node in fleet.allocators:
-        command = ["cp", "-a", "--sparse=always", fleet.directory / node, f"{node}.old"]
+        command = [
+            "env",
+            "LC_ALL=C",
+            "cp",
+            "-a",
+            "--sparse=always",
+            fleet.directory / node,
+            f"{node}.old",
+        ]
         result = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
-        is_temporary = re.fullmatch(r"(cp: .*/record-checksums\.\w{6}'.*\n)+", result.stderr)
+        is_temporary = re.fullmatch(r"(cp: .*\.\w{6}'.*No such file.*\n)+", result.stderr)
         assert result.returncode == 0 or is_temporary, result.stderr
 
 
