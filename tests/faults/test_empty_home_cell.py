@@ -202,7 +202,7 @@ def test_queued_create_gets_memory_that_is_freed_after_its_home_cell_was_emptied
     check_promise(result.ok, f"switch 2 is empty, but the queued create got {result}")
 
 
-@known_bug("B301")
+@known_bug("B301", is_deterministic=False)
 def test_create_that_was_queued_before_its_home_cell_was_emptied_gets_another_cell():
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *QUOTA_OPTIONS))
