@@ -3,7 +3,7 @@
 //
 // The kernel delays a thread that needs more than its share of a core. The monitor needs a small
 // fraction of what the switch does and has a session, and so a share, of its own. It therefore runs
-// on time without any privilege. See journal/K3-starved-switch.md.
+// on time without any privilege. See journal/bugs/K3-starved-switch.md.
 #pragma once
 
 #include <absl/status/statusor.h>

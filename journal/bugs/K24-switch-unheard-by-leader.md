@@ -1,6 +1,6 @@
 # K24: a switch that only the leader could not hear lost its state
 
-Known from [the design of failure detection](cell-failure-detection.md).
+Known from [the design of failure detection](../cell-failure-detection.md).
 
 **Symptom.** Changes waited for 5 s, and the switch was then declared down.
 

@@ -1,6 +1,6 @@
 # K1: a failed store write landed under the next origin
 
-**Found by.** Known from [the design of the takeover](cache-takeover.md), and reproduced by an independent tester.
+**Found by.** Known from [the design of the takeover](../cache-takeover.md), and reproduced by an independent tester.
 
 **Symptom.** A store write returned an error, the origin was replaced, and the write landed. One read returned the
 new value and a later one the old.

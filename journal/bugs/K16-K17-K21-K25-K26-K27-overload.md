@@ -12,5 +12,5 @@ The tests are in `tests/faults/test_overload.py` and `test_bystander_latency.py`
 | K21 | A switch and the allocators on one core, with resizes back to back | The bystander's p99 rose by a median of 1.4 to 1.6 ms in three runs, and by -0.2 ms in a control without resizes. At under 40 changes a second the busy machine's noise hid any effect | Expected failure |
 | K25 | A flood from 128 sockets, on two cores | A neighbor lost up to 28 of 500 one-way capsules, and none with one flooding socket | Expected failure |
 | K25 | `fanout` over UDP on two cores | Passed 4 of 4 runs on 0.2.0. The overflow of an outbox was not tried | None |
-| K26 | 100,000 capsules at 4% packet loss, with a timeout of 5 s | Each was answered and executed once. The original counts [followed a power loss of every node](history-checker.md) | Passing test |
-| K27 | One error in 864 million reads | Not tried: no test of seconds can show that rate. [soak.md](soak.md) has the likely cause and its fix | None |
+| K26 | 100,000 capsules at 4% packet loss, with a timeout of 5 s | Each was answered and executed once. The original counts [followed a power loss of every node](../history-checker.md) | Passing test |
+| K27 | One error in 864 million reads | Not tried: no test of seconds can show that rate. [soak.md](../soak.md) has the likely cause and its fix | None |

@@ -1,6 +1,6 @@
 # K20: no loss notice while most of a cell is silent (partly fixed)
 
-Known from [the design of exit reports](crash-and-silence.md). `no_lost_notice` showed it: with 2 of 3 or 7 of 12 switches
+Known from [the design of exit reports](../crash-and-silence.md). `no_lost_notice` showed it: with 2 of 3 or 7 of 12 switches
 killed, clients get `unreachable` after 0.83 s, and `lost` within 0.12 s of the restart.
 
 **Why no evidence helps.** Compare a run in which those switches lose power with one in which they are cut off. The allocators

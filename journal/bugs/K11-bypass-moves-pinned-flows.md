@@ -1,6 +1,6 @@
 # K11: pinned flows moved while the switch was silent
 
-**Found by.** Known from [the design of the bypass](switch-bypass.md), and reproduced by an independent tester.
+**Found by.** Known from [the design of the bypass](../switch-bypass.md), and reproduced by an independent tester.
 
 **Symptom.** During a 0.5 s pause of the switch, flows that were pinned under earlier weights reached another
 backend. A second UDP proxy did the same.

@@ -1,6 +1,6 @@
 # K17: merged UDP traffic stays below its rate after a stall (open)
 
-**Found by** the project's own [measurements](switch-turn-cost.md#merged-udp-in-overload).
+**Found by** the project's own [measurements](../switch-turn-cost.md#merged-udp-in-overload).
 
 **Reproduction on four cores.** Use `peak.toml` with three generator threads, 1.5 M capsules/s, and a `pause` of the switch for 80 ms. Such a generator cannot
 overload a whole core, so a process that spins for 150 us and sleeps for 100 shares the switch's. The rate fell from 1.5 M/s to

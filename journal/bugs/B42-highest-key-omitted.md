@@ -15,7 +15,7 @@ that in the same capsule. The report estimates both anew. Allocations without th
 If the sets share a key, that has the highest count. A report that always listed it would let the two decide whether sets of
 `n` keys intersect, by exchanging only the memory and the listed keys. That problem needs a number of bits in proportion to `n`, even with randomness.
 The argument needs nothing of the sketch or of the rows: it holds for any program and any layout whose size is independent of the number of keys, as
-[the sizing](../docs/services.md#sizing) promises. Further capsules of a client that keeps no state cannot help either, because a party can run those itself.
+[the sizing](../../docs/services.md#sizing) promises. Further capsules of a client that keeps no state cannot help either, because a party can run those itself.
 A third key in each row would only raise the number of rivals that it takes.
 
 So a report states what it may lack: no omitted key has a count above `GetOmittedCountBound`. Each key that stops being

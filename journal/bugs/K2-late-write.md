@@ -1,6 +1,6 @@
 # K2: a late write of a replaced front end
 
-**Found by.** Known from [the design of the lock](memcached-front-end.md#a-second-front-end), and reproduced by an
+**Found by.** Known from [the design of the lock](../memcached-front-end.md#a-second-front-end), and reproduced by an
 independent tester.
 
 **Symptom.** A write that a cut-off front end had sent reached the origin after its successor had cached the key. It

@@ -15,7 +15,7 @@ there](B50-stale-word-count.md). Moving an affinity group with independent hando
 
 A group that never serves in two racks needs an atomic commit of its handovers. That was first judged impossible, because the members would stay
 stopped if a deciding allocator failed. But the destination switch already decides a single move, and can decide several. Members on one switch now
-move to one other as a [move group](../docs/allocator.md#affinity-groups), which involves no node that a single move does not.
+move to one other as a [move group](../../docs/allocator.md#affinity-groups), which involves no node that a single move does not.
 
 The independent reviewer found that only the member that started a move group remembered an unreachable destination, so a large group
 tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`). With a busy member or

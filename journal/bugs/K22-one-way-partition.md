@@ -1,6 +1,6 @@
 # K22: failover took 1.8 s after a one-way partition
 
-Known from [the history check between machines](history-checker.md).
+Known from [the history check between machines](../history-checker.md).
 
 **Symptom.** In a network namespace with 4% loss, three partitions in a row took 1.7, 1.8 and 22 s on f9d3b18.
 
