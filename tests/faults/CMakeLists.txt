@@ -18,7 +18,7 @@ add_library(fault_wall_clock MODULE plugins/wall_clock.cc)
 set_target_properties(fault_busy_client fault_wall_clock PROPERTIES PREFIX "" SUFFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
-file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
+file(GLOB_RECURSE test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 capsule_add_pytest(faults ${test_files})
 list(TRANSFORM test_files PREPEND faults/ OUTPUT_VARIABLE test_names)
 set_tests_properties(${test_names} PROPERTIES

@@ -7,7 +7,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_each_expected_failure_is_a_known_issue():
-    sources = [path.read_text() for path in ROOT.glob("tests/faults/test_*.py")]
+    sources = [path.read_text() for path in ROOT.glob("tests/faults/**/test_*.py")]
     marked_ids = set(re.findall(r'known_bug\(\s*"([BK]\d+)"', "".join(sources)))
     section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
     id_cells = re.findall(r"^\|([^|]*)\|", section, re.MULTILINE)

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from cache.test_cache_lease import LEASE_DURATION_S
 from harness import (
     Fleet,
     check_promise,
@@ -20,7 +21,6 @@ from harness import (
 )
 from harness.network import Host, create_lan
 from harness.processes import run_shell
-from test_cache_lease import LEASE_DURATION_S
 
 import capsule
 

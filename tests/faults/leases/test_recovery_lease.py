@@ -5,7 +5,7 @@ import time
 import pytest
 from harness import start_fleet
 from harness.store import restore_backup, save_backup
-from test_readded_only_switch import (
+from leases.test_readded_only_switch import (
     check_no_acknowledged_writes,
     lose_epoch_with_stopped_senders,
     resume_senders_and_heal,

@@ -5,6 +5,15 @@ import signal
 import time
 
 import pytest
+from cache.test_cache_fencing import (
+    FIRST_ADDRESS,
+    SECOND_ADDRESS,
+    check_origin_is_fenced,
+    crash_switch,
+    create_cache,
+    start_origin,
+)
+from cache.test_cache_lease import LEASE_DURATION_S
 from harness import (
     add_filter_rules,
     check_promise,
@@ -16,15 +25,6 @@ from harness import (
     wait_until,
 )
 from harness.store import restore_backup, save_backup
-from test_cache_fencing import (
-    FIRST_ADDRESS,
-    SECOND_ADDRESS,
-    check_origin_is_fenced,
-    crash_switch,
-    create_cache,
-    start_origin,
-)
-from test_cache_lease import LEASE_DURATION_S
 
 import capsule
 

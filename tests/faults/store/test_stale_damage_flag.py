@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import append_log_entries, is_member_up, replace_disk, wait_for_members
-from test_store_divergence import (
+from store.test_store_divergence import (
     SNAPSHOT_ENTRY_COUNT,
     TENANT_KEY,
     check_members_have_tenant,

@@ -4,6 +4,15 @@ import signal
 import time
 
 import pytest
+from balancer.test_udp_proxy_agreement import run_memory_command, wait_for_servers
+from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
+from balancer.test_udp_proxy_flows import (
+    SECOND_PORT,
+    check_second_proxy_agrees,
+    isolate_proxy,
+    start_isolatable_proxy,
+    start_servers,
+)
 from harness import (
     add_filter_rules,
     check_promise,
@@ -13,15 +22,6 @@ from harness import (
     wait_until,
 )
 from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
-from test_udp_proxy_agreement import run_memory_command, wait_for_servers
-from test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
-from test_udp_proxy_flows import (
-    SECOND_PORT,
-    check_second_proxy_agrees,
-    isolate_proxy,
-    start_isolatable_proxy,
-    start_servers,
-)
 
 THIRD_ADDRESS = ("127.0.0.1", SECOND_PORT + 1)
 

@@ -4,6 +4,12 @@ import subprocess
 import time
 
 import pytest
+from balancer.test_udp_proxy_flows import (
+    SECOND_PORT,
+    isolate_proxy,
+    start_isolatable_proxy,
+    start_servers,
+)
 from harness import (
     add_filter_rules,
     check_promise,
@@ -14,12 +20,6 @@ from harness import (
     wait_until,
 )
 from harness.udp_proxy import create_balancer, create_clients, query_servers
-from test_udp_proxy_flows import (
-    SECOND_PORT,
-    isolate_proxy,
-    start_isolatable_proxy,
-    start_servers,
-)
 
 PROXY_OPTIONS = ["--idle-timeout", 300, "--health-interval", 0.2]
 SECOND_ADDRESS = ("127.0.0.1", SECOND_PORT)

@@ -3,9 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cells.test_empty_home_cell import add_switch, remove_switches
 from harness import check_promise, known_bug, make_request_id, make_spec, start_fleet, wait_until
 from harness.store import restart_allocators_in_turn
-from test_empty_home_cell import add_switch, remove_switches
 
 # They make each result long, so that a few thousand fill a cell's log.
 ENDPOINTS = [f"127.100.100.100:{20000 + index}" for index in range(64)]

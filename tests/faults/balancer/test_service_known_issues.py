@@ -2,6 +2,7 @@
 
 import time
 
+from balancer.test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
 from harness import (
     check_promise,
     known_bug,
@@ -10,8 +11,7 @@ from harness import (
     try_call,
     wait_until,
 )
-from test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
-from test_overload import SLOW_ENDPOINT_SOURCE
+from overload.test_overload import SLOW_ENDPOINT_SOURCE
 
 import capsule
 

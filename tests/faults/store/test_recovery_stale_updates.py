@@ -1,5 +1,6 @@
 """Updates that were prepared before a restore, and arrive after its recovery."""
 
+from cache.test_cache_origin import create_cache, start_origin
 from harness import (
     check_promise,
     make_request_id,
@@ -10,7 +11,6 @@ from harness import (
     wait_until,
 )
 from harness.store import restore_backup, save_backup
-from test_cache_origin import create_cache, start_origin
 
 import capsule
 

@@ -3,6 +3,12 @@
 import ast
 import time
 
+from balancer.test_balancer_bypass import (
+    IDLE_BACKENDS_SOURCE,
+    ROUTING_SOURCE,
+    check_backends_until_bypassed,
+)
+from fleet.test_switch_registration import DelayingRelay
 from harness import (
     Fleet,
     known_bug,
@@ -12,12 +18,6 @@ from harness import (
     try_call,
     wait_until,
 )
-from test_balancer_bypass import (
-    IDLE_BACKENDS_SOURCE,
-    ROUTING_SOURCE,
-    check_backends_until_bypassed,
-)
-from test_switch_registration import DelayingRelay
 
 import capsule
 

@@ -5,12 +5,12 @@ from functools import partial
 import pytest
 from harness import check_promise, known_bug, poll_until
 from harness.store import is_member_up
-from test_stale_damage_flag import (
+from store.test_stale_damage_flag import (
     remove_record,
     start_on_empty_disks,
     stop_with_log_gap_after_checksums,
 )
-from test_store_divergence import TENANT_KEY, read_key
+from store.test_store_divergence import TENANT_KEY, read_key
 
 
 @pytest.mark.parametrize(

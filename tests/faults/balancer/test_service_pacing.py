@@ -3,8 +3,8 @@
 import itertools
 import time
 
+from balancer.test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
 from harness import INCREMENT, check_promise, poll_until, start_fleet, start_python
-from test_balancer_bypass import BACKEND_SOURCE, FLOW_COUNT, route_during_silence
 
 import capsule
 

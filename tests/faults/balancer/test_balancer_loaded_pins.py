@@ -1,8 +1,8 @@
 """Flows that a loaded snapshot pins to an index without a backend get one of the stored pool."""
 
 import pytest
+from balancer.test_balancer_bypass import FLOW_COUNT, IDLE_BACKENDS_SOURCE
 from harness import check_promise, known_bug, poll_until, start_fleet, start_python, try_call
-from test_balancer_bypass import FLOW_COUNT, IDLE_BACKENDS_SOURCE
 
 import capsule
 

@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from cache.test_cache_fencing import crash_switch
 from harness import (
     add_filter_rules,
     check_promise,
@@ -13,7 +14,6 @@ from harness import (
     start_python,
     try_call,
 )
-from test_cache_fencing import crash_switch
 
 import capsule
 

@@ -2,6 +2,7 @@
 
 import time
 
+from balancer.test_udp_proxy_flows import SECOND_PORT, start_servers
 from harness import (
     add_filter_rules,
     check_promise,
@@ -10,7 +11,6 @@ from harness import (
     wait_until,
 )
 from harness.udp_proxy import create_balancer, create_clients, query_servers
-from test_udp_proxy_flows import SECOND_PORT, start_servers
 
 PROXY_OPTIONS = ["--idle-timeout", 300, "--health-interval", 0.2]
 SECOND_ADDRESS = ("127.0.0.1", SECOND_PORT)
