@@ -23,6 +23,9 @@ include(cmake/Targets.cmake)
 
 add_subdirectory(proto)
 capsule_add_subdirectories(src/*)
+# Inlining on the packet path must not depend on which sources share a translation unit.
+set_target_properties(capsule_channel capsule_dataplane capsule_isa capsule_pipeline capsule_port
+                      capsule_wire PROPERTIES UNITY_BUILD OFF)
 if(NOT CAPSULE_SANITIZERS)
   add_subdirectory(python)
 endif()

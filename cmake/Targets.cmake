@@ -1,5 +1,10 @@
 # Compiler settings and the functions that every CMakeLists.txt declares its targets with.
 add_compile_options(-Wall -Wextra -g1 -fno-semantic-interposition)
+# Parsing the headers of Asio, Protocol Buffers and GoogleTest takes most of a source's time, so
+# eight sources share a translation unit. File-local names must therefore be unique in a target.
+# GCC takes those sources for headers, and would warn about their anonymous namespaces.
+set(CMAKE_UNITY_BUILD ON CACHE BOOL "Compile several sources as one translation unit")
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(CAPSULE_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${CAPSULE_SANITIZERS} -fno-sanitize-recover=all

@@ -19,5 +19,7 @@ add_custom_command(
   DEPENDS ${proto_files})
 
 capsule_add_library(capsule_proto SOURCES ${message_sources} DEPENDS protobuf::libprotobuf)
+# The generated sources define the same static names.
+set_target_properties(capsule_proto PROPERTIES UNITY_BUILD OFF)
 target_include_directories(capsule_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 capsule_add_library(capsule_grpc SOURCES ${service_sources} DEPENDS capsule_proto gRPC::grpc++)

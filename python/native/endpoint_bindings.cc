@@ -26,8 +26,8 @@ std::vector<OwnedForward> Poll(LockedEndpoint& self, double timeout) {
   return forwards;
 }
 
-void Reply(LockedEndpoint& self, const OwnedForward& forward, const py::iterable& results,
-           std::string_view payload) {
+void QueueReply(LockedEndpoint& self, const OwnedForward& forward, const py::iterable& results,
+                std::string_view payload) {
   const std::vector<Word> words = ConvertWords(results);
   self.QueueReply(
       [&](Endpoint& endpoint) { return endpoint.Reply(forward.target, words, payload); });
@@ -87,7 +87,7 @@ void BindEndpoint(py::module_& module) {
           "allocation"_a)
       .def("poll", Poll, "timeout"_a = 0.0,
            "Sends queued replies, then waits up to `timeout` seconds for forwards.")
-      .def("reply", Reply, "forward"_a, "results"_a = py::tuple(), "payload"_a = py::bytes(),
+      .def("reply", QueueReply, "forward"_a, "results"_a = py::tuple(), "payload"_a = py::bytes(),
            "Queues a reply for the next `poll` or `flush`.")
       .def("flush", Flush)
       .def("fileno", [](Self& self) {

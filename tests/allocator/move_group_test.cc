@@ -55,9 +55,9 @@ class GroupFleet : public RunningFleet {
   std::map<AllocationId, Word> sums_;
 };
 
-enum class Fault : uint8_t { kLeader, kEveryReplica, kSource, kDestination, kLink };
+enum class GroupFault : uint8_t { kLeader, kEveryReplica, kSource, kDestination, kLink };
 
-class MoveGroupFaultTest : public testing::TestWithParam<Fault> {};
+class MoveGroupFaultTest : public testing::TestWithParam<GroupFault> {};
 
 TEST_P(MoveGroupFaultTest, TheGroupNeverServesInTwoRacks) {
   for (int step_count = 0; step_count < 40 && !HasFailure(); ++step_count) {
@@ -69,29 +69,29 @@ TEST_P(MoveGroupFaultTest, TheGroupNeverServesInTwoRacks) {
     ASSERT_TRUE(fleet.RunUntil([&] { return watched.move_destination_switch_id() == 2; }));
     fleet.RunWithChecks(step_count * kStepDuration);
     switch (GetParam()) {
-      case Fault::kLeader:
+      case GroupFault::kLeader:
         fleet.KillReplica(fleet.FindLeader().value_or(0));
         break;
-      case Fault::kEveryReplica:
+      case GroupFault::kEveryReplica:
         for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.KillReplica(id);
         fleet.RunWithChecks(milliseconds(200));
         EXPECT_EQ(fleet.CheckMembers(), 3);
         for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
         break;
-      case Fault::kSource:
+      case GroupFault::kSource:
         fleet.KillSwitch(1);
         break;
-      case Fault::kDestination:
+      case GroupFault::kDestination:
         fleet.KillSwitch(2);
         break;
-      case Fault::kLink:
+      case GroupFault::kLink:
         fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
         fleet.RunWithChecks(milliseconds(1500));
         fleet.node_message_filter = nullptr;
     }
     fleet.RunWithChecks(seconds(3));
 
-    if (GetParam() != Fault::kSource && GetParam() != Fault::kDestination) {
+    if (GetParam() != GroupFault::kSource && GetParam() != GroupFault::kDestination) {
       EXPECT_EQ(fleet.CheckMembers(), 3);
     }
     for (const proto::Allocation& member : fleet.members) fleet.WaitUntilServing(member);
@@ -101,8 +101,9 @@ TEST_P(MoveGroupFaultTest, TheGroupNeverServesInTwoRacks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, MoveGroupFaultTest,
-                         testing::Values(Fault::kLeader, Fault::kEveryReplica, Fault::kSource,
-                                         Fault::kDestination, Fault::kLink));
+                         testing::Values(GroupFault::kLeader, GroupFault::kEveryReplica,
+                                         GroupFault::kSource, GroupFault::kDestination,
+                                         GroupFault::kLink));
 
 TEST(MoveGroupTest, KeepsOneRackAndEveryWriteUnderRandomFaults) {
   for (uint32_t seed = 0; seed < 20 && !HasFailure(); ++seed) {

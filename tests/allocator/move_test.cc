@@ -11,7 +11,7 @@ namespace {
 
 constexpr SwitchId kSourceId = 1;
 constexpr uint32_t kSwitchesPerCell = 5;
-const FleetShape kTwoCells = {.switches_per_cell = kSwitchesPerCell, .cell_count = 2};
+const FleetShape kTwoCellFleet = {.switches_per_cell = kSwitchesPerCell, .cell_count = 2};
 
 proto::CellRequest MakeMoveToCell(const proto::Allocation& allocation, SwitchId switch_id) {
   proto::CellRequest request = MakeMove(allocation, switch_id);
@@ -95,7 +95,7 @@ TEST_P(MoveFaultTest, ExactlyOneSideServesWheneverTheFaultStrikes) {
   bool was_finished_before_fault = false;
   for (int step_count = 0; !was_finished_before_fault && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);
-    RunningFleet fleet(kTwoCells);
+    RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 20'000, 2);
     CounterChecker checker(fleet, allocation);
     const auto call = fleet.Submit(MakeMoveToCell(allocation, destination_id));
@@ -214,7 +214,7 @@ TEST(MoveTest, AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover
 }
 
 TEST(MoveTest, ARefusalForADeletedAllocationOutlastsItsForwardingRecord) {
-  RunningFleet fleet(kTwoCells);
+  RunningFleet fleet(kTwoCellFleet);
   const proto::Allocation allocation = fleet.Create(1);
   fleet.RunChange(MakeMoveToCell(allocation, kSwitchesPerCell + 1));
   bool has_returned_results = false;
@@ -255,7 +255,7 @@ TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
 }
 
 TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
-  RunningFleet fleet(kTwoCells);
+  RunningFleet fleet(kTwoCellFleet);
   const auto create = [&fleet] {
     proto::CellRequest request = MakeCreate(400'000);
     request.mutable_tenant()->set_quota_words(1'000'000);
@@ -283,7 +283,7 @@ TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
 }
 
 TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
-  RunningFleet fleet(kTwoCells);
+  RunningFleet fleet(kTwoCellFleet);
   const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
   std::vector<proto::CellMessage> history;
   bool are_replies_lost = true;
@@ -314,7 +314,7 @@ TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
 TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
   for (int index = 0; index < 90 && !HasFailure(); ++index) {
     SCOPED_TRACE(index);
-    RunningFleet fleet(kTwoCells);
+    RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
     fleet.Increment(allocation);
     proto::CellRequest growth = MakeResize(allocation, {200});
@@ -344,7 +344,7 @@ TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
 TEST(MoveTest, ACellThatFailsBeforeTheSealBlocksTheAllocationForUnderASecond) {
   for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);
-    RunningFleet fleet(kTwoCells);
+    RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
     fleet.Increment(allocation);
     fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
@@ -364,7 +364,7 @@ TEST(MoveTest, ACellThatFailsBeforeTheSealBlocksTheAllocationForUnderASecond) {
 }
 
 TEST(MoveTest, ASourceThatCrashesDuringAnOfferToAFailedCellGetsANewEpoch) {
-  RunningFleet fleet(kTwoCells);
+  RunningFleet fleet(kTwoCellFleet);
   const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
   for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
   fleet.Submit(MakeMoveToCell(allocation, 6));

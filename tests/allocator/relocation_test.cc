@@ -9,7 +9,7 @@ using Change = proto::ChangeSwitchRequest;
 using testing::HasSubstr;
 
 // Switches 1 to 3 are in cell 0 and switches 4 to 6 in cell 1.
-const FleetShape kTwoCells = {.switches_per_cell = 3, .cell_count = 2};
+const FleetShape kTwoSmallCells = {.switches_per_cell = 3, .cell_count = 2};
 
 class RelocationFleet : public RunningFleet {
  public:
@@ -77,7 +77,7 @@ TEST(RelocationTest, ADrainUsesAnotherCellWhenItsOwnIsFull) {
 }
 
 TEST(RelocationTest, AnotherCellMakesRoomForADrain) {
-  RelocationFleet fleet(kTwoCells);
+  RelocationFleet fleet(kTwoSmallCells);
   for (SwitchId id = 1; id <= 3; ++id) fleet.Fill(id, 80, id > 1);
   for (int index = 0; index < 9; ++index) fleet.Fill(4 + index % 3, 20);
   EXPECT_TRUE(fleet.DrainFirstSwitch());
@@ -85,7 +85,7 @@ TEST(RelocationTest, AnotherCellMakesRoomForADrain) {
 }
 
 TEST(RelocationTest, NeighborsLeaveTheCellForAnAllocationThatCannot) {
-  RelocationFleet fleet(kTwoCells);
+  RelocationFleet fleet(kTwoSmallCells);
   const proto::Allocation confined = fleet.Fill(1, 70, true);
   fleet.Fill(2, 90, true);
   for (int index = 0; index < 3; ++index) fleet.Fill(3, 30);
@@ -115,7 +115,7 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
 
 TEST(RelocationTest, ADrainIsNotFinishedWhileAMoveOntoTheSwitchIsUndecided) {
   for (const SwitchId source_id : {2, 4}) {
-    RelocationFleet fleet(kTwoCells);
+    RelocationFleet fleet(kTwoSmallCells);
     proto::CellRequest move = MakeMove(fleet.Fill(source_id, 10), 1);
     move.set_destination_cell(0);
     fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
@@ -202,7 +202,7 @@ class LostExportTest : public testing::TestWithParam<uint32_t> {};
 TEST_P(LostExportTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
   for (int step_count = 0; step_count < 20 && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);
-    RelocationFleet fleet(kTwoCells);
+    RelocationFleet fleet(kTwoSmallCells);
     const proto::Allocation lost = fleet.Fill(1, 60);
     for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
     bool has_offered = false;
@@ -227,7 +227,7 @@ TEST_P(LostExportTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
 INSTANTIATE_TEST_SUITE_P(Cells, LostExportTest, testing::Values(0, 1));
 
 TEST(RelocationTest, AnUnansweredOfferOfALostAllocationLeavesNothingBehind) {
-  RelocationFleet fleet(kTwoCells);
+  RelocationFleet fleet(kTwoSmallCells);
   const proto::Allocation lost = fleet.Fill(1, 60);
   for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
   fleet.cell_message_filter = [](const auto& message) { return message.to_cell() == 1; };

@@ -12,7 +12,7 @@
 namespace capsule::services {
 namespace {
 
-constexpr std::chrono::seconds kIdleTimeout{10};
+constexpr std::chrono::seconds kHistoryIdleTimeout{10};
 
 TEST(PoolAssignmentTest, SharesAreExactAndChangesAreSmall) {
   const auto before = AssignPoolSlots(std::vector<uint32_t>{1, 0, 3, 4});
@@ -37,7 +37,7 @@ TEST(PinHistoryTest, MissedPoolsMatterOnlyIfTheEpochHasHadASwitch) {
         {.spec = {.metadata = "pool1;1,1;", .metadata_version = 5}, .state = state});
     EXPECT_EQ(history
                   .FindBackend(HashKey(1), GetHashedBackend(AssignPoolSlots(std::array{1U, 1U}), 1),
-                               BackendSet(0b11), kIdleTimeout)
+                               BackendSet(0b11), kHistoryIdleTimeout)
                   .has_value(),
               state == AllocationState::kLost);
   }
@@ -54,8 +54,8 @@ TEST(PinHistoryTest, ScanAfterARemovalKeepsTheKnownPinsOfOtherBackends) {
   info.spec = {.metadata = "pool1;0,1,0;2", .metadata_version = 1};
   history.ApplyRecord(info);
   history.ApplyScan({});
-  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b111), kIdleTimeout), 0);
-  EXPECT_EQ(history.FindBackend(HashKey(2), 1, BackendSet(0b111), kIdleTimeout), 1);
+  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b111), kHistoryIdleTimeout), 0);
+  EXPECT_EQ(history.FindBackend(HashKey(2), 1, BackendSet(0b111), kHistoryIdleTimeout), 1);
 }
 
 TEST(PinHistoryTest, PinThatWasReadBeforeAShrinkIsUncertainUntilTheNextScan) {
@@ -64,18 +64,19 @@ TEST(PinHistoryTest, PinThatWasReadBeforeAShrinkIsUncertainUntilTheNextScan) {
                          .state = AllocationState::kServing,
                          .epoch = 78};
   history.ApplyRecord(info);
-  ScannedPin pin = {0, Clock::now() + std::chrono::hours(1), Clock::now() - kIdleTimeout};
+  ScannedPin pin = {0, Clock::now() + std::chrono::hours(1), Clock::now() - kHistoryIdleTimeout};
   info.spec.tables[0].row_count = 100;
   ++info.revision;
   history.ApplyRecord(info);
   history.ApplyScan({{HashKey(0), pin}});
-  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b11), kIdleTimeout), std::nullopt);
-  EXPECT_EQ(history.FindBackend(HashKey(1), 1, BackendSet(0b11), kIdleTimeout), 1);
+  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b11), kHistoryIdleTimeout),
+            std::nullopt);
+  EXPECT_EQ(history.FindBackend(HashKey(1), 1, BackendSet(0b11), kHistoryIdleTimeout), 1);
   EXPECT_TRUE(history.NeedsScan());
 
   pin.read_time = Clock::now();
   history.ApplyScan({{HashKey(0), pin}});
-  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b11), kIdleTimeout), 0);
+  EXPECT_EQ(history.FindBackend(HashKey(0), 1, BackendSet(0b11), kHistoryIdleTimeout), 0);
   EXPECT_FALSE(history.NeedsScan());
 }
 

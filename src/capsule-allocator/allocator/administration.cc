@@ -14,7 +14,7 @@
 namespace capsule::allocator {
 namespace {
 
-using Request = proto::ChangeSwitchRequest;
+using SwitchRequest = proto::ChangeSwitchRequest;
 
 // Recovery assumes that a cell creates fewer than 2^16 allocations a second.
 constexpr int kAllocationsPerSecondBits = 16;
@@ -72,9 +72,9 @@ void Administration::Bootstrap() {
   state_.StoreCell(std::move(cell));
 }
 
-void Administration::ChangeSwitch(const std::string& key, const Request& request) {
+void Administration::ChangeSwitch(const std::string& key, const SwitchRequest& request) {
   const proto::SwitchRecord* current = state_.FindSwitch(request.spec().id());
-  if (request.action() == Request::ACTION_ADD && current != nullptr && current->draining()) {
+  if (request.action() == SwitchRequest::ACTION_ADD && current != nullptr && current->draining()) {
     pending_additions_.push_back({key, request, monitor_.probe_counter()});
   } else {
     ApplySwitchChange(key, request);
@@ -91,20 +91,20 @@ void Administration::ApplyPendingAdditions() {
   }
 }
 
-void Administration::ApplySwitchChange(const std::string& key, const Request& request) {
+void Administration::ApplySwitchChange(const std::string& key, const SwitchRequest& request) {
   const SwitchId switch_id = request.spec().id();
   const proto::SwitchRecord* current = state_.FindSwitch(switch_id);
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
-  if (request.action() == Request::ACTION_ADD) {
+  if (request.action() == SwitchRequest::ACTION_ADD) {
     record = PrepareAddition(request.spec());
     if (record.ok()) record->set_filling(!request.skip_fill());
   } else if (current == nullptr) {
     record = MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", switch_id);
-  } else if (request.action() == Request::ACTION_DRAIN) {
+  } else if (request.action() == SwitchRequest::ACTION_DRAIN) {
     record = *current;
     record->set_draining(true);
     record->set_filling(false);
-  } else if (request.action() == Request::ACTION_REMOVE) {
+  } else if (request.action() == SwitchRequest::ACTION_REMOVE) {
     record = *current;
     absl::Status status = CheckRemoval(*current, request.force());
     if (status.ok() && (!request.force() || monitor_.IsResponsive(switch_id))) {
@@ -121,7 +121,7 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   *response.mutable_switch_status() = DescribeSwitch(state_, *record);
   Mutation mutation;
   requests_.Finish(key, std::move(response), mutation);
-  if (request.action() == Request::ACTION_REMOVE) {
+  if (request.action() == SwitchRequest::ACTION_REMOVE) {
     RemoveSwitch(*record, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",

@@ -10,7 +10,7 @@
 namespace capsule::loadgen {
 namespace {
 
-constexpr uint64_t kRandomStream = 2;
+constexpr uint64_t kFaultRandomStream = 2;
 // Shows by how much a late notice missed its deadline.
 constexpr int64_t kLateNoticeMarginNs = 500'000'000;
 
@@ -31,7 +31,7 @@ FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeCheck
       notices_(notices),
       on_switch_fault_(std::move(on_switch_fault)),
       fleet_(cluster.GetFleet()),
-      random_(state.workload.seed, kRandomStream) {
+      random_(state.workload.seed, kFaultRandomStream) {
   for (const FaultConfig& fault : state.workload.faults) records_.push_back({fault, {}});
 }
 

@@ -8,7 +8,7 @@
 namespace capsule {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kProfileFormatVersion = 1;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ absl::StatusOr<Profile> LoadProfile(const std::filesystem::path& path) {
                      resolved.string());
   }
   CAPSULE_RETURN_IF_ERROR(reader.status());
-  reader->GetInteger("version", kFormatVersion, kFormatVersion, kFormatVersion);
+  reader->GetInteger("version", kProfileFormatVersion, kFormatVersion, kFormatVersion);
   for (const char* key : {"allocators", "ca_certificate", "credential"}) reader->Require(key);
   Profile profile{reader->GetStrings("allocators"), reader->GetString("ca_certificate"),
                   reader->GetString("credential")};
@@ -41,7 +41,7 @@ absl::StatusOr<Profile> LoadProfile(const std::filesystem::path& path) {
 absl::Status SaveProfile(const Profile& profile, const std::filesystem::path& path) {
   return WriteFileAtomically(
       path, fmt::format("version = {}\nallocators = {}\ncredential = {}\nca_certificate = {}\n",
-                        kFormatVersion, FormatTomlStrings(profile.allocator_addresses),
+                        kProfileFormatVersion, FormatTomlStrings(profile.allocator_addresses),
                         QuoteTomlString(profile.credential),
                         QuoteTomlString(profile.ca_certificate_pem)));
 }

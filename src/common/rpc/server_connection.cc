@@ -14,7 +14,7 @@ namespace {
 // These end the connection of a client whose host has vanished.
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 5;
-constexpr int kUnacknowledgedTimeoutMs = 50'000;
+constexpr int kClientTimeoutMs = 50'000;
 // As HTTP/2 counts the size of a header list.
 constexpr size_t kHeaderOverheadBytes = 32;
 // An estimate of a call's objects, here and in nghttp2.
@@ -73,7 +73,7 @@ ServerConnection::~ServerConnection() {
 void ServerConnection::Start() {
   SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
   SetSocketOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSocketBytes);
-  SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kClientTimeoutMs);
   SetSocketOption(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetSocketOption(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetSocketOption(SOL_SOCKET, SO_KEEPALIVE, 1);
