@@ -46,9 +46,8 @@ struct CallOptions {
   // For an operator credential: the tenant of a create, list, watch or cancel call. A create call
   // without one uses the tenant "default", which is created on first use.
   std::string tenant{};
-  // Empty: a new ID. Repeating a call with the same ID never runs it again: it returns the first
-  // result, or kUnknown once that has been dropped. A caller may use about 15,000 IDs that are not
-  // version 7 UUIDs.
+  // A version 7 UUID, as from Client::FetchRequestId. Empty: a new one. Repeating a call with the
+  // same ID never runs it again: it returns the first result, or kUnknown once that is dropped.
   std::string request_id{};
   // How long a create or resize call may wait for memory. 0: refuse at once.
   std::chrono::milliseconds queue_timeout{0};

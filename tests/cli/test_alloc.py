@@ -45,8 +45,10 @@ def test_tables_and_racks(cluster: CliRunner) -> None:
 
 
 def test_names_and_request_ids(cluster: CliRunner) -> None:
-    first = cluster.run_json("alloc create twin --request-id one")
-    assert cluster.run_json("alloc create twin --request-id one")["id"] == first["id"]
+    assert "capsule request-id" in cluster.run_failing("alloc create twin --request-id one")
+    create = f"alloc create twin --request-id {cluster.run_json('request-id')['request_id']}"
+    first = cluster.run_json(create)
+    assert cluster.run_json(create)["id"] == first["id"]
     cluster.run("alloc create twin")
     assert "2 allocations have the name" in cluster.run_failing("alloc delete twin")
     assert "capsule alloc list" in cluster.run_failing("alloc delete absent")

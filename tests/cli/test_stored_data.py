@@ -69,8 +69,8 @@ def check_records(cli, fixtures):
 
     command = "--profile profile.toml alloc"
     # A later resize has overwritten this one, which must not run again.
-    result = cli.run_json(f"{command} resize flows --rows 500,100 --request-id resize-flows")
-    assert_fields_match(result, read_expected(fixtures, "resize"), VOLATILE_FIELDS)
+    error = cli.run_failing(f"{command} resize flows --rows 500,100 --request-id resize-flows")
+    assert "not a version 7 UUID" in error
     assert cli.run_json(f"{command} show flows")["tables"][0]["row_count"] == 600
     cli.run(f"{command} load hits {fixtures / 'snapshot.json'}")
     assert cli.run_json(f"{command} snapshot hits")["arrays"] == [[0, 7, 0, 0], [0, 0, 0, 0]]

@@ -43,9 +43,12 @@ struct ScriptedReplica final : proto::Control::Service {
       EXPECT_TRUE(WaitUntil([&] { return other->call_count > 0; }));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
-    if (call_count >= first_discarded_index) context->AddTrailingMetadata(rpc::kDiscardedKey, "1");
-    return {++call_count <= unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load(),
-            "scripted"};
+    const int index = call_count++;
+    const auto code =
+        index < unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load();
+    if (index < first_discarded_index) return {code, "scripted"};
+    context->AddTrailingMetadata(rpc::kDiscardedKey, std::to_string(code));
+    return {grpc::StatusCode::UNAVAILABLE, "scripted"};
   }
 
   std::string address;

@@ -102,14 +102,14 @@ TEST_F(ControlApiTest, RevokesACredentialOnEveryReplicaBeforeAnswering) {
 
 TEST_F(ControlApiTest, ReturnsTheFirstResultOfARepeatedCallOnAnyReplica) {
   proto::PutTenantRequest rotation;
-  rotation.set_request_id("rotate-once");
+  rotation.set_request_id(GenerateRequestId());
   rotation.mutable_tenant()->set_name("alpha");
   rotation.set_rotate_credential(true);
+  const CallOptions options{.request_id = GenerateRequestId()};
   std::set<AllocationId> ids;
   std::set<std::string> credentials;
   for (uint32_t id = 1; id <= 3; ++id) {
-    ids.insert(
-        Connect("", id)->CreateAllocation(MakeSpec(10), {.request_id = "once"}).value().GetId());
+    ids.insert(Connect("", id)->CreateAllocation(MakeSpec(10), options).value().GetId());
     proto::TenantCredential result;
     ASSERT_TRUE(MakeStub(id)->PutTenant(MakeContext().get(), rotation, &result).ok());
     credentials.insert(result.credential());

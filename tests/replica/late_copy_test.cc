@@ -113,18 +113,19 @@ TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
 TEST_F(LateCopyTest, OnlyANewCreateBringsBackTheDeletedDefaultTenant) {
   // The first call creates the tenant, and the others find it.
   std::vector<std::pair<CallOptions, AllocationId>> calls;
-  for (const std::string& id : {GenerateRequestId(), GenerateRequestId(), std::string("custom")}) {
+  for (const std::string& id : {GenerateRequestId(), GenerateRequestId()}) {
     const CallOptions options{.request_id = id};
     calls.emplace_back(options, client().CreateAllocation(MakeSpec(1), options).value().GetId());
     ASSERT_OK(client().DeleteAllocation(calls.back().second));
   }
   ASSERT_OK(client().DeleteTenant("default"));
-  ASSERT_OK(client().CancelRequest("cancelled"));
+  const std::string cancelled_id = GenerateRequestId();
+  ASSERT_OK(client().CancelRequest(cancelled_id));
 
   for (const auto& [options, id] : calls) {
     EXPECT_EQ(client().CreateAllocation(MakeSpec(1), options).value().GetId(), id);
   }
-  EXPECT_THAT(client().CreateAllocation(MakeSpec(1), {.request_id = "cancelled"}),
+  EXPECT_THAT(client().CreateAllocation(MakeSpec(1), {.request_id = cancelled_id}),
               HasCode(StatusCode::kCancelled));
   EXPECT_THAT(client().ListTenants().value(), IsEmpty());
 

@@ -26,7 +26,8 @@ class MultiCellTest : public ControlTest {
   std::vector<AllocationId> FillSwitches(uint32_t switch_count) {
     std::vector<AllocationId> ids(switch_count);
     for (uint32_t index = 0; index < switch_count; ++index) {
-      const CallOptions options{.request_id = fmt::format("fill-{}", index)};
+      last_fill_id_ = GenerateRequestId();
+      const CallOptions options{.request_id = last_fill_id_};
       ids[index] = client().CreateAllocation(MakeWholeSwitchSpec(), options).value().GetId();
     }
     return ids;
@@ -58,6 +59,8 @@ class MultiCellTest : public ControlTest {
     }));
     return result;
   }
+
+  std::string last_fill_id_;
 };
 
 TEST_F(MultiCellTest, OneClientCallsTheLeaderOfEachCell) {
@@ -68,11 +71,14 @@ TEST_F(MultiCellTest, OneClientCallsTheLeaderOfEachCell) {
     if (!cells.insert(FindCell(id)).second) continue;
     const auto audit_path =
         GetDataDirectory(fleet.cells.at(FindCell(id)).leader_id.value_or(0)) / "audit.jsonl";
-    const std::string request_prefix = fmt::format("resize-{}-", id);
+    std::vector<std::string> request_ids;
     EXPECT_TRUE(WaitUntil([&] {
-      EXPECT_OK(
-          client().ResizeAllocation(id, {1}, {.request_id = request_prefix + GenerateRequestId()}));
-      return ReadFile(audit_path).value().find(request_prefix) != std::string::npos;
+      request_ids.push_back(GenerateRequestId());
+      EXPECT_OK(client().ResizeAllocation(id, {1}, {.request_id = request_ids.back()}));
+      const std::string records = ReadFile(audit_path).value();
+      return std::ranges::any_of(request_ids, [&](const std::string& request_id) {
+        return records.find(request_id) != std::string::npos;
+      });
     }));
   }
   EXPECT_EQ(cells.size(), kCellCount);
@@ -129,22 +135,25 @@ TEST_F(MultiCellTest, FallsOverToOtherCellsAndRepeatsTheSamePath) {
   // The home cell has room again, yet a repeated call must not be granted there.
   ASSERT_OK(client().DeleteAllocation(ids[0]));
   InjectFault(FaultKind::kKill, "allocator:leader");
-  ASSERT_OK_AND_ASSIGN(const Allocation repeated,
-                       client().CreateAllocation(MakeWholeSwitchSpec(), {.request_id = "fill-5"}));
+  ASSERT_OK_AND_ASSIGN(
+      const Allocation repeated,
+      client().CreateAllocation(MakeWholeSwitchSpec(), {.request_id = last_fill_id_}));
   EXPECT_EQ(repeated.GetId(), ids[5]);
   EXPECT_EQ(client().ListAllocations().value().size(), ids.size() - 1);
 }
 
 TEST_F(MultiCellTest, QueuesAfterEveryCellHasRefusedAndCancels) {
   const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
-  auto cancelled = QueueCreate(client(), "cancelled");
-  ASSERT_OK(client().CancelRequest("cancelled"));
+  const std::string cancelled_id = GenerateRequestId();
+  auto cancelled = QueueCreate(client(), cancelled_id);
+  ASSERT_OK(client().CancelRequest(cancelled_id));
   EXPECT_THAT(cancelled.get(), HasCode(StatusCode::kCancelled));
 
-  auto granted = QueueCreate(client(), "granted");
+  const std::string granted_id = GenerateRequestId();
+  auto granted = QueueCreate(client(), granted_id);
   ASSERT_OK(client().DeleteAllocation(ids[0]));
   EXPECT_OK(granted.get());
-  EXPECT_THAT(client().CancelRequest("granted"), HasCode(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(client().CancelRequest(granted_id), HasCode(StatusCode::kFailedPrecondition));
 }
 
 TEST_F(MultiCellTest, MovesThroughEveryCellWithTheContentsIntact) {
@@ -201,13 +210,15 @@ TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
     return tenant->CreateAllocation(MakeWholeSwitchSpec(), {.request_id = request_id});
   };
   for (uint32_t index = 0; index < kSwitchesPerCell; ++index) ASSERT_OK(create(""));
-  EXPECT_THAT(create("refused"), HasCode(StatusCode::kResourceExhausted));
+  const std::string refused_id = GenerateRequestId();
+  const std::string granted_id = GenerateRequestId();
+  EXPECT_THAT(create(refused_id), HasCode(StatusCode::kResourceExhausted));
   ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = 0}}));
-  EXPECT_THAT(create("refused"), HasCode(StatusCode::kResourceExhausted));
+  EXPECT_THAT(create(refused_id), HasCode(StatusCode::kResourceExhausted));
 
-  ASSERT_OK_AND_ASSIGN(const Allocation granted, create("granted in another cell"));
+  ASSERT_OK_AND_ASSIGN(const Allocation granted, create(granted_id));
   ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = kQuotaWords}}));
-  ASSERT_OK_AND_ASSIGN(const Allocation repeated, create("granted in another cell"));
+  ASSERT_OK_AND_ASSIGN(const Allocation repeated, create(granted_id));
   EXPECT_EQ(repeated.GetId(), granted.GetId());
 }
 

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "allocator/ledger_format.h"
+#include "replica/fleet_clock.h"
 #include "replica/request_times.h"
 #include "requests/request_id.h"
 #include "store/store_fixture.h"
@@ -179,41 +180,42 @@ TEST_F(TenantDirectoryTest, UpdatesARecordOfTheFirstRelease) {
 
 using RequestTimesTest = TenantDirectoryTest;
 
-TEST_F(RequestTimesTest, FollowsTheStoredClockAndKeepsTheFirstTimeOfACustomId) {
+TEST_F(RequestTimesTest, FollowsTheStoredClock) {
   constexpr int64_t kDayMs = 86'400'000;
   FleetClock clock(*client_);
-  RequestTimes times(*client_, clock);
-  times.Start();
-  const int64_t first_time_ms = RunTask(times.Resolve(1, "custom", deadline_));
-  const int64_t future_time_ms = first_time_ms + kDayMs;
+  const int64_t future_time_ms = clock.GetTimeMs() + kDayMs;
   const std::string future_id = requests::MakeRequestId(future_time_ms);
-  EXPECT_TRUE(absl::IsUnavailable(AwaitTask(times.Resolve(1, future_id, deadline_)).status()));
+  EXPECT_TRUE(absl::IsUnavailable(CheckRequestId(future_id, clock.GetTimeMs()).status()));
 
   proto::FleetClockRecord record;
   record.set_time_ms(future_time_ms);
   CommitOrFail(
       {"capsule/clock", std::nullopt, {{"capsule/clock", record.SerializeAsString()}}, {}});
   ASSERT_TRUE(AwaitTask(clock.Synchronize()).ok());
-  EXPECT_EQ(RunTask(times.Resolve(1, future_id, deadline_)), future_time_ms);
-  EXPECT_EQ(RunTask(times.Resolve(1, "custom", deadline_)), first_time_ms);
-  EXPECT_GE(RunTask(times.Resolve(2, "custom", deadline_)), future_time_ms);
+  EXPECT_EQ(CheckRequestId(future_id, clock.GetTimeMs()).value(), future_time_ms);
 }
 
-TEST_F(RequestTimesTest, RefusesACustomIdPastTheLimit) {
-  proto::CustomRequestIds bucket;
-  for (int index = 0; index < kMaxCustomIdsPerBucket; ++index)
-    (*bucket.mutable_times_ms())[index] = 1;
-  store::Transaction transaction{GetCustomIdBucketKey(1, 0), std::nullopt, {}, {}};
-  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
-    transaction.puts.push_back({GetCustomIdBucketKey(1, index), bucket.SerializeAsString()});
+TEST_F(RequestTimesTest, OnlyTheReadOfAStoredSnapshotAcceptsAnyId) {
+  proto::AccessMemoryRequest request;
+  request.set_request_id("r1");
+  EXPECT_TRUE(absl::IsInvalidArgument(GetRequestTimeMs(request, 1).status()));
+  request.set_stored_snapshot(true);
+  EXPECT_EQ(GetRequestTimeMs(request, 1).value(), 0);
+}
+
+TEST_F(RequestTimesTest, DeletesTheTimesThatEarlierReleasesStored) {
+  const std::string prefix = "capsule/custom-request-ids/";
+  for (const char* tenant_id : {"0/", "1/"}) {
+    store::Transaction transaction{prefix + tenant_id + "0", std::nullopt, {}, {}};
+    for (int index = 0; index < 100; ++index)
+      transaction.puts.push_back({prefix + tenant_id + std::to_string(index), "times"});
+    CommitOrFail(transaction);
   }
-  CommitOrFail(transaction);
-  FleetClock clock(*client_);
-  RequestTimes times(*client_, clock);
-  times.Start();
-  EXPECT_TRUE(absl::IsInvalidArgument(AwaitTask(times.Resolve(1, "custom", deadline_)).status()));
-  EXPECT_EQ(RunTask(times.Resolve(1, requests::MakeRequestId(5), deadline_)), 5);
-  EXPECT_GT(RunTask(times.Resolve(2, "custom", deadline_)), 0);
+  const auto delete_and_list = [&]() -> ResultTask<store::KeyRange> {
+    co_await DeleteStoredRequestTimes(*client_);
+    co_return co_await ReadPrefix(*client_, prefix);
+  };
+  EXPECT_TRUE(RunTask(delete_and_list()).entries.empty());
 }
 
 }  // namespace

@@ -16,9 +16,9 @@ TEST(RequestIdTest, OnlyAVersion7UuidHasATime) {
   EXPECT_EQ(ParseRequestTime(MakeRequestId(1'800'000'000'123)), 1'800'000'000'123);
   EXPECT_NE(MakeRequestId(1), MakeRequestId(1));
   EXPECT_EQ(ParseRequestTime("00000001-00AB-7CC3-98C4-DC0C0C07398F"), 0x100ab);
-  for (const char* custom_id :
+  for (const char* request_id :
        {"", "r1", "00000001-00ab-4cc3-98c4-dc0c0c07398f", "-0000001-00ab-7cc3-98c4-dc0c0c07398f"}) {
-    EXPECT_EQ(ParseRequestTime(custom_id), std::nullopt) << custom_id;
+    EXPECT_EQ(ParseRequestTime(request_id), std::nullopt) << request_id;
   }
 }
 

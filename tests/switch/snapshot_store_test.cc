@@ -84,5 +84,18 @@ TEST(SnapshotStoreTest, HeldSnapshotsAreBoundedAndLeaveSpaceForOtherTenants) {
   for (AllocationId id = 1; id < next_id; ++id) EXPECT_TRUE(store.Find(id, 1)) << id;
 }
 
+TEST(SnapshotStoreTest, OnlyAHeldSnapshotIsFoundWithoutItsRequestTime) {
+  SnapshotStore store;
+  proto::StoredSnapshot snapshot;
+  snapshot.set_id_digest(1);
+  snapshot.set_request_time_ms(1000);
+  snapshot.set_hold_id(5);
+  store.Add(1, 7, snapshot, TimePoint());
+  EXPECT_TRUE(store.Find(7, 1));
+  EXPECT_FALSE(store.Find(7, 1, 999));
+  store.ReleaseHold(7, 5);
+  EXPECT_FALSE(store.Find(7, 1));
+}
+
 }  // namespace
 }  // namespace capsule::control

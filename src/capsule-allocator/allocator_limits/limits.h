@@ -202,7 +202,6 @@ namespace capsule::replica {
 inline constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
 // The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
 inline constexpr size_t kMaxRequestBytes = 15 << 20;
-inline constexpr size_t kMaxRequestIdBytes = 128;
 inline constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 inline constexpr size_t kMaxSmallUpdateCount = 256;
 // A change whose outcome is unknown is charged as one of the largest record.
@@ -216,7 +215,6 @@ inline constexpr size_t kMaxFieldCount = 4096;
 inline constexpr size_t kMaxBytesWithoutWords = size_t{64} << 10;
 // Dropping the result of a request from the future would refuse every request until then.
 inline constexpr int64_t kMaxClockLeadMs = 1000;
-inline constexpr int kMaxCustomIdsPerBucket = 512;
 inline constexpr std::chrono::milliseconds kClockSynchronizationInterval{400};
 inline constexpr Duration kMemoryCommandTimeout = std::chrono::seconds(1);
 inline constexpr Duration kMemoryCommandRetryDelay = std::chrono::milliseconds(10);

@@ -225,9 +225,6 @@ ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelReque
   if (caller.is_operator && caller.tenant && !cancellation.is_request_known &&
       !absl::IsUnavailable(cancellation.status)) {
     caller.is_operator = false;
-    CAPSULE_CO_ASSIGN_OR_RETURN(caller.request_time_ms, co_await request_times_.Resolve(
-                                                            caller.tenant->tenant().id(),
-                                                            request.request_id(), caller.deadline));
     Cancellation for_tenant = co_await CancelInEveryCell(router_, caller, request.request_id());
     if (cancellation.status.ok() || for_tenant.is_request_known)
       cancellation = std::move(for_tenant);

@@ -8,7 +8,6 @@
 #include "replica/caller.h"
 #include "replica/cell_list.h"
 #include "replica/memory_relay.h"
-#include "replica/request_times.h"
 #include "replica/switch_directory.h"
 
 namespace capsule::replica {
@@ -17,14 +16,12 @@ namespace capsule::replica {
 class AllocationApi {
  public:
   AllocationApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-                AllocationMirror& mirror, MemoryRelay& relay, RequestTimes& request_times,
-                asio::thread_pool& pool)
+                AllocationMirror& mirror, MemoryRelay& relay, asio::thread_pool& pool)
       : router_(router),
         tenants_(tenants),
         switches_(switches),
         mirror_(mirror),
         relay_(relay),
-        request_times_(request_times),
         pool_(pool) {}
 
   ResultTask<proto::ChangeResult> Create(Caller caller, proto::CreateAllocationRequest request);
@@ -94,7 +91,6 @@ class AllocationApi {
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   MemoryRelay& relay_;
-  RequestTimes& request_times_;
   asio::thread_pool& pool_;
   // The lists of every tenant that start at the first allocation.
   std::array<std::array<SharedRead<CellLists>, 2>, 2> fleet_lists_;

@@ -8,6 +8,7 @@
 #include "replica/call_limiter.h"
 #include "replica/call_slots.h"
 #include "replica/request_scan.h"
+#include "replica/request_times.h"
 #include "replica/snapshot_release.h"
 #include "rpc/control_methods.h"
 #include "rpc/server.h"
@@ -57,15 +58,11 @@ TimePoint ComputeDeadline(const rpc::ServerCall& call, const Request& request) {
   return std::min(Clock::now() + limit, call.deadline());
 }
 
-template <typename Request>
-absl::Status ValidateRequestId(const Request& request) {
-  if constexpr (requires { request.request_id(); }) {
-    if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdBytes) {
-      return MakeInvalidArgument("request_id needs 1 to {} bytes, not {}; use a version 7 UUID",
-                                 kMaxRequestIdBytes, request.request_id().size());
-    }
-  }
-  return absl::OkStatus();
+// An unstored refusal of a change says nothing about its other copies, so it is an unknown outcome.
+void FinishWithError(rpc::ServerCall& call, const absl::Status& error, bool is_change) {
+  if (!error.GetPayload(rpc::kDiscardedKey)) return call.Finish(error);
+  call.AddTrailer(rpc::kDiscardedKey, std::to_string(error.raw_code()));
+  call.Finish(is_change ? absl::UnavailableError(error.message()) : error);
 }
 
 std::string EncodeUpdate(const WatchUpdate& update) {
@@ -142,9 +139,7 @@ class ControlServer {
                              absl::IsUnavailable(response.status()) &&
                              Clock::now() >= call->deadline();
       if (slot) slot->ChargeBytes(request_bytes + (may_write ? kUnansweredChangeChargeBytes : 0));
-      if (response.status().GetPayload(rpc::kDiscardedKey))
-        call->AddTrailer(rpc::kDiscardedKey, "1");
-      call->Finish(response.status());
+      FinishWithError(*call, response.status(), requires { Request().request_id(); });
     } else if constexpr (kCanBeLarge<Response>) {
       // Freeing a long list takes as long as encoding it.
       const auto encode = [&response] {
@@ -186,7 +181,6 @@ class ControlServer {
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
-    CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(request));
     if (Clock::now() >= deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");
     // Cells store and digest requests, so fields that this version does not know must not reach
@@ -220,10 +214,8 @@ class ControlServer {
       co_return allocator::MakeSuspendedError();
     }
     const std::string request_id = request.request_id();
-    const uint32_t tenant_id = caller.is_operator ? 0 : caller.tenant->tenant().id();
-    CAPSULE_CO_ASSIGN_OR_RETURN(
-        caller.request_time_ms,
-        co_await parts_.request_times.Resolve(tenant_id, request_id, caller.deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(caller.request_time_ms,
+                                GetRequestTimeMs(request, parts_.clock.GetTimeMs()));
     auto response = co_await (method.api->*method.handler)(caller, std::move(request));
     constexpr bool kChangesCell = std::is_same_v<Response, proto::ChangeResult> ||
                                   std::is_same_v<Response, proto::SwitchStatus>;

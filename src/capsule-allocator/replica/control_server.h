@@ -4,9 +4,9 @@
 
 #include "replica/allocation_api.h"
 #include "replica/audit_log.h"
+#include "replica/fleet_clock.h"
 #include "replica/fleet_observer.h"
 #include "replica/operator_api.h"
-#include "replica/request_times.h"
 
 namespace capsule::replica {
 
@@ -24,7 +24,6 @@ struct ControlServerParts {
   AuditLog& audit_log;
   const Fleet& fleet;
   FleetClock& clock;
-  RequestTimes& request_times;
 };
 
 // Serves on `address` until the process ends. Fails when the address is in use. The returned

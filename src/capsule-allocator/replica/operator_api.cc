@@ -17,7 +17,6 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
   TenantChange change{
       kind, std::move(name),
       requests::MakeHistoryEntry(request.request_id(), caller.request_time_ms, digest)};
-  change.has_custom_id = !requests::ParseRequestTime(request.request_id());
   if constexpr (requires { request.limits(); }) change.limits = request.limits();
   if constexpr (requires { request.rotate_credential(); }) {
     change.rotate_credential = request.rotate_credential();

@@ -10,6 +10,7 @@
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
 #include "replica/ledger_progress.h"
+#include "replica/request_times.h"
 #include "replica/standby_connections.h"
 #include "replica/store_confirmation.h"
 
@@ -74,11 +75,11 @@ absl::Status Replica::Start() {
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
   OpenEventFile();
-  CAPSULE_ASSIGN_OR_RETURN(start_server_shutdown_,
-                           StartControlServer(config.api_address, node_secrets.tls,
-                                              {io_context_, pool_, secrets_, *router_, *tenants_,
-                                               *allocation_api_, *operator_api_, *observer_,
-                                               *audit_log_, fleet, *clock_, *request_times_}));
+  CAPSULE_ASSIGN_OR_RETURN(
+      start_server_shutdown_,
+      StartControlServer(config.api_address, node_secrets.tls,
+                         {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
+                          *operator_api_, *observer_, *audit_log_, fleet, *clock_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -131,7 +132,6 @@ void Replica::CreateComponents() {
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
-  request_times_.emplace(*store_, *clock_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
   policy_reconciler_.emplace(*host_, *router_, *tenants_);
@@ -140,8 +140,7 @@ void Replica::CreateComponents() {
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   switches_.emplace(fleet, *router_, *store_);
   relay_.emplace(*router_, *bus_);
-  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, *request_times_,
-                          pool_);
+  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
   operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
@@ -212,7 +211,7 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
   host_->Start();
   tenants_->Start([this] { return FindConfirmedCell(options_.fleet, *host_).status(); },
                   std::bind_front(&TenantChangeLog::Append, &*tenant_log_));
-  request_times_->Start();
+  SpawnTask(io_context_, DeleteStoredRequestTimes(*store_));
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
   SpawnTask(io_context_, tenant_log_->RefillForever(*store_));

@@ -112,7 +112,6 @@ class Replica {
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
-  std::optional<RequestTimes> request_times_;
   std::optional<TenantChangeLog> tenant_log_;
   std::optional<TenantDirectory> tenants_;
   std::optional<PolicyReconciler> policy_reconciler_;

@@ -1,43 +1,26 @@
-// Gives every copy of a request the same request time (see requests/request_id.h).
-//
-// A version 7 UUID carries its time. Any other ID is a custom ID, whose time is that of its first
-// use. The store keeps those times for as long as the caller exists, because a forgotten ID would
-// run again, so their number is limited.
+// Takes the time of a request from its ID (see requests/request_id.h).
 #pragma once
 
-#include <map>
-
-#include "allocator_limits/limits.h"
-#include "replica/fleet_clock.h"
+#include "capsule/control.pb.h"
+#include "replica/store_tasks.h"
 
 namespace capsule::replica {
 
-// A caller's custom IDs are hashed into buckets, each of which is one key of the store.
-inline constexpr uint32_t kCustomIdBucketCount = 32;
+// Returns a positive time. INVALID_ARGUMENT unless `request_id` is a version 7 UUID, and
+// UNAVAILABLE if its time is ahead of `fleet_time_ms`.
+absl::StatusOr<int64_t> CheckRequestId(std::string_view request_id, int64_t fleet_time_ms);
 
-// The operator has `tenant_id` 0.
-std::string GetCustomIdBucketKey(uint32_t tenant_id, uint32_t bucket_index);
+template <typename Request>
+absl::StatusOr<int64_t> GetRequestTimeMs(const Request& request, int64_t fleet_time_ms) {
+  return CheckRequestId(request.request_id(), fleet_time_ms);
+}
+// A held snapshot is the only copy of its contents, and earlier releases stored it under any ID. So
+// a read of one accepts any ID, with the time 0.
+absl::StatusOr<int64_t> GetRequestTimeMs(const proto::AccessMemoryRequest& request,
+                                         int64_t fleet_time_ms);
 
-// Front-end thread only.
-class RequestTimes {
- public:
-  RequestTimes(store::StoreClient& store, FleetClock& clock) : store_(store), clock_(clock) {}
-
-  // Call it once the store is initialized. Until then a write would disturb a restore.
-  void Start() { is_started_ = true; }
-
-  // Returns a positive time. UNAVAILABLE for one that is ahead of the fleet's clock, and
-  // INVALID_ARGUMENT for a new custom ID past the limit.
-  ResultTask<int64_t> Resolve(uint32_t tenant_id, std::string request_id, TimePoint deadline);
-
- private:
-  ResultTask<int64_t> FindOrAddCustomId(std::string key, uint64_t digest, TimePoint deadline);
-
-  store::StoreClient& store_;
-  FleetClock& clock_;
-  bool is_started_ = false;
-  // By tenant ID. A caller has one store call in flight, so its writes do not conflict.
-  std::map<uint32_t, Semaphore> locks_;
-};
+// Deletes the keys in which earlier releases stored the times of other IDs. Start it once the store
+// is initialized.
+Task<void> DeleteStoredRequestTimes(store::StoreClient& store);
 
 }  // namespace capsule::replica

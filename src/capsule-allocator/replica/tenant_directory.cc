@@ -77,23 +77,10 @@ absl::Status CheckPrecondition(const TenantChange& change, const proto::TenantRe
   return change.check_status;
 }
 
-absl::StatusOr<const requests::HistoryEntry*> FindStoredResult(const proto::RequestHistory& history,
-                                                               const TenantChange& change) {
-  requests::HistoryEntry request = change.request;
-  // A custom ID has a new time if a restore has lost its first use.
-  const auto entry =
-      std::ranges::find(history.entries(), request.id_digest(), &requests::HistoryEntry::id_digest);
-  if (change.has_custom_id && entry != history.entries().end())
-    request.set_time_ms(entry->time_ms());
-  return requests::FindEarlierCopy(history, request);
-}
-
 // For a `request` that is not in the record's history.
 bool MayHaveBeenReplayed(const requests::HistoryEntry& request, const proto::TenantRecord& record) {
   return record.max_replayed_request_time_ms() != 0 &&
-         (request.time_ms() <= record.max_replayed_request_time_ms() ||
-          std::ranges::count(record.custom_id_digests(), request.id_digest()) > 0 ||
-          std::ranges::count(record.refused_id_digests(), request.id_digest()) > 0);
+         request.time_ms() <= record.max_replayed_request_time_ms();
 }
 
 // It names no field and only fetches the credential, so it must not evict a change from the
@@ -102,25 +89,10 @@ bool IsEmptyUpdate(const TenantChange& change) {
   return change.is_implicit && change.kind == Kind::kUpdate;
 }
 
-// `digests` is one of the two lists of `record`.
-void RecordRequestId(const requests::HistoryEntry& request, proto::TenantRecord& record,
-                     google::protobuf::RepeatedField<uint64_t>& digests) {
-  record.set_max_request_time_ms(std::max(record.max_request_time_ms(), request.time_ms()));
-  if (!request.has_custom_id() || std::ranges::count(digests, request.id_digest()) > 0) return;
-  if (digests.size() == kRequestHistoryCapacity) digests.erase(digests.begin());
-  digests.Add(request.id_digest());
-}
-
-void RecordSuccess(const requests::HistoryEntry& request, const proto::RequestHistory& history,
-                   proto::TenantRecord& record) {
+void RecordSuccess(const requests::HistoryEntry& request, proto::TenantRecord& record) {
   record.set_change_unix_us(std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
   *record.mutable_last_request() = request;
-  // The switches get no copy for a refusal, so this one identifies the earlier refusals too.
-  for (const requests::HistoryEntry& entry : history.entries()) {
-    if (entry.status_code() != 0)
-      RecordRequestId(entry, record, *record.mutable_refused_id_digests());
-  }
-  RecordRequestId(request, record, *record.mutable_custom_id_digests());
+  record.set_max_request_time_ms(std::max(record.max_request_time_ms(), request.time_ms()));
 }
 
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a
@@ -314,10 +286,12 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
                               co_await ReadUntilDeadline(key, deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(
       auto record, ParseRecord<proto::TenantRecord>(key, transaction.expected_value.value_or("")));
+  // The reserved fields that earlier releases have written.
+  record.DiscardUnknownFields();
   proto::RequestHistory history = std::move(*record.mutable_requests());
   record.clear_requests();
   CAPSULE_CO_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
-                              FindStoredResult(history, change));
+                              requests::FindEarlierCopy(history, change.request));
   if (earlier != nullptr) {
     CAPSULE_CO_RETURN_IF_ERROR(requests::GetStatus(*earlier));
     CAPSULE_CO_ASSIGN_OR_RETURN(record, ParseRecord<proto::TenantRecord>(key, earlier->result()));
@@ -332,15 +306,14 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
     CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
     if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
   } else if (status.ok() && record.has_tenant()) {
-    RemoveTenant(record, transaction);
+    RemoveTenant(record);
     record.mutable_last_allocation_ids()->Assign(change.last_allocation_ids.begin(),
                                                  change.last_allocation_ids.end());
     transaction.puts.push_back(MakeNewVersion());
   }
 
   requests::HistoryEntry entry = change.request;
-  entry.set_has_custom_id(change.has_custom_id);
-  if (status.ok() && !IsEmptyUpdate(change)) RecordSuccess(entry, history, record);
+  if (status.ok() && !IsEmptyUpdate(change)) RecordSuccess(entry, record);
   entry.set_result(record.SerializeAsString());
   if (!status.ok()) requests::SetError(status, entry);
   requests::AddToHistory(std::move(entry), kRequestHistoryCapacity, history);

@@ -58,8 +58,6 @@ struct TenantChange {
   // Waits for no cell: an update that names no field, or a step of an allocation's creation, whose
   // own cell makes it known to the switches.
   bool is_implicit = false;
-  // The ID of `request` is no version 7 UUID.
-  bool has_custom_id = false;
 };
 
 // No call that has changed `record` had a later request time. For the calls that release 0.2.0 has

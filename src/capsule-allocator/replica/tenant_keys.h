@@ -1,7 +1,7 @@
 // The keys of the TenantDirectory in the store, and what its parts share.
 #pragma once
 
-#include "replica/request_times.h"
+#include "capsule/store.pb.h"
 #include "requests/request_history.h"
 #include "security/crypto.h"
 #include "store/store_client.h"
@@ -33,14 +33,11 @@ inline void AddMissingResult(requests::HistoryEntry entry, proto::RequestHistory
   requests::AddToHistory(std::move(entry), kRequestHistoryCapacity, history);
 }
 
-inline void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) {
+inline void RemoveTenant(proto::TenantRecord& record) {
   record.set_deleted_tenant_id(record.tenant().id());
   record.clear_tenant();
   record.clear_may_span_cells();
   record.set_deletion_sequence((record.deletion_sequence() | 1) + 1);
-  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
-    transaction.deletes.push_back(GetCustomIdBucketKey(record.deleted_tenant_id(), index));
-  }
 }
 
 }  // namespace capsule::replica

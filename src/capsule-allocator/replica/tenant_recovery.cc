@@ -105,7 +105,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     store::Transaction transaction{key, value, {MakeNewVersion()}, {}};
     // Another ID alone proves no deletion: the copy may be from the restore of an older backup.
     if (record.has_tenant() && ProvesDeletion(copy, record.tenant().id())) {
-      RemoveTenant(record, transaction);
+      RemoveTenant(record);
     }
     if (record.has_tenant() && !copy.has_tenant()) co_return record;
     if (!record.has_tenant()) {
@@ -128,8 +128,6 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     record.set_max_request_time_ms(
         std::max(GetMaxRequestTimeMs(record), GetMaxRequestTimeMs(copy)));
     record.set_max_replayed_request_time_ms(record.max_request_time_ms());
-    *record.mutable_custom_id_digests() = copy.custom_id_digests();
-    *record.mutable_refused_id_digests() = copy.refused_id_digests();
     // A repeated call applies the policy of its result to the tenant ID in it.
     if (is_id_unused || !copy.has_tenant()) {
       for (const requests::HistoryEntry& entry : copy.requests().entries()) {

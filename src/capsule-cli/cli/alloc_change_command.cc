@@ -198,8 +198,9 @@ void AddDeleteCommand(CLI::App& alloc, Context& context) {
 }  // namespace
 
 void AddRequestOptions(CLI::App& command, CallOptions& call, bool may_queue) {
-  command.add_option("--request-id", call.request_id,
-                     "Repeating a command with the same ID returns the first result");
+  command.add_option(
+      "--request-id", call.request_id,
+      "From `capsule request-id`. A repeat with the same ID returns the first result");
   if (!may_queue) return;
   AddSecondsOption(command, "--queue-timeout", call.queue_timeout,
                    "Wait this long for memory instead of being refused");

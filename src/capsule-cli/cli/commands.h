@@ -13,6 +13,7 @@ void AddFleetCommands(CLI::App& app, Context& context);
 
 // Allocations and programs.
 void AddAllocCommands(CLI::App& app, Context& context);
+void AddRequestIdCommand(CLI::App& app, Context& context);
 void AddAsmCommand(CLI::App& app, Context& context);
 void AddRunCommand(CLI::App& app, Context& context);
 

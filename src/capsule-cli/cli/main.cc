@@ -17,6 +17,7 @@ void AddCommands(CLI::App& app, Context& context) {
 
   // Allocations and programs.
   AddAllocCommands(app, context);
+  AddRequestIdCommand(app, context);
   AddAsmCommand(app, context);
   AddRunCommand(app, context);
 

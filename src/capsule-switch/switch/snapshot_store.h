@@ -32,7 +32,7 @@ class SnapshotStore {
   // An allocation's snapshots must be added in the order of their expiry.
   void Add(uint32_t tenant_id, AllocationId allocation_id, proto::StoredSnapshot snapshot,
            TimePoint now);
-  // Absent if it has been dropped.
+  // Absent if it has been dropped. A `request_time_ms` of 0 matches that of any held snapshot.
   std::optional<proto::AccessMemoryResult> Find(AllocationId allocation_id, uint64_t id_digest,
                                                 int64_t request_time_ms = 0) const;
   // The caller has received the snapshot, which can then be dropped.

@@ -18,7 +18,7 @@ namespace capsule::requests {
 // A version 7 UUID (RFC 9562) with the low 48 bits of `time_ms` and 74 random bits.
 std::string MakeRequestId(int64_t time_ms);
 
-// The time in a version 7 UUID. Absent for any other string, which is a custom ID.
+// The time in a version 7 UUID. Absent for any other string, which is no request ID.
 std::optional<int64_t> ParseRequestTime(std::string_view request_id);
 
 // Never 0. The value is stored, so it does not depend on the build or the process.

@@ -15,7 +15,8 @@
 namespace capsule::rpc {
 
 // A trailer, or a payload of a status. This copy of the request will not run, but no refusal is
-// stored, so another copy may.
+// stored, so another copy may. A change therefore gets UNAVAILABLE. The trailer's value is the
+// numeric status code of the refusal.
 inline constexpr char kDiscardedKey[] = "capsule-discarded";
 
 inline absl::Status MarkDiscarded(absl::Status error) {

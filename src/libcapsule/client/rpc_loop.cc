@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+#include <charconv>
 #include <random>
 
 #include "base/status.h"
@@ -21,6 +22,15 @@ bool IsUnknownOutcome(const absl::Status& status) {
 
 bool IsDenial(const absl::Status& status) {
   return absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
+}
+
+// See rpc::kDiscardedKey. FinishAttempt knows whether another copy may run.
+absl::Status RestoreRefusal(const absl::Status& status, const rpc::Metadata& trailers) {
+  const std::string_view text = rpc::FindMetadata(trailers, rpc::kDiscardedKey).value_or("");
+  int code = 0;
+  std::from_chars(text.data(), text.data() + text.size(), code);
+  if (code == 0 || !absl::IsUnavailable(status)) return status;
+  return {static_cast<absl::StatusCode>(code), status.message()};
 }
 
 absl::Status MakeLateDenialError(const absl::Status& denial) {
@@ -236,7 +246,9 @@ void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
                                             const rpc::Metadata& trailers) {
     const bool is_discarded = IsDenial(status) || status.GetPayload(rpc::kDiscardedKey) ||
                               rpc::FindMetadata(trailers, rpc::kDiscardedKey);
-    FinishAttempt(call, replica, {status, message, FindLeader(replica, trailers), is_discarded});
+    FinishAttempt(
+        call, replica,
+        {RestoreRefusal(status, trailers), message, FindLeader(replica, trailers), is_discarded});
   };
   ++call->attempt_count;
   ++replicas_[replica].attempt_count;

@@ -100,10 +100,9 @@ def test_retry_with_another_queue_timeout_gets_the_first_result():
     check_promise(codes == ["OK", "RESOURCE_EXHAUSTED"], f"the retries got {codes}")
 
 
-@pytest.mark.parametrize("has_custom_id", [False, True])
-def test_operator_cancels_a_tenant_request_that_no_leader_knows(has_custom_id):
+def test_operator_cancels_a_tenant_request_that_no_leader_knows():
     tenant, operator = start_two_cells()
-    request_id = "r1" if has_custom_id else make_request_id()
+    request_id = make_request_id()
     operator.call("CancelRequest", request_id=request_id, tenant="alpha")
     result = tenant.try_call("CreateAllocation", request_id=request_id, spec=make_spec())
     check_promise(result.code == "CANCELLED", f"the cancelled create got {result}")
@@ -112,14 +111,14 @@ def test_operator_cancels_a_tenant_request_that_no_leader_knows(has_custom_id):
 def test_operator_cancels_its_own_request_and_not_a_tenant_request_with_the_same_id():
     tenant, operator = start_two_cells()
     blockers = fill_racks(operator, range(SWITCH_COUNT))
-    create = {"request_id": "r1", "tenant": "alpha", "spec": make_spec(20_000, 20)}
+    create = {"request_id": make_request_id(), "tenant": "alpha", "spec": make_spec(20_000, 20)}
     calls = [
         api.start_call("CreateAllocation", queue_timeout_ms=20_000, **create)
         for api in (operator, tenant)
     ]
     wait_until(lambda: operator.count_queued_requests() == 2)
     for _ in range(2):
-        operator.call("CancelRequest", request_id="r1", tenant="alpha")
+        operator.call("CancelRequest", request_id=create["request_id"], tenant="alpha")
     operator.call("DeleteAllocation", allocation_id=blockers[0].id)
     codes = [call.wait_for_result().code for call in calls]
     check_promise(codes == ["CANCELLED", "OK"], f"the operator and the tenant got {codes}")
@@ -229,7 +228,7 @@ def test_operator_cancels_only_its_own_queued_request_after_a_failover():
     tenant = fleet.connect_api(follower, fleet.create_tenant("alpha"))
     operator = fleet.connect_api(follower)
     fillers = fill_racks(operator, range(3))
-    names = {"request_id": "r1", "tenant": "alpha"}
+    names = {"request_id": make_request_id(), "tenant": "alpha"}
     create = {"spec": make_spec(20_000, 20), "queue_timeout_ms": 20_000, **names}
     apis = [fleet.connect_api(leader), tenant]
     calls = [api.start_call("CreateAllocation", **create) for api in apis]

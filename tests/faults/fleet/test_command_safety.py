@@ -134,7 +134,13 @@ def test_unanswered_tenant_deletion_prints_the_usage():
 def test_repeated_clear_does_not_run_in_a_new_epoch():
     fleet = start_fleet(1)
     allocation = fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")
-    command = ["alloc", "clear", "counts", "--request-id", "first"]
+    command = [
+        "alloc",
+        "clear",
+        "counts",
+        "--request-id",
+        fleet.run_cli("request-id")["request_id"],
+    ]
     fleet.run_cli(*command)
     fleet.kill("s1")
     fleet.start("s1")

@@ -215,18 +215,16 @@ def test_recovery_covers_a_cell_that_has_not_noticed_the_rollback():
     assert fleet.run_cli("alloc", "create", "--rack", 2)["id"] > earlier_ids[1]
 
 
-@pytest.mark.parametrize("is_custom_id", [False, True], ids=["uuid", "custom"])
 @pytest.mark.parametrize("is_refilled", [False, True], ids=["logged", "refilled"])
-def test_tenant_call_does_not_run_again_after_a_recovery(is_custom_id, is_refilled):
+def test_tenant_call_does_not_run_again_after_a_recovery(is_refilled):
     fleet = start_fleet()
     fleet.create_tenant("acme")
     save_backup(fleet)
-    request_id = "resume-acme" if is_custom_id else make_request_id()
-    resumption = {"request_id": request_id, "name": "acme", "suspended": False}
+    resumption = {"request_id": make_request_id(), "name": "acme", "suspended": False}
     api = fleet.connect_api()
     api.call("UpdateTenant", **resumption)
-    for index in range(64 if is_custom_id and is_refilled else 0):
-        refusal = api.try_call("CreateTenant", name="acme", request_id=f"create-{index}")
+    for _ in range(64 if is_refilled else 0):
+        refusal = api.try_call("CreateTenant", name="acme")
         assert refusal.code == "ALREADY_EXISTS"
     fleet.connect_api().call("UpdateTenant", name="acme", suspended=True)
     if is_refilled:
@@ -243,14 +241,13 @@ def test_tenant_call_does_not_run_again_after_a_recovery(is_custom_id, is_refill
 
     check_promise(api.call("GetTenant", name="acme").suspended, "the call has run twice")
     assert result.code == ("UNKNOWN" if is_refilled else "OK")
-    for new_id in (make_request_id(), "new-custom-id"):
-        api.call("UpdateTenant", **resumption | {"request_id": new_id})
+    api.call("UpdateTenant", **resumption | {"request_id": make_request_id()})
 
 
 def test_refused_tenant_call_does_not_run_after_a_recovery():
     fleet = start_fleet()
     save_backup(fleet)
-    deletion = {"request_id": "delete-acme", "name": "acme"}
+    deletion = {"request_id": make_request_id(), "name": "acme"}
     assert fleet.connect_api().try_call("DeleteTenant", **deletion).code == "NOT_FOUND"
     fleet.create_tenant("acme")
     restore_backup(fleet)
