@@ -41,8 +41,13 @@ struct TableSpec {
   TablePolicy policy = TablePolicy::kDirect;
   uint32_t row_count = 0;
   uint32_t array_count = 1;
+  // For a create call: implies AllocationSpec::is_managed. It is neither stored nor compared.
+  bool is_managed = false;
 
-  bool operator==(const TableSpec&) const = default;
+  bool operator==(const TableSpec& other) const {
+    return name == other.name && policy == other.policy && row_count == other.row_count &&
+           array_count == other.array_count;
+  }
 };
 
 struct AllocationSpec {
@@ -66,6 +71,12 @@ struct AllocationSpec {
   std::string metadata{};
   // Rises by 1 with each update that sets `metadata` or changes `endpoints`.
   uint64_t metadata_version = 0;
+  // A service relies on being the only writer of the memory, as caches and load balancers do. A
+  // load is refused, and a clear starts a new epoch. Final.
+  bool is_managed = false;
+  // Names the process that may serve a cache. A create call ignores both.
+  uint64_t origin_generation = 0;
+  std::string origin_socket_id{};
   // With several endpoints, rises before each clear or load and again before its answer. With one,
   // it rises only before the first.
   uint64_t memory_change_count = 0;

@@ -72,6 +72,14 @@ struct AllocationChange {
   uint32_t moved_neighbor_count = 0;
 };
 
+// A compare-and-set of AllocationSpec::origin_generation, which a cache's origin sends itself.
+struct OriginChange {
+  // The call fails with kAborted, and changes nothing, if origin_generation has another value.
+  uint64_t expected_generation = 0;
+  uint64_t generation = 0;
+  std::string socket_id{};
+};
+
 struct AllocationUpdate {
   // Replaces the endpoints when present. Switch memory may hold their indexes, so an address that
   // stays must keep one of its indexes: replace a removed address by an empty string.
@@ -83,6 +91,9 @@ struct AllocationUpdate {
   std::optional<std::string> metadata{};
   // The call fails with kAborted, and changes nothing, if metadata_version has another value.
   std::optional<uint64_t> expected_metadata_version{};
+  // Sets AllocationSpec::is_managed. No load takes effect after the call has returned.
+  bool marks_managed = false;
+  std::optional<OriginChange> origin{};
 };
 
 // Reads or replaces the contents of an allocation at one point of its capsule order.
@@ -90,7 +101,8 @@ struct MemoryAccess {
   // The call fails with kDataLoss when this is not the current epoch.
   uint32_t epoch = 0;
   bool snapshot = false;
-  // Zeroes every word, after the snapshot and before the load.
+  // Zeroes every word, after the snapshot and before the load. For a managed allocation it must be
+  // the only operation, and starts the epoch that the result names.
   bool clear = false;
   // Empty, or one entry for each array with either no words (unchanged) or row_count words.
   std::vector<std::vector<Word>> load{};

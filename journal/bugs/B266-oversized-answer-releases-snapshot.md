@@ -16,5 +16,9 @@ passes. Only gRPC for Python was tried.
 
 **Cost.** One round trip for each such answer. Rejected snapshots count towards the limits until they are fetched (B251).
 
-**Remaining, by reading.** A library that checks the size only after both round trips, as when its application reads late,
-still needs `hold_snapshot`.
+**What remained (U8).** Two acknowledged pings prove only that an HTTP/2 stack has the bytes. A proxy, a library that checks the size
+later, or a crash of the caller still lost the only copy.
+
+**Final fix.** A snapshot with a clear or load is refused without `hold_snapshot`, so only the caller confirms. The pings and the
+replica's release are deleted; 4acd51a was the last commit with them. `test_snapshot_with_a_change_is_refused_without_hold_snapshot`
+fails without the fix. A plain gRPC caller must now confirm its snapshots.

@@ -16,4 +16,6 @@ that `SetBackend` reuses exactly those indexes, which aborts and restarts the sc
 **Not tried.** Dropping a reused index from the scan instead of aborting, with one scan for all indexes. Another balancer's snapshot can
 pin flows to any of the 64 indexes, which a further scan with `swap_ge` could cover.
 
-**Test.** Both tests in `tests/faults/test_balancer_loaded_pins.py` are expected failures.
+**Fix.** A balancer's allocation is [managed](../managed-allocations.md), so it refuses loads.
+
+**Test.** `tests/faults/control_api/test_managed_allocations.py`.

@@ -31,6 +31,12 @@ class Table(NamedTuple):
     name: str = ""
 
 
+class ManagedTable(Table):
+    """Of a cache or load balancer. Its allocation refuses loads, and a clear starts a new epoch."""
+
+    __slots__ = ()
+
+
 class AllocationInfo(NamedTuple):
     """The allocator's record. The switch fields are None while the allocation has no switch."""
 

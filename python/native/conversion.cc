@@ -119,7 +119,8 @@ void AppendArguments(const Program& program, py::handle source, std::vector<Word
 }
 
 std::vector<TableSpec> ConvertTables(const py::iterable& tables) {
-  const py::object table_type = py::module_::import("capsule.records").attr("Table");
+  const py::module_ records = py::module_::import("capsule.records");
+  const py::object table_type = records.attr("Table");
   const auto convert_count = [](py::handle table, const char* name) -> uint32_t {
     const py::object count = table.attr(name);
     if (count >= py::int_(0) && count <= py::int_(UINT32_MAX)) return ConvertWord(count);
@@ -131,7 +132,8 @@ std::vector<TableSpec> ConvertTables(const py::iterable& tables) {
     if (!py::isinstance(table, table_type)) throw py::type_error("tables must be a list of Table");
     specs.push_back({py::str(table.attr("name")),
                      GetOrThrow(ParsePolicy(std::string(py::str(table.attr("policy"))))),
-                     convert_count(table, "row_count"), convert_count(table, "array_count")});
+                     convert_count(table, "row_count"), convert_count(table, "array_count"),
+                     py::isinstance(table, records.attr("ManagedTable"))});
   }
   return specs;
 }
@@ -154,9 +156,11 @@ py::object MakeArray(std::span<const Word> words) {
 }
 
 py::list MakeTables(const std::vector<TableSpec>& tables) {
-  static RecordType type("Table");
+  static RecordType plain_type("Table");
+  static RecordType managed_type("ManagedTable");
   py::list list;
   for (const TableSpec& table : tables) {
+    RecordType& type = table.is_managed ? managed_type : plain_type;
     list.append(
         type.Make(table.row_count, table.array_count, GetPolicyName(table.policy), table.name));
   }

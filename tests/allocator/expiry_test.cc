@@ -132,24 +132,6 @@ TEST_P(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST(MemoryChangeTest, OnlyItsRecordIsAnsweredWithoutTheQuorumOfTheCell) {
-  RunningFleet fleet({.switches_per_cell = 5});
-  const proto::Allocation allocation = fleet.CreateOn(1, 100);
-  SetMostSwitchesPaused(fleet, true);
-  fleet.RunFor(seconds(8));
-
-  proto::CellRequest request = MakeUpdate(allocation);
-  request.mutable_update()->set_records_memory_change(true);
-  const TimePoint start_time = fleet.now();
-  EXPECT_EQ(fleet.RunChange(request).allocation().spec().memory_change_count(), 1);
-  EXPECT_LT(fleet.now() - start_time, milliseconds(100));
-
-  request = MakeUpdate(allocation);
-  request.mutable_update()->set_records_memory_change(true);
-  request.mutable_update()->set_metadata("metadata");
-  EXPECT_EQ(GetStatus(fleet.Run(request)).code(), StatusCode::kFailedPrecondition);
-}
-
 TEST_P(ExpiryTest, GetsOfAnUpgradedReplicaAreNoActivityBesideAnOldReplica) {
   RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
   fleet.node_message_filter = FilterMessage;

@@ -35,7 +35,6 @@ class MemoryCommandTest : public testing::Test {
   void SendCommand(const proto::AccessMemoryRequest& request, uint32_t max_part_words = 0) {
     proto::NodeMessage message;
     message.mutable_memory_command()->set_max_part_words(max_part_words);
-    message.mutable_memory_command()->set_releases_snapshot(releases_snapshots_);
     message.mutable_memory_command()->set_incarnation(node_->peer().incarnation());
     const auto time =
         request_times_ms_.emplace(request.request_id(), request_times_ms_.size()).first;
@@ -75,7 +74,6 @@ class MemoryCommandTest : public testing::Test {
       MakePlacement(1, MakeLayout({{{.row_count = kRowCount, .array_count = 2}}}));
   MovePlacements move_;
   std::map<std::string, int64_t> request_times_ms_;
-  bool releases_snapshots_ = true;
   const Program program_ = *Program::Assemble(R"(
       .array data[2]
       .result total[2]
@@ -329,16 +327,23 @@ TEST_F(MemoryCommandTest, ClearIsRefusedInsteadOfDisplacingAnOldSnapshot) {
   EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 2U);
 }
 
-TEST_F(MemoryCommandTest, HoldsOnlySnapshotsThatTheCallerOrTheAllocatorReleases) {
-  releases_snapshots_ = false;
-  AddToCounters();
-  proto::AccessMemoryRequest held = MakeRequest("held", true, true);
-  held.set_hold_snapshot(true);
-  ASSERT_TRUE(RunCommand(held).ok());
-  for (int index = 0; index <= MemoryCommands::kHistoryCapacity; ++index) {
-    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok()) << index;
-  }
-  EXPECT_EQ(RunCommand(held).value().arrays(0).words(0), 1U);
+TEST_F(MemoryCommandTest, ManagedAllocationRefusesEveryChangeThatHasNotRun) {
+  const auto make_load = [&](const std::string& request_id, Word word) {
+    proto::AccessMemoryRequest request = MakeRequest(request_id, false, false);
+    request.add_load()->mutable_words()->Resize(kRowCount, word);
+    request.add_load();
+    return request;
+  };
+  ASSERT_TRUE(RunCommand(make_load("early", 7)).ok());
+  placement_.set_is_managed(true);
+  node_->Configure({{placement_}});
+  fleet_.RunUntilIdle();
+
+  EXPECT_TRUE(RunCommand(make_load("early", 7)).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunCommand(make_load("late", 8)).status()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunCommand(MakeRequest("reset", true, true)).status()));
+  EXPECT_TRUE(absl::IsAborted(RunCommand(MakeRequest("clear", false, true)).status()));
+  EXPECT_THAT(RunCommand(MakeRequest("read", true, false)).value().arrays(0).words(), Each(7U));
 }
 
 TEST_F(MemoryCommandTest, ReadsTheSnapshotOfARequestThatTheLeaderHasForgotten) {

@@ -3,7 +3,7 @@ capsule_add_library(capsule_allocator
           cell.cc cell_state.cc change_handler.cc change_handler_quota.cc context.cc election.cc
           encoded_layout.cc eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc
           ledger_format.cc failure_detection.cc leader_requests.cc lifecycle.cc
-          maintenance.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
+          maintenance.cc managed_allocation.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
           home_cell.cc publisher.cc request_identity.cc
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           report_barrier.cc rollback_detector.cc scheduler.cc switch_filler.cc switch_monitor.cc

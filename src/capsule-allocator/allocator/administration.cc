@@ -9,6 +9,7 @@
 #include "allocator/move_protocol.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
+#include "base/origin_generation.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -263,6 +264,9 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   record.set_revision(std::max(record.revision(), unix_us));
   proto::AllocationSpec& spec = *record.mutable_spec();
   spec.set_metadata_version(std::max(spec.metadata_version(), unix_us));
+  // The store may have lost the record of a cache's origin.
+  spec.set_origin_generation(kUnknownOriginGeneration);
+  spec.clear_origin_socket_id();
   // The store may have lost the revocation of these tokens.
   record.set_token(context_.GenerateToken());
   record.clear_previous_token();

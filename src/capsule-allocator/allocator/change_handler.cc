@@ -4,6 +4,7 @@
 
 #include "allocator/home_cell.h"
 #include "allocator/lifecycle.h"
+#include "allocator/managed_allocation.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
@@ -257,7 +258,7 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
-  if (update.records_memory_change()) spec.set_memory_change_count(spec.memory_change_count() + 1);
+  CAPSULE_RETURN_IF_ERROR(ApplyManagedUpdate(context_, update, record));
   const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||
       (update.has_endpoints() &&
@@ -265,11 +266,7 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
     spec.set_metadata_version(spec.metadata_version() + 1);
   }
   if (update.has_metadata()) spec.set_metadata(update.metadata());
-  // The switch sees neither the metadata nor memory_change_count.
-  if ((update.has_metadata() || update.records_memory_change()) && !update.has_endpoints() &&
-      !update.rotate_token()) {
-    return FinishInLedger(std::move(record));
-  }
+  if (IsLedgerOnlyUpdate(update, record)) return FinishInLedger(std::move(record));
   if (update.has_endpoints()) {
     *spec.mutable_endpoints() = update.endpoints().addresses();
     CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));

@@ -38,13 +38,6 @@ bool IsForcedRemoval(const Request& request) {
   return IsRemoval(request) && request.change_switch().force();
 }
 
-// It belongs to a clear or load, which needs no quorum.
-bool RecordsOnlyMemoryChange(const Request& request) {
-  const proto::UpdateAllocationRequest& update = request.update();
-  return update.records_memory_change() && !update.has_metadata() && !update.has_endpoints() &&
-         !update.rotate_token();
-}
-
 bool IsAllowedBeforeConfirmation(const Request& request) {
   return request.has_status() || request.recovery_step().halt_only() ||
          request.has_announce_switch() || IsForcedRemoval(request);
@@ -140,7 +133,6 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return std::nullopt;
   }
   if (request.has_recover() || IsForcedRemoval(request)) barrier_.Exempt(handle);
-  if (RecordsOnlyMemoryChange(request)) barrier_.ExemptWithoutWait(handle);
   if (request.has_tenant()) state_.policies().Observe(request);
   if (request.has_apply_tenant()) {
     ApplyTenantPolicy(handle, request);
@@ -211,8 +203,7 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
 }
 
 absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request& request) {
-  if (!LacksQuorum() || IsForcedRemoval(request) || RecordsOnlyMemoryChange(request))
-    return absl::OkStatus();
+  if (!LacksQuorum() || IsForcedRemoval(request)) return absl::OkStatus();
   if (IsRemoval(request)) {
     // VoterSet::Retire holds back the removal of a voter.
     const proto::SwitchRecord* removed = state_.FindSwitch(request.change_switch().spec().id());

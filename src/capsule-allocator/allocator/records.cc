@@ -330,6 +330,7 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_tenant(record.tenant().name());
   allocation.set_tenant_id(record.tenant().id());
   *allocation.mutable_spec() = record.spec();
+  if (record.operation().marks_managed()) allocation.mutable_spec()->clear_is_managed();
   allocation.set_state(record.state());
   allocation.set_epoch(record.epoch());
   allocation.set_version(record.version());
@@ -355,7 +356,9 @@ proto::CellResponse DescribeResult(const proto::Operation& operation, const Reco
   response.set_status_message(operation.status_message());
   if (operation.status_code() != 0) return response;
   *response.mutable_change() = operation.result();
-  *response.mutable_change()->mutable_allocation() = DescribeAllocation(record);
+  proto::Allocation& allocation = *response.mutable_change()->mutable_allocation();
+  allocation = DescribeAllocation(record);
+  allocation.mutable_spec()->set_is_managed(record.spec().is_managed());
   return response;
 }
 
@@ -365,6 +368,7 @@ std::string EncodePlacement(const Record& record, const proto::Residency& reside
   placement.set_tenant_id(record.tenant().id());
   placement.set_tenant_revision(record.tenant_revision());
   placement.set_epoch(record.epoch());
+  placement.set_is_managed(record.spec().is_managed());
   placement.set_version(residency.version());
   *placement.mutable_access() = MakeAccess(record);
   const proto::MoveRecord& move = record.move();

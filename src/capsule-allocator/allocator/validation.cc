@@ -76,6 +76,9 @@ absl::Status ValidateSpec(const proto::AllocationSpec& spec) {
     return MakeInvalidArgument("metadata_version is {}; a new allocation starts at 0",
                                spec.metadata_version());
   }
+  if (spec.origin_generation() != 0 || !spec.origin_socket_id().empty()) {
+    return MakeInvalidArgument("a new allocation has no origin_generation or origin_socket_id");
+  }
   CAPSULE_RETURN_IF_ERROR(ValidateName("affinity_group", spec.racks().affinity_group()));
   CAPSULE_RETURN_IF_ERROR(ValidateName("anti_affinity_group", spec.racks().anti_affinity_group()));
   if (spec.racks().allowed_racks_size() > kMaxAllowedRacks) {

@@ -9,7 +9,6 @@
 #include "replica/call_slots.h"
 #include "replica/request_scan.h"
 #include "replica/request_times.h"
-#include "replica/snapshot_release.h"
 #include "rpc/control_methods.h"
 #include "rpc/server.h"
 
@@ -190,7 +189,6 @@ class ControlServer {
     const bool needs_every_cell = !NeedsOnlyKnownCells(caller, request, parts_.router.cell_count());
     const absl::Status cell_status = parts_.tenants.CheckCachedCellCount();
     if (needs_every_cell && !cell_status.ok()) co_return rpc::MarkDiscarded(cell_status);
-    [[maybe_unused]] const std::optional<AllocationId> unheld_id = FindUnheldAllocation(request);
     absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
       response = co_await HandleChange(method, caller, std::move(request));
@@ -199,11 +197,6 @@ class ControlServer {
     }
     CAPSULE_CO_RETURN_IF_ERROR(
         co_await CheckAnswer<Request>(parts_.tenants, caller, response, needs_every_cell));
-    if constexpr (std::is_same_v<Response, proto::AccessMemoryResult>) {
-      if (response.ok())
-        ReleaseSnapshotOnDelivery(parts_.io_context, parts_.allocation_api, call, unheld_id,
-                                  *response);
-    }
     co_return response;
   }
 

@@ -35,12 +35,16 @@ bool IsDeleted(const proto::CellResponse& authorization) {
   return authorization.allocation().state() == proto::ALLOCATION_STATE_DELETED;
 }
 
-// See AllocationSpec.memory_change_count.
-bool CountsEachMemoryChange(const proto::AllocationSpec& spec) { return spec.endpoints_size() > 1; }
+absl::Status CheckSnapshotIsHeld(const proto::AccessMemoryRequest& request) {
+  const bool changes_memory = request.clear() || !request.load().empty();
+  if (!request.snapshot() || !changes_memory || request.hold_snapshot()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "a snapshot with a clear or load is the only copy of the contents; set hold_snapshot, and "
+      "pass the result's hold_id as released_hold_id in a later request");
+}
 
-bool CountsNextMemoryChange(const proto::AllocationSpec& spec) {
-  return CountsEachMemoryChange(spec) ||
-         (spec.endpoints_size() == 1 && spec.memory_change_count() == 0);
+bool IsClearOnly(const proto::AccessMemoryRequest& request) {
+  return request.clear() && !request.snapshot() && request.load().empty();
 }
 
 // Makes a request with `stored_snapshot` count as a snapshot, whose answer can be large.
@@ -60,7 +64,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
   CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
-  for (bool may_have_run = false, is_expired = false, has_recorded_change = false;;) {
+  CAPSULE_CO_RETURN_IF_ERROR(CheckSnapshotIsHeld(request));
+  for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
     if ((may_have_run || is_expired) &&
@@ -77,26 +82,20 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     if (is_expired && absl::IsNotFound(status)) co_return requests::MakeExpiredRequestError();
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, std::move(authorization));
     if (response.allocation().epoch() != request.epoch()) {
+      // An earlier copy may have ended the epoch, and then the leader has its result.
+      if (IsClearOnly(request) && response.allocation().spec().is_managed() && request.epoch() != 0)
+        co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
     }
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
-    const bool must_record_change = lookup.has_memory_change() && response.has_peer() &&
-                                    !IsDeleted(response) &&
-                                    CountsNextMemoryChange(response.allocation().spec());
-    // Also before the command, which may run although this replica never gets its result.
-    if (must_record_change && !has_recorded_change) {
-      const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
-      has_recorded_change = failure.ok();
-      if (!failure.ok()) result = failure;
-    }
     const size_t byte_count = CountMovedBytes(request, response.allocation());
     std::shared_ptr<CallSlot> slot;
     Semaphore::Permit permit = co_await AcquirePermit(lookup, byte_count, slot);
     if (Clock::now() >= deadline) {
       co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
-    if (response.has_peer() && (has_recorded_change || !must_record_change)) {
+    if (response.has_peer()) {
       result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr,
                                     is_expired || request.stored_snapshot());
     }
@@ -115,11 +114,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       may_have_run = true;
       result = absl::UnavailableError(GetMessage(result.status()));
     }
-    if (must_record_change && result.ok() && CountsEachMemoryChange(response.allocation().spec())) {
-      may_have_run = true;
-      const auto failure = co_await RecordMemoryChange(lookup, response.allocation(), deadline);
-      if (!failure.ok()) result = failure;
-    }
+    if (absl::IsAborted(result.status()))
+      co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
     const bool is_unknown = absl::IsUnavailable(result.status());
     if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
     do {
@@ -144,24 +140,24 @@ Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::CellRequest& loo
   co_return co_await slots.Acquire();
 }
 
-Task<absl::Status> MemoryRelay::RecordMemoryChange(proto::CellRequest lookup,
-                                                   const proto::Allocation& allocation,
-                                                   TimePoint deadline) {
+ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
+    proto::CellRequest lookup, const proto::AccessMemoryRequest& request, TimePoint deadline) {
   tenant_slots_.Prune();
   const auto slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kSmallCallSlots);
   lookup.clear_memory_change();
   lookup.clear_authorizes_memory_command();
-  // A repeat is harmless.
-  lookup.clear_request_time_ms();
   proto::UpdateAllocationRequest& update = *lookup.mutable_update();
-  update.set_request_id(fmt::format("memory-change-{:x}", GenerateRandomUint64()));
-  update.set_allocation_id(allocation.id());
-  update.set_records_memory_change(true);
-  const auto result = co_await SendChange(router_, std::move(lookup), deadline);
-  slot->ChargeBytes(allocation.ByteSizeLong());
-  if (result.ok()) co_return absl::OkStatus();
-  co_return MakeError(absl::StatusCode::kUnavailable, "cannot record the clear or load: {}",
-                      GetMessage(result.status()));
+  update.set_request_id(request.request_id());
+  update.set_allocation_id(request.allocation_id());
+  update.set_cleared_epoch(request.epoch());
+  CAPSULE_CO_ASSIGN_OR_RETURN(const proto::ChangeResult change,
+                              co_await SendChange(router_, std::move(lookup), deadline));
+  slot->ChargeBytes(change.ByteSizeLong());
+  proto::AccessMemoryResult result;
+  result.set_epoch(change.allocation().epoch());
+  result.set_version(change.allocation().version());
+  *result.mutable_tables() = change.allocation().spec().tables();
+  co_return result;
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
@@ -175,7 +171,6 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
   command.set_request_time_ms(request_time_ms);
-  command.set_releases_snapshot(true);
   command.set_is_allocation_deleted(IsDeleted(authorization));
   if (authorization.has_tenant_revision()) {
     command.set_tenant_revision(authorization.tenant_revision());
@@ -206,11 +201,6 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   if (!is_complete()) {
     co_return MakeError(absl::StatusCode::kDeadlineExceeded, "switch {} did not answer",
                         peer.switch_id());
-  }
-  // Release 0.2.0 ignores reads_stored_snapshot.
-  if (is_expired && pending.result->status_code() == 0 &&
-      pending.result->result().arrays().empty()) {
-    co_return requests::MakeExpiredRequestError();
   }
   if (pending.result->status_code() == 0) co_return std::move(*pending.result->mutable_result());
   co_return absl::Status(static_cast<absl::StatusCode>(pending.result->status_code()),

@@ -34,10 +34,10 @@ class MemoryRelay {
   // Waits for the command's turn. Sets `slot` if `byte_count` is large.
   Task<Semaphore::Permit> AcquirePermit(const proto::CellRequest& lookup, size_t byte_count,
                                         std::shared_ptr<CallSlot>& slot);
-  // Raises AllocationSpec.memory_change_count of `allocation`. Every error is UNAVAILABLE, because
-  // only a repeat of `lookup` can tell what it means for the command.
-  Task<absl::Status> RecordMemoryChange(proto::CellRequest lookup,
-                                        const proto::Allocation& allocation, TimePoint deadline);
+  // The clear of a managed allocation, which is a change of its record.
+  ResultTask<proto::AccessMemoryResult> StartNewEpoch(proto::CellRequest lookup,
+                                                      const proto::AccessMemoryRequest& request,
+                                                      TimePoint deadline);
   // `authorization` answers the lookup. UNAVAILABLE when the switch has done nothing and asks for a
   // repeat, and DEADLINE_EXCEEDED when the outcome is unknown. A request that `is_expired` does not
   // run, but gets the snapshot that the switch has stored for it.

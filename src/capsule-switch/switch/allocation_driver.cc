@@ -54,6 +54,7 @@ void AllocationDriver::SetPlacement(const Placement& placement, TimePoint unix_o
   is_desired_ = true;
   desired_ = std::move(desired);
   has_desired_layout_ = desired_.ok() && memory::AreLayoutsEqual(placement.layout(), layout_);
+  memory_commands_.set_is_managed(placement.is_managed());
   if (memory_commands_.SetTenantRevision(placement.tenant_revision()) && is_installed_) {
     status_.set_is_access_pending(true);
   }

@@ -14,6 +14,18 @@ bool ChangesMemory(const proto::AccessMemoryRequest& request) {
   return request.clear() || !request.load().empty();
 }
 
+// Requires ChangesMemory(request).
+absl::Status RefuseManagedChange(const proto::AccessMemoryRequest& request) {
+  if (!request.load().empty()) {
+    return absl::FailedPreconditionError(
+        "the allocation is managed by a cache or load balancer, so it cannot be loaded");
+  }
+  if (!request.snapshot()) return absl::AbortedError("the clear needs a new epoch");
+  return absl::FailedPreconditionError(
+      "the allocation is managed by a cache or load balancer, so a clear starts a new epoch; take "
+      "the snapshot in a separate request");
+}
+
 // One multiplication for each word, because a load can have 10 MiB.
 uint64_t ComputeBodyDigest(const proto::AccessMemoryRequest& request) {
   uint64_t digest = (request.snapshot() ? 2 : 0) + (request.clear() ? 1 : 0);
@@ -89,7 +101,6 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
   proto::AccessMemoryRequest& request = *command.mutable_request();
   requests::HistoryEntry entry = requests::MakeHistoryEntry(
       request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
-  if (command.releases_snapshot()) request.set_hold_snapshot(true);
   calls_.push_back({sender, command.call_id(), command.max_part_words(), std::move(request),
                     std::move(entry),
                     command.has_tenant_revision() ? command.tenant_revision() : UINT64_MAX,
@@ -132,8 +143,7 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
     snapshot.set_lifetime_ms(kStoredSnapshotLifetime.count());
     snapshot.set_request_time_ms(entry.time_ms());
     snapshot.set_request_id(job.request().request_id());
-    if (job.request().hold_snapshot())
-      snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
+    snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
     job.result().set_hold_id(snapshot.hold_id());
     snapshot.set_result(job.result().SerializeAsString());
     context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),
@@ -151,13 +161,14 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
     Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout) {
   if (!ChangesMemory(call.request) && !call.reads_stored_snapshot) return std::nullopt;
   if (auto result = FindFirstResult(call, history_, MakeResult(bounds, layout))) return result;
-  absl::Status status = memory::ValidateLoad(call.request, layout);
+  absl::Status status =
+      is_managed_ ? RefuseManagedChange(call.request) : memory::ValidateLoad(call.request, layout);
   if (status.ok() && call.request.snapshot()) {
     status = context_.snapshots.CheckCapacity(bounds.tenant_id, bounds.allocation_id,
                                               EstimateSnapshotBytes(layout), context_.now);
   }
   if (status.ok()) return std::nullopt;
-  if (absl::IsUnavailable(status)) return status;
+  if (absl::IsUnavailable(status) || is_managed_) return status;
   // After a resize or a release, a late copy might fit.
   requests::SetError(status, call.history_entry);
   requests::AddToHistory(call.history_entry, kHistoryCapacity, history_);

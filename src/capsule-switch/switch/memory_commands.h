@@ -34,6 +34,8 @@ class MemoryCommands {
   bool SetTenantRevision(uint64_t revision) {
     return std::exchange(tenant_revision_, revision) != revision;
   }
+  // See Placement.is_managed. It also applies to the queued commands.
+  void set_is_managed(bool is_managed) { is_managed_ = is_managed; }
   // Answers every queued command with UNAVAILABLE. Requires that no job is outstanding.
   void FailQueuedCommands(const std::string& reason);
 
@@ -77,6 +79,7 @@ class MemoryCommands {
   std::deque<Call> calls_;
   proto::RequestHistory history_;
   uint64_t tenant_revision_ = 0;
+  bool is_managed_ = false;
 };
 
 }  // namespace capsule::control

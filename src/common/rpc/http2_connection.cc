@@ -61,12 +61,6 @@ struct Http2Connection::SessionCallbacks {
         (frame->hd.flags & NGHTTP2_FLAG_END_STREAM) != 0) {
       Cast(self).RecordInputEnd(frame->hd.stream_id);
     }
-    if (frame->hd.type == NGHTTP2_RST_STREAM && frame->rst_stream.error_code != NGHTTP2_NO_ERROR) {
-      Cast(self).RecordReset(frame->hd.stream_id);
-    }
-    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
-      Cast(self).RecordPingAck(std::bit_cast<uint64_t>(frame->ping.opaque_data));
-    }
     return 0;
   }
 

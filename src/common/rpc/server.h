@@ -47,10 +47,6 @@ class ServerCall {
   // time.
   void Write(std::string message, std::function<void(bool is_written)> on_written);
 
-  // Call it before Finish(). `callback` runs if the client acknowledges a PING that follows the
-  // response, before the deadline and without having cancelled the call.
-  void SetDeliveryCallback(std::function<void()> callback) { on_delivered_ = std::move(callback); }
-
   // Must be called once, and last. `message` is empty or a result of EncodeMessage(). `resource`
   // is held until the response has been sent or the stream has ended.
   void Finish(const absl::Status& status, std::string message = {},
@@ -82,7 +78,6 @@ class ServerCall {
   std::string response_body_;
   size_t sent_bytes_ = 0;
   std::function<void(bool)> on_written_;
-  std::function<void()> on_delivered_;
   Metadata trailers_;
   std::shared_ptr<const void> resource_;
 };

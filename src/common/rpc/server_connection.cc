@@ -19,8 +19,6 @@ constexpr int kClientTimeoutMs = 50'000;
 constexpr size_t kHeaderOverheadBytes = 32;
 // An estimate of a call's objects, here and in nghttp2.
 constexpr size_t kCallOverheadBytes = 1536;
-// Marks the payload of a PING that precedes the trailers. The lower bits are the stream ID.
-constexpr uint64_t kBodyPingFlag = uint64_t{1} << 32;
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -120,7 +118,6 @@ void ServerConnection::CheckTimeouts(TimePoint now) {
   for (const auto& [stream_id, call] : calls_) {
     if (now < call->transfer_deadline_) continue;
     call->transfer_deadline_ = TimePoint::max();
-    call->on_delivered_ = nullptr;
     nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, stream_id, NGHTTP2_CANCEL);
     has_reset_stream = true;
   }
@@ -263,36 +260,7 @@ void ServerConnection::RecordInputEnd(int32_t stream_id) {
 }
 
 void ServerConnection::RecordStreamClose(int32_t stream_id) {
-  body_ping_acks_.erase(stream_id);
-  const auto node = calls_.extract(stream_id);
-  if (!node) return;
-  ServerCall& call = *node.mapped();
-  DetachCall(call);
-  if (!call.on_delivered_ || nghttp2_session_get_stream_local_close(session_, stream_id) != 1)
-    return;
-  if (deliveries_.size() >= limits_.max_stream_count) deliveries_.erase(deliveries_.begin());
-  const uint64_t payload = stream_id;
-  deliveries_[payload] = {call.deadline_, std::exchange(call.on_delivered_, {})};
-  nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, reinterpret_cast<const uint8_t*>(&payload));
-}
-
-void ServerConnection::RecordReset(int32_t stream_id) {
-  deliveries_.erase(stream_id);
-  if (const auto call = calls_.find(stream_id); call != calls_.end())
-    call->second->on_delivered_ = nullptr;
-}
-
-void ServerConnection::RecordPingAck(uint64_t payload) {
-  if ((payload & kBodyPingFlag) != 0) {
-    const auto entry = body_ping_acks_.find(static_cast<int32_t>(payload));
-    if (entry != body_ping_acks_.end() && !std::exchange(entry->second, true))
-      nghttp2_session_resume_data(session_, entry->first);
-    return;
-  }
-  const auto node = deliveries_.extract(payload);
-  if (node && Clock::now() < node.mapped().deadline) {
-    asio::post(socket_.get_executor(), std::move(node.mapped().callback));
-  }
+  if (const auto node = calls_.extract(stream_id)) DetachCall(*node.mapped());
 }
 
 ssize_t ServerConnection::ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) {
@@ -306,14 +274,6 @@ ssize_t ServerConnection::ReadBody(int32_t stream_id, std::span<char> buffer, ui
   call.sent_bytes_ = 0;
   UpdateCharge(call);
   CompleteWrite(call, true);
-  if (call.is_finished_ && call.on_delivered_) {
-    const auto [entry, is_new] = body_ping_acks_.try_emplace(stream_id, false);
-    const uint64_t payload = kBodyPingFlag | static_cast<uint64_t>(stream_id);
-    if (is_new)
-      nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, reinterpret_cast<const uint8_t*>(&payload));
-    if (!entry->second)
-      return byte_count == 0 ? ssize_t{NGHTTP2_ERR_DEFERRED} : static_cast<ssize_t>(byte_count);
-  }
   if (call.is_finished_) {
     flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
     std::vector<nghttp2_nv> trailers;

@@ -41,11 +41,6 @@ class ServerConnection final : public Http2Connection {
   void CheckTimeouts(TimePoint now);
 
  private:
-  struct Delivery {
-    TimePoint deadline;
-    std::function<void()> callback;
-  };
-
   // Null for a stream that has closed, or whose call has been dispatched.
   std::shared_ptr<ServerCall> FindIncompleteCall(int32_t stream_id) const;
   absl::Status CheckHeaders(ServerCall& call);
@@ -65,8 +60,6 @@ class ServerConnection final : public Http2Connection {
   void RecordData(int32_t stream_id, std::string_view bytes) override;
   void RecordInputEnd(int32_t stream_id) override;
   void RecordStreamClose(int32_t stream_id) override;
-  void RecordReset(int32_t stream_id) override;
-  void RecordPingAck(uint64_t payload) override;
   ssize_t ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) override;
   void DeliverEvents() override;
   void HandleRead(size_t byte_count) override;
@@ -84,11 +77,6 @@ class ServerConnection final : public Http2Connection {
   // Of the open streams, by ID.
   std::map<int32_t, std::shared_ptr<ServerCall>> calls_;
   std::vector<std::shared_ptr<ServerCall>> complete_calls_;
-  // Those with an unacknowledged PING, by its payload, which is the stream ID.
-  std::map<uint64_t, Delivery> deliveries_;
-  // The open streams that have sent a PING between their body and their trailers, and whether it
-  // is acknowledged. A client that rejects the message resets the stream only while that is open.
-  std::map<int32_t, bool> body_ping_acks_;
 };
 
 }  // namespace capsule::rpc

@@ -194,6 +194,13 @@ void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& upda
   if (update.expected_metadata_version) {
     request.set_expected_metadata_version(*update.expected_metadata_version);
   }
+  request.set_marks_managed(update.marks_managed);
+  if (update.origin) {
+    proto::OriginChange& origin = *request.mutable_origin();
+    origin.set_expected_generation(update.origin->expected_generation);
+    origin.set_generation(update.origin->generation);
+    origin.set_socket_id(update.origin->socket_id);
+  }
   request.set_rotate_token(update.rotate_token);
   request.set_previous_token_ttl_ms(ClampMilliseconds(update.previous_token_ttl));
   impl_->CallChange(rpc::kUpdateAllocation, request, options, std::move(callback));

@@ -40,7 +40,9 @@ AllocationSpec ConvertSpec(const proto::AllocationSpec& spec) {
           .ttl_s = spec.ttl_s(),
           .metadata = spec.metadata(),
           .metadata_version = spec.metadata_version(),
-          .memory_change_count = spec.memory_change_count()};
+          .is_managed = spec.is_managed(),
+          .origin_generation = spec.origin_generation(),
+          .origin_socket_id = spec.origin_socket_id()};
 }
 
 CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
@@ -109,6 +111,8 @@ proto::AllocationSpec ToProto(const AllocationSpec& spec) {
   message.set_expected_packets_per_s(spec.expected_packets_per_s);
   message.set_ttl_s(spec.ttl_s);
   message.set_metadata(spec.metadata);
+  message.set_is_managed(spec.is_managed ||
+                         std::ranges::any_of(spec.tables, &TableSpec::is_managed));
   return message;
 }
 

@@ -116,17 +116,19 @@ absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
                            CountRows(word_count, kCacheControlWordCount, array_count));
   const std::string name =
       fmt::format("cache{}{}", key_word_count * sizeof(Word), has_chunks ? "_chunked" : "");
-  return std::vector<TableSpec>{{"control", TablePolicy::kDirect, kCacheControlWordCount, 1},
-                                {name, TablePolicy::kKeyed, row_count, array_count}};
+  return std::vector<TableSpec>{
+      {"control", TablePolicy::kDirect, kCacheControlWordCount, 1, /*is_managed=*/true},
+      {name, TablePolicy::kKeyed, row_count, array_count}};
 }
 
 absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_count) {
   CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
                            CountRows(word_count, kPoolRowCount, kWordsPerRowOfBothWays));
-  return std::vector<TableSpec>{{"pool", TablePolicy::kDirect, kPoolRowCount, 1},
-                                {"guards", TablePolicy::kSketch, row_count, 1},
-                                {"first_way", TablePolicy::kKeyed, row_count, 3},
-                                {"second_way", TablePolicy::kKeyed, row_count, 4}};
+  return std::vector<TableSpec>{
+      {"pool", TablePolicy::kDirect, kPoolRowCount, 1, /*is_managed=*/true},
+      {"guards", TablePolicy::kSketch, row_count, 1},
+      {"first_way", TablePolicy::kKeyed, row_count, 3},
+      {"second_way", TablePolicy::kKeyed, row_count, 4}};
 }
 
 absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_count, uint32_t depth,

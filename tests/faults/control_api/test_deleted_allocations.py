@@ -14,7 +14,7 @@ def run_commands(api, allocation):
     commands = [
         make_command(allocation, load=[{"words": words}]),
         make_command(allocation, load=[{"words": words[1:]}]),
-        make_command(allocation, snapshot=True, clear=True),
+        make_command(allocation, snapshot=True, clear=True, hold_snapshot=True),
     ]
     results = [api.try_call("AccessMemory", **command) for command in commands]
     assert [result.code for result in results] == ["OK", "INVALID_ARGUMENT", "OK"]

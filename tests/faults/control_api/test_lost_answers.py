@@ -33,12 +33,21 @@ write counter[index], 1
 def make_clear_fields(api, row_count=STAGE_WORDS):
     """By default the switch can hold two snapshots of the new allocation, but not three."""
     allocation = api.create_allocation(row_count, STAGE_COUNT)
-    return {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
+    operations = {"snapshot": True, "clear": True, "hold_snapshot": True}
+    return {"allocation_id": allocation.id, "epoch": 1, **operations}
+
+
+def clear_and_confirm(api, fields):
+    result = api.try_call("AccessMemory", **fields)
+    if result.ok:
+        target = {name: fields[name] for name in ("allocation_id", "epoch")}
+        api.call("AccessMemory", released_hold_id=result.get_value().hold_id, **target)
+    return result
 
 
 def test_repeated_clear_returns_its_snapshot_after_a_further_clear():
     api = start_fleet().connect_api()
-    fields = make_clear_fields(api) | {"hold_snapshot": True}
+    fields = make_clear_fields(api)
     request_id = make_request_id()
     first_answer = api.call("AccessMemory", request_id=request_id, **fields)
     api.try_call("AccessMemory", **fields)
@@ -77,22 +86,34 @@ def test_plain_caller_gets_the_snapshot_whose_answer_it_missed(is_cancelled):
 
 
 @pytest.mark.parametrize(("row_count", "call_count"), [(STAGE_WORDS, 6), (1, 1100)])
-def test_plain_caller_that_gets_its_snapshots_is_never_refused(row_count, call_count):
+def test_plain_caller_that_confirms_its_snapshots_is_never_refused(row_count, call_count):
     api = start_fleet().connect_api()
     fields = make_clear_fields(api, row_count)
 
-    assert all(api.call("AccessMemory", **fields).arrays for _ in range(call_count))
+    assert all(clear_and_confirm(api, fields).get_value().arrays for _ in range(call_count))
+
+
+@pytest.mark.parametrize("change", [{"clear": True}, {"load": [{"words": [9]}]}])
+def test_snapshot_with_a_change_is_refused_without_hold_snapshot(change):
+    api = start_fleet(1, allocator_count=1).connect_api()
+    target = {"allocation_id": api.create_allocation(1, 1).id, "epoch": 1}
+    api.call("AccessMemory", load=[{"words": [7]}], **target)
+
+    result = api.try_call("AccessMemory", snapshot=True, **change, **target)
+
+    assert result.code == "INVALID_ARGUMENT" and "hold_snapshot" in result.message
+    assert api.call("AccessMemory", snapshot=True, **target).arrays[0].words == [7]
 
 
 def check_clear_after_unconfirmed_snapshots(snapshot_count):
     api = start_fleet().connect_api()
     fields = make_clear_fields(api)
     for _ in range(snapshot_count):
-        api.call("AccessMemory", hold_snapshot=True, **fields)
+        api.call("AccessMemory", **fields)
     api.call("MoveAllocation", allocation_id=fields["allocation_id"])
 
     for _ in range(3):
-        result = api.try_call("AccessMemory", **fields)
+        result = clear_and_confirm(api, fields)
         check_promise(result.ok, f"a later clear got {result.code}")
 
 
@@ -109,8 +130,8 @@ def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     fleet = start_fleet()
     api = fleet.connect_api()
     fields, request_id = make_clear_fields(api), make_request_id()
-    api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
-    api.call("AccessMemory", hold_snapshot=True, **fields)
+    api.call("AccessMemory", request_id=request_id, **fields)
+    api.call("AccessMemory", **fields)
 
     refusal = api.try_call("AccessMemory", **fields)
 
@@ -124,7 +145,7 @@ def test_command_line_recovers_the_snapshot_of_a_load():
     fleet = start_fleet()
     api, request_id = fleet.connect_api(), make_request_id()
     fields = make_clear_fields(api, 1) | {"clear": False, "load": [{"words": [9]}] * STAGE_COUNT}
-    api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
+    api.call("AccessMemory", request_id=request_id, **fields)
 
     api.call("MoveAllocation", allocation_id=fields["allocation_id"])
     command = ["alloc", "snapshot", f"{fields['allocation_id']:016x}"]
@@ -144,7 +165,7 @@ def test_command_in_a_refusal_recovers_the_snapshot_of_a_load():
     fields = make_clear_fields(api)
     for word in (7, 8, 9):
         load = [{"words": [word] * STAGE_WORDS}] + [{}] * (STAGE_COUNT - 1)
-        api.call("AccessMemory", hold_snapshot=True, load=load, **fields | {"snapshot": word > 7})
+        api.call("AccessMemory", load=load, **fields | {"snapshot": word > 7})
     refusal = api.try_call("AccessMemory", **fields)
     assert refusal.code == "FAILED_PRECONDITION"
 
@@ -166,7 +187,7 @@ def test_snapshot_above_the_receive_limit_of_a_plain_caller_stays_held(monkeypat
     for _ in range(3):
         time.sleep(1)
         limited_api.list_allocations()
-        api.call("AccessMemory", **fields)
+        assert clear_and_confirm(api, fields).ok
 
     retry = api.try_call("AccessMemory", request_id=request_id, **fields)
 
