@@ -197,6 +197,8 @@ class Channel {
   std::optional<TimePoint> GetNextDeadline() const;
   // Submitted capsules whose completion has not been returned.
   size_t GetPendingCount() const;
+  // ChannelOptions::timeout.
+  std::chrono::milliseconds GetTimeout() const;
   const ChannelCounters& GetCounters() const;
   Address GetLocalAddress() const;
 

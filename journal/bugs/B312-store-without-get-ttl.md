@@ -13,16 +13,17 @@ returns an error, that origin never fills the key, and it applies no further wri
 
 **Second fix.** That one write stayed in the store, where a later origin cached it. The platform's ABI does show whether a method is
 overridden: the origin compares the store's virtual table entry for `GetTtl` with the default one, and applies nothing if they are equal.
-`CacheTest.WriteWithATtlIsNotAppliedToAStoreWithoutGetTtl` fails without that.
 
 **Rejected.** Probing before the write: a correct override may call the default for keys that do not expire. Keeping the
 deadlines in the origin: they would be lost with it.
 
 **Limits.** An override that reports no expiry for a key that has one, as a wrapper of such a store does, looks correct before the write. The one write
 that returned the error is then in the store, and a later origin can cache it beyond its ttl.
-`CacheTest.LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported` is the expected failure.
 
-**Test.** The test of a ttl in `tests/faults/test_cache_serve.py` fails without the fix. `CacheTest.WriteWithATtlFailsIfTheStoreDoesNotReportIt`
-and `StoreMayCallTheDefaultGetTtlForKeysThatDoNotExpire` cover C++.
+**Final fix.** `GetTtl` is pure virtual, so no store reports "no expiry" unless its author has written that. The probe and the inspection
+of the virtual table are deleted; 4acd51a was the last commit with them. Returning the lifetime from `Read` would do the same, but
+changes two methods of each store, and asks for the lifetime of values that are never filled.
 
-**Cost.** One more `Read` and `GetTtl` after an origin's first write with a ttl.
+**Test.** `CacheStoreTest.StoreMustImplementGetTtl`, and for Python the test of a ttl in `tests/faults/cache/test_cache_serve.py`.
+
+**Cost.** One more method in a C++ store.

@@ -16,16 +16,15 @@ allocation with one endpoint now raises `memory_change_count` before it runs, an
 **Regression.** The independent reviewer found that a handle without a `Client` could then not serve a new cache that had been cleared. It
 now waits for the lease and keeps digests instead, without a record.
 
-**Rejected.** Refusing every handle without a `Client` would end programs that work with 0.2.0. Waiting in every first `Serve` would cost
+**Rejected at first.** Refusing every handle without a `Client` would end programs that work with 0.2.0. Waiting in every first `Serve` would cost
 each new cache 5.6 s. Counting without an endpoint would delay other services' clears for an origin that gets no request.
 
-**Still open.** A successor without a `Client` cannot see a count that is newer than its handle. An allocator of 0.2.0 does not count.
+**What remained.** A successor without a `Client` cannot see a count that is newer than its handle. An allocator of 0.2.0 does not count.
 Without a record, an origin of 0.2.0 that gets the successor's address back can resume. A load that the switch refuses is counted too: the
 count must precede the command, and only the switch knows the row counts at that point.
 
-**Test.** In `tests/faults/test_cache_fencing.py`, `test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear` fails without the
-first fix, and `test_successor_after_a_clear_waits_for_an_origin_without_a_client` without the second. Its case `before_clear`
-and `test_refused_load_is_not_counted` are expected failures.
+**Final fix.** All of this inferred an earlier origin from traces. The [origin generation](../cache-origin-generation.md) records it, and
+a handle without a `Client` is refused. A [clear starts a new epoch](../managed-allocations.md), so nothing is counted. 4acd51a was the
+last commit with the count and the second invalidation.
 
-**Cost.** Each write of such an origin takes a second round trip, and does not refill its row. The first clear or load takes an update.
-A cache that is cleared before its first `Serve` is treated as after a crash of its switch.
+**Test.** `test_handle_of_a_closed_client_is_refused` and `test_first_origin_waits_for_no_lease_after_a_refused_load_and_updates`.

@@ -12,4 +12,6 @@ lease therefore sees the same state whether it was replaced or not. Resuming, as
 **Rejected.** Ignoring the jump under the lease: the restored ledger can have renewed that lease although a successor at the same address has served.
 
 **Test.** `test_origin_without_a_lease_resumes_after_a_recovery` in `tests/faults/test_cache_availability.py` is an expected failure.
-So are the two tests `test_origin_without_its_switch_outlasts_updates_...`, in which a tenant's updates look like the record of a takeover.
+
+**Fixed part.** A tenant's updates looked like the record of a takeover too. With the [origin generation](../cache-origin-generation.md)
+they do not, and the two tests `test_origin_without_its_switch_outlasts_updates_...` pass. A recovery now marks that generation as unknown.

@@ -4,6 +4,7 @@
 
 **Cause.** `~CacheServer` joins the server's thread unless it runs on that thread. Each store therefore joins the other's thread.
 
-**Open.** No fix was tried, for lack of time. A server's thread could detach any server that it destroys.
+**Fix.** A thread-local flag marks the thread of every server. There the destructor hands the server to a new thread, which joins it.
+Detecting only cycles would need a graph of waits for the same result. A close from inside any store is now asynchronous.
 
-**Test.** `test_two_stores_can_close_both_servers[other]` in `tests/faults/test_python_close_and_finalizers.py` is the expected failure.
+**Test.** `test_two_stores_can_close_both_servers[other]`.

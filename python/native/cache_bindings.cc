@@ -192,7 +192,7 @@ class MappingStore final : public services::CacheStore {
   }
 
   std::chrono::milliseconds GetTtl(std::string_view key) override {
-    if (!has_get_ttl_) return CacheStore::GetTtl(key);
+    if (!has_get_ttl_) return services::kMaxCacheAge;
     const std::chrono::duration<double> max_ttl = services::kMaxCacheAge;
     // After an exception the value is not cached.
     std::chrono::duration<double> ttl{};
@@ -301,7 +301,7 @@ void BindServer(py::module_& module) {
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
       .def("close", &ClosableServer::CloseAndWait,
-           "Stops the thread and waits for it. From its own stores, it does not wait.");
+           "Stops the thread and waits for it. From any store, it does not wait.");
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 // Restarts and replacements of the origin, expiry and invalidation.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
-#include <future>
 
 #include "base/status.h"
+#include "services/cache_control.h"
 #include "services/cache_fixture.h"
 
 namespace capsule::services {
@@ -45,23 +43,28 @@ TEST_P(CacheTest, ReplacedOriginAbortsAWriteThatItHadReceived) {
   EXPECT_EQ(store_->GetVersion("k"), 0);
 }
 
-TEST_P(CacheTest, HandleWithoutAClientServesOnlyFirstOrAfterAHandover) {
-  const auto endpoint = Endpoint::Open(kAnyLoopbackPort).value();
-  const SimulatedSwitch simulated(Cache::MakeTables(1000, GetParam()).value(),
-                                  {endpoint->GetAddress()});
-  const Allocation handle(simulated.allocation().GetInfo());
-  const auto open_origin = [&](const Allocation& allocation) {
-    return CacheOrigin::Open(allocation, *store_, 0, {}, endpoint->GetAddress());
-  };
-  ASSERT_OK_AND_ASSIGN(const auto first_origin, open_origin(handle));
-  first_origin->Close(*channel_);
-  while (channel_->GetPendingCount() > 0) channel_->Poll(seconds(5));
-  ASSERT_OK(open_origin(handle));
-
-  const absl::Status status = open_origin(handle).status();
+TEST_P(CacheTest, HandleWithoutAClientIsRefusedAndFencesNobody) {
+  const Allocation handle(switch_.allocation().GetInfo());
+  const absl::Status status = CacheOrigin::Open(handle, *store_, 0).status();
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
-  EXPECT_THAT(GetMessage(status), testing::HasSubstr("without an open Client"));
-  EXPECT_OK(open_origin(simulated.allocation()));
+  EXPECT_THAT(GetMessage(status), testing::HasSubstr("has no Client"));
+  EXPECT_OK(cache_.Put(*channel_, "k", "v"));
+}
+
+TEST_P(CacheTest, GenerationExceedsOneThatOnlyTheSwitchKnows) {
+  const Allocation& allocation = switch_.allocation();
+  const Word generation = allocation.GetInfo().spec.origin_generation;
+  const Word unrecorded_generation = 7 * generation + 12345;
+  const CacheCapsule swap = MakeControlSwap({kOwnerIndex, generation, unrecorded_generation});
+  ASSERT_TRUE(swap.Call(*channel_, allocation).IsOk());
+
+  ASSERT_OK(server_->Serve(allocation, store_));
+
+  const AllocationSpec spec = allocation.GetInfo().spec;
+  EXPECT_TRUE(spec.is_managed);
+  EXPECT_GT(spec.origin_generation,
+            unrecorded_generation + std::chrono::microseconds(kMaxCacheAge).count());
+  EXPECT_EQ(switch_.TakeSnapshot().arrays[0][kGenerationIndex], spec.origin_generation);
 }
 
 TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
@@ -71,6 +74,28 @@ TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
   switch_.LoseContents();
   switch_.allocation().AdoptEpoch(3);
   ReadUntilHit("k", "v");
+}
+
+TEST_P(CacheTest, OriginWhoseLeaseOutlastsARecoveryRecordsItselfAgain) {
+  const Allocation& allocation = switch_.allocation();
+  const Word generation = allocation.GetInfo().spec.origin_generation;
+  switch_.LoseContents();
+  switch_.ForgetOrigin();
+  allocation.AdoptEpoch(2);
+  EXPECT_TRUE(WaitUntil([&] { return allocation.GetInfo().spec.origin_generation == generation; }));
+  EXPECT_OK(cache_.Put(*channel_, "k", "v"));
+}
+
+TEST(CacheLeaseTest, GenerationIsNotReusedAfterARecovery) {
+  MemoryStore store;
+  ManualOrigin manual({}, store);
+  const Allocation& allocation = manual.simulated.allocation();
+  const Word generation = allocation.GetInfo().spec.origin_generation;
+  manual.simulated.LoseContents();
+  manual.simulated.ForgetOrigin();
+  allocation.AdoptEpoch(2);
+  manual.origin = manual.Open(store);
+  EXPECT_GT(allocation.GetInfo().spec.origin_generation, generation);
 }
 
 TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
@@ -96,73 +121,27 @@ TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
   ReadUntilHit("plain", value);
 }
 
-// Calls the default GetTtl for every key but `reported_key`.
-class PartialTtlStore : public MemoryStore {
- public:
-  explicit PartialTtlStore(std::string reported_key) : reported_key_(std::move(reported_key)) {}
-
-  std::chrono::milliseconds GetTtl(std::string_view key) override {
-    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
-    return key == reported_key_ ? MemoryStore::GetTtl(key) : CacheStore::GetTtl(key);
-  }
-
- private:
-  const std::string reported_key_;
-};
-
-TEST_P(CacheTest, WriteWithATtlFailsIfTheStoreDoesNotReportIt) {
-  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<PartialTtlStore>("")));
-  for (const std::string key : {"first", "second"}) {
-    EXPECT_THAT(GetMessage(cache_.Put(*channel_, key, "v", seconds(1000))),
-                testing::HasSubstr("overrides GetTtl"));
-  }
-  ReadUntilHit("second", std::nullopt);
-  for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("first", "v"));
+TEST(CacheStoreTest, StoreMustImplementGetTtl) {
+  struct StoreWithoutTtl : CacheStore {
+    absl::StatusOr<std::optional<std::string_view>> Read(std::string_view /*key*/) override {
+      return std::nullopt;
+    }
+    absl::Status Write(std::string_view /*key*/,
+                       std::optional<std::string_view> /*value*/) override {
+      return absl::OkStatus();
+    }
+  };
+  EXPECT_TRUE(std::is_abstract_v<StoreWithoutTtl>);
 }
 
-TEST_P(CacheTest, WriteWithATtlIsNotAppliedToAStoreWithoutGetTtl) {
-  struct Store : CacheStore {
-    absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
-      return items.Read(key);
-    }
-    absl::Status Write(std::string_view key, std::optional<std::string_view> value) override {
-      return items.Write(key, value);
-    }
-    absl::Status WriteWithTtl(std::string_view key, std::string_view value,
-                              std::chrono::milliseconds ttl) override {
-      return items.WriteWithTtl(key, value, ttl);
-    }
-
-    MemoryStore items;
-  };
-  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<Store>()));
-  ASSERT_OK(cache_.Put(*channel_, "k", "old"));
-  EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "new", seconds(1000))),
-              testing::HasSubstr("overrides GetTtl"));
-  ReadUntilHit("k", "old");
-}
-
-// Expected failure for B312.
-TEST_P(CacheTest, LaterOriginDoesNotCacheAWriteWhoseTtlIsNotReported) {
-  struct FencedStore : PartialTtlStore {
-    using PartialTtlStore::PartialTtlStore;
-    bool FenceEarlierOrigins() override { return true; }
-  };
-  const auto store = std::make_shared<FencedStore>("");
+TEST_P(CacheTest, LaterOriginCachesAWriteOnlyForItsTtl) {
+  const auto store = std::make_shared<MemoryStore>();
   ASSERT_OK(server_->Serve(switch_.allocation(), store));
-  ASSERT_FALSE(cache_.Put(*channel_, "k", "v", seconds(1000)).ok());
+  ASSERT_OK(cache_.Put(*channel_, "k", "v", seconds(1000)));
   ASSERT_OK(server_->Serve(switch_.allocation(), store));
   ReadUntilHit("k", "v");
   switch_.AdvanceTime(seconds(1001));
-  const bool is_cached_after_ttl = Read("k", "v");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cached_after_ttl), "is_cached_after_ttl");
-}
-
-TEST_P(CacheTest, StoreMayCallTheDefaultGetTtlForKeysThatDoNotExpire) {
-  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<PartialTtlStore>("k")));
-  ReadUntilHit("other", std::nullopt);
-  ASSERT_OK(cache_.Put(*channel_, "k", "v", seconds(1000)));
-  ReadUntilHit("k", "v");
+  EXPECT_FALSE(Read("k", "v"));
 }
 
 TEST_P(CacheTest, ReadsButNoWritesSucceedWhileTheSwitchIsSilentOrLost) {
@@ -191,7 +170,7 @@ TEST_P(CacheTest, ReadsButNoWritesSucceedWhileTheSwitchIsSilentOrLost) {
   EXPECT_EQ(GetCounters().malformed_forwards, 0);
 }
 
-TEST(CacheLeaseTest, SuccessorWaitsFromItsRegistrationAsTheEndpoint) {
+TEST(CacheLeaseTest, SuccessorWaitsForALeaseFromTheAllocator) {
   MemoryStore store;
   ManualOrigin manual({}, store);
   // This client never hears of the new endpoint.
@@ -199,9 +178,6 @@ TEST(CacheLeaseTest, SuccessorWaitsFromItsRegistrationAsTheEndpoint) {
   info.switch_address = {};
   Cache cache = Cache::Open(Allocation(info)).value();
   const auto successor = CacheServer::Start(kAnyLoopbackPort).value();
-  auto serve_result = std::async(std::launch::async, [&] {
-    return successor->Serve(manual.simulated.allocation(), std::make_shared<MemoryStore>());
-  });
   // The earlier origin gets no completions, so it renews its lease at the allocator.
   ASSERT_TRUE(WaitUntil([&] {
     manual.origin->Maintain(*manual.channel);
@@ -211,9 +187,11 @@ TEST(CacheLeaseTest, SuccessorWaitsFromItsRegistrationAsTheEndpoint) {
   std::this_thread::sleep_for(CacheOrigin::kMaintenanceInterval);
   manual.origin->Maintain(*manual.channel);
   manual.simulated.SetEndpoints({successor->GetAddress()});
-  ASSERT_OK(serve_result.get());
+  ASSERT_OK(successor->Serve(manual.simulated.allocation(), std::make_shared<MemoryStore>()));
 
   manual.simulated.LoseContents();
+  // Hides the successor, so that only the end of its lease can stop the earlier origin.
+  manual.simulated.ForgetOrigin();
   const auto channel = Channel::Open({.timeout = seconds(5)}).value();
   ASSERT_OK(cache.SubmitRead(*channel, "k", 0));
   manual.origin->HandleForward(manual.ReceiveForward(*channel), *manual.endpoint, *manual.channel);

@@ -189,6 +189,8 @@ TEST_P(CacheTakeoverTest, EarlierOriginWithAnotherStoreAnswersNoDirectRead) {
   manual.simulated.SetEndpoints({successor_->GetAddress()});
   ASSERT_OK(successor_->Serve(manual.simulated.allocation(), std::make_shared<MemoryStore>()));
   manual.simulated.LoseContents();
+  // Hides the successor, so that only the end of its lease can stop the earlier origin.
+  manual.simulated.ForgetOrigin();
   EXPECT_THAT(GetMessage(read_directly().status()), HasSubstr("cannot tell"));
 }
 

@@ -18,6 +18,7 @@ class HistoryStore : public CacheStore {
  public:
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override;
   absl::Status Write(std::string_view key, std::optional<std::string_view> value) override;
+  std::chrono::milliseconds GetTtl(std::string_view /*key*/) override { return kMaxCacheAge; }
 
   // The index of the current value. A key starts absent, at index 0.
   size_t GetVersion(const std::string& key);

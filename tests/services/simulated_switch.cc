@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/origin_generation.h"
 #include "capsule/services/sizing.h"
 #include "client/allocation_tracker.h"
 #include "memory/layout.h"
@@ -53,8 +54,17 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
           lock.unlock();
           return callback(absl::AbortedError("metadata_version differs"));
         }
-        info_.spec.metadata = update.metadata.value_or("");
-        ++info_.spec.metadata_version;
+        if (update.origin && update.origin->expected_generation != info_.spec.origin_generation) {
+          lock.unlock();
+          return callback(absl::AbortedError("origin_generation differs"));
+        }
+        if (update.origin) {
+          info_.spec.origin_generation = update.origin->generation;
+          info_.spec.origin_socket_id = update.origin->socket_id;
+        }
+        info_.spec.is_managed |= update.marks_managed;
+        info_.spec.metadata = update.metadata.value_or(info_.spec.metadata);
+        if (update.metadata || update.endpoints) ++info_.spec.metadata_version;
         ++info_.revision;
         allocation_.Update(info_);
         // A callback may request another update.
@@ -196,6 +206,13 @@ void SimulatedSwitch::LoseContents() {
   pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
   bounds.epoch = ++info_.epoch;
   pipeline_.Publish(bounds);
+  ++info_.revision;
+  allocation_.Update(info_);
+}
+
+void SimulatedSwitch::ForgetOrigin() {
+  const std::scoped_lock lock(mutex_);
+  info_.spec.origin_generation = kUnknownOriginGeneration;
   ++info_.revision;
   allocation_.Update(info_);
 }

@@ -52,6 +52,8 @@ class SimulatedSwitch {
   void ClearMemory();
   // Zeroes the memory and serves the next epoch, which the caller must adopt.
   void LoseContents();
+  // As a recovery does.
+  void ForgetOrigin();
   MemorySnapshot TakeSnapshot();
 
  private:

@@ -36,12 +36,12 @@ class CacheStore {
   // An absent `value` deletes the key. After an error, such as a timeout, the write may still take
   // effect at any later time. Concurrent writes to one key arrive in any order.
   virtual absl::Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
+  // For how long the result of the Read of `key` that has just returned stays valid: kMaxCacheAge
+  // if it does not expire. 0 keeps it out of the switch.
+  virtual std::chrono::milliseconds GetTtl(std::string_view key) = 0;
 
-  // A store whose keys expire overrides these two.
-  // For how long the result of the Read of `key` that has just returned stays valid. 0 keeps it out
-  // of the switch. The default is kMaxCacheAge.
-  virtual std::chrono::milliseconds GetTtl(std::string_view key);
-  // Write for a value that expires after `ttl`. The default returns kUnimplemented.
+  // Write for a value that expires after `ttl`, which GetTtl must then report. The default returns
+  // kUnimplemented.
   virtual absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                                     std::chrono::milliseconds ttl);
 
@@ -108,7 +108,7 @@ struct CacheOriginCounters {
   // After reads and after writes.
   uint64_t fills = 0;
   uint64_t applied_writes = 0;
-  // Not applied, because the switch did not acknowledge the invalidation.
+  // Not applied, because the switch did not acknowledge the invalidation or the store was busy.
   uint64_t aborted_writes = 0;
   // Not applied, because the switch had forwarded them to an earlier or a later origin.
   uint64_t fenced_writes = 0;
@@ -125,11 +125,10 @@ class CacheOrigin {
   static constexpr uint64_t kTagMask = 0xffff;
   static constexpr std::chrono::milliseconds kMaintenanceInterval{250};
 
-  // Replaces any earlier origin and discards what the switch holds. Waits for the switch, and fails
-  // if that has not answered within 5 s. Also waits up to 5.6 s for the lease of an earlier origin,
-  // unless both have the same `endpoint_address`, that of their Endpoint. Unless an origin has
-  // handed over, also needs an answer of the allocators within 5 s. `store` must outlive the
-  // origin.
+  // Replaces any earlier origin and discards what the switch holds. `allocation` must be from an
+  // open Client. Fails if the switch or the allocators have not answered within 5 s. Waits up to
+  // 5.6 s for the lease of an earlier origin, unless both have the same host and
+  // `endpoint_address`, that of their Endpoint. `store` must outlive the origin.
   static absl::StatusOr<std::unique_ptr<CacheOrigin>> Open(const Allocation& allocation,
                                                            CacheStore& store, uint64_t tag_prefix,
                                                            const CacheOriginOptions& options = {},
@@ -161,7 +160,7 @@ class CacheServer {
  public:
   // Port 0 selects a free port. Register GetAddress() as endpoint 0 of each cache.
   static absl::StatusOr<std::unique_ptr<CacheServer>> Start(Address local_address);
-  // Closes the origins and joins the thread. From a store's method, it only starts that.
+  // Closes the origins and joins the thread. From a store of any server, it only starts that.
   ~CacheServer();
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The

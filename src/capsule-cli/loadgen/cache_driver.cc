@@ -43,6 +43,10 @@ class VersionStore : public services::CacheStore {
     return absl::OkStatus();
   }
 
+  std::chrono::milliseconds GetTtl(std::string_view /*key*/) override {
+    return services::kMaxCacheAge;
+  }
+
  private:
   static std::optional<uint32_t> ParseKey(std::string_view key_bytes) {
     uint32_t key = 0;

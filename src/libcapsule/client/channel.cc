@@ -258,6 +258,8 @@ std::optional<Channel::TimePoint> Channel::GetNextDeadline() const {
   return is_due ? TimePoint() : impl_->GetNextDeadline();
 }
 
+std::chrono::milliseconds Channel::GetTimeout() const { return impl_->timeout(); }
+
 size_t Channel::GetPendingCount() const {
   return impl_->IsInherited() ? impl_->inherited().pending.size() : impl_->pending_count();
 }

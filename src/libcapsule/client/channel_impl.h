@@ -72,6 +72,7 @@ class alignas(64) Channel::Impl {
   size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }
   port::Socket& socket() const { return *socket_; }
+  std::chrono::milliseconds timeout() const { return options_.timeout; }
 
  private:
   using SlotIndexes = absl::InlinedVector<uint32_t, SentDatagram::kMaxCapsuleCount>;

@@ -1,5 +1,5 @@
 capsule_add_library(capsule_services
-  SOURCES cache.cc cache_control.cc cache_key.cc cache_metadata_observer.cc
+  SOURCES cache.cc cache_control.cc cache_key.cc cache_read_queue.cc
           cache_origin.cc cache_ownership.cc
           cache_protocol.cc cache_read_operation.cc cache_reader.cc cache_row_planner.cc
           cache_server.cc cache_store.cc heavy_hitters.cc known_pins.cc

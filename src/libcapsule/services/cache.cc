@@ -26,8 +26,8 @@ using WritePayload = std::array<char, kMaxCacheKeyBytes + kMaxOriginValueBytes>;
 static_assert(sizeof(WritePayload) <= kMaxPayloadBytes);
 
 // `key` must fit the shape. The result points into `payload`.
-absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, std::string_view key,
-                                       std::optional<std::string_view> value,
+absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, const Channel& channel,
+                                       std::string_view key, std::optional<std::string_view> value,
                                        std::chrono::milliseconds ttl, WritePayload& payload) {
   if (ttl.count() < 0 || ttl > kMaxCacheTtl) {
     return MakeInvalidArgument("ttl is {} ms, but must be from 0 to {} days", ttl.count(),
@@ -37,7 +37,7 @@ absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, std::strin
   size_t size = key.copy(payload.data(), kMaxCacheKeyBytes);
   if (value) size += value->copy(payload.data() + size, kMaxOriginValueBytes);
   const WriteHeader header = {value.has_value(), key.size(), static_cast<Word>(ttl.count())};
-  return programs.MakeWrite(header, {payload.data(), size});
+  return programs.MakeWrite(header, channel.GetTimeout(), {payload.data(), size});
 }
 
 bool IsOriginReply(const Completion& completion) {
@@ -128,7 +128,7 @@ absl::Status Cache::Write(Channel& channel, std::string_view key,
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   WritePayload payload;
   CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
-                           MakeWrite(*programs_, key, value, ttl, payload));
+                           MakeWrite(*programs_, channel, key, value, ttl, payload));
   return ParseWrite(capsule.Call(channel, allocation_));
 }
 
@@ -169,7 +169,7 @@ absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   WritePayload payload;
   CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
-                           MakeWrite(*programs_, key, value, ttl, payload));
+                           MakeWrite(*programs_, channel, key, value, ttl, payload));
   return SubmitCapsule(capsule, channel, allocation_, tag);
 }
 

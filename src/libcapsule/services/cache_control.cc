@@ -1,8 +1,6 @@
 #include "services/cache_control.h"
 
 #include <absl/functional/function_ref.h>
-#include <ifaddrs.h>
-#include <netinet/in.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -12,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "base/origin_generation.h"
 #include "base/status.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
@@ -24,97 +23,39 @@ namespace {
 // In microseconds, 12.7 days.
 constexpr Word kGenerationStep = Word{1} << 40;
 static_assert(std::chrono::microseconds(kGenerationStep) > 11 * kMaxCacheAge);
-// A random addend tells apart the origins that claimed the same step in different epochs.
-constexpr Word kMaxRandomAddend = kGenerationStep / 8;
 // Keeps a state below the key tags.
 constexpr Word kMaxGeneration = Word{1} << 60;
 // With more inherited slots, an origin frees them and treats their writes as unregistered.
 constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotIndex - 16;
-// For the record after a handover, during which the cache has no origin.
-constexpr std::chrono::milliseconds kHandoverRecordTimeout{200};
-
-constexpr int kHostTagShift = 48;
 
 bool IsRegistration(Word slot_word) { return (slot_word & kFingerprintMask) != 0; }
 
-bool IsFirstEndpoint(const Allocation& allocation, Address address) {
-  const std::vector<std::string> endpoints = allocation.GetInfo().spec.endpoints;
-  return !endpoints.empty() && endpoints[0] == address.ToString();
+// Exceeds `last_generation` by over half a step. The low bits are the epoch, which a recovery never
+// reuses, so the result is unique even if the store has lost an earlier generation.
+Word ComputeNextGeneration(Word last_generation, uint32_t epoch) {
+  return ((last_generation + kGenerationStep / 2) / kGenerationStep + 1) * kGenerationStep + epoch;
 }
 
-bool IsInterfaceIp(uint32_t ip) {
-  bool is_found = ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) return is_found;
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    is_found |= address != nullptr && address->sin_family == AF_INET &&
-                Address::FromSockaddr(*address).ip == ip;
-  }
-  freeifaddrs(interfaces);
-  return is_found;
-}
-
-// A nonzero hash of the network namespace, in which only one socket at a time has an address.
-// Random if that is unknown.
-Word ComputeHostTag() {
+// Names the boot, the network namespace and `address`, which only one socket at a time can have.
+std::string MakeSocketId(Address address) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  std::erase(boot_id, '-');
   struct stat status{};
-  const bool is_known = !boot_id.empty() && stat("/proc/thread-self/ns/net", &status) == 0;
-  return 1 + (is_known ? ComputeDigest(boot_id, status.st_ino)[0] : std::random_device()()) %
-                 UINT16_MAX;
+  if (address.port == 0 || boot_id.empty() || stat("/proc/thread-self/ns/net", &status) != 0)
+    return "";
+  return fmt::format("{}/{:x}/{:x}:{:x}", boot_id, status.st_ino, address.ip, address.port);
 }
 
-struct UpdateResult {
-  absl::Status status;
-  // The handle has no open Client. The allocators use the same code in a cell that lacks switches.
-  bool lacks_client = false;
-};
-
-// Raises metadata_version by 1, unless another update comes first. The update may still take effect
-// after `deadline`.
-UpdateResult RaiseMetadataVersion(const Allocation& allocation, TimePoint deadline,
-                                  const std::shared_ptr<OwnVersions>& own_versions) {
-  const AllocationSpec spec = allocation.GetInfo().spec;
-  const auto promise = std::make_shared<std::promise<UpdateResult>>();
-  std::future<UpdateResult> result = promise->get_future();
-  allocation.RequestUpdate(
-      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
-      [promise, own_versions, version = spec.metadata_version + 1,
-       caller_id = std::this_thread::get_id()](const absl::Status& status) {
-        if (status.ok()) own_versions->AddVersion(version);
-        // An answer of the allocators arrives on the thread of the Client.
-        const bool is_local = std::this_thread::get_id() == caller_id;
-        promise->set_value({status, is_local && absl::IsFailedPrecondition(status)});
-      });
+// The update may still take effect after `deadline`.
+absl::Status SendOriginChange(const Allocation& allocation, OriginChange change,
+                              TimePoint deadline) {
+  const auto promise = std::make_shared<std::promise<absl::Status>>();
+  std::future<absl::Status> result = promise->get_future();
+  allocation.RequestUpdate({.marks_managed = true, .origin = std::move(change)},
+                           [promise](const absl::Status& status) { promise->set_value(status); });
   if (result.wait_until(deadline) == std::future_status::ready) return result.get();
-  return {absl::UnavailableError("no allocator has answered")};
-}
-
-// The switch's record of a takeover is lost with its epoch, and the endpoints need not have
-// changed. An origin renews no lease at the allocator after two updates; see TrackFirstEndpoint.
-// Returns false if the handle has no Client.
-absl::StatusOr<bool> RecordTakeoverAtAllocator(const Allocation& allocation,
-                                               const std::shared_ptr<OwnVersions>& own_versions,
-                                               Duration timeout = kCacheControlTimeout) {
-  const TimePoint deadline = Clock::now() + timeout;
-  for (uint32_t update_count = 0; update_count < kTakeoverUpdateCount;) {
-    const auto [status, lacks_client] = RaiseMetadataVersion(allocation, deadline, own_versions);
-    if (lacks_client) return false;
-    const bool can_retry = absl::IsAborted(status) || absl::IsUnavailable(status);
-    if (status.ok()) {
-      ++update_count;
-    } else if (can_retry && Clock::now() < deadline) {
-      std::this_thread::sleep_for(kCacheControlRetryDelay);
-    } else {
-      return MakeError(status.code(),
-                       "the new origin of allocation {} could not be recorded at the allocators "
-                       "({}); serve again",
-                       FormatAllocationId(allocation.GetId()), GetMessage(status));
-    }
-  }
-  return true;
+  return absl::UnavailableError("no allocator has answered");
 }
 
 // The steps of TakeOverCache.
@@ -122,36 +63,25 @@ class TakeoverRun {
  public:
   TakeoverRun(const Allocation& allocation, Channel& channel, Address endpoint_address)
       : allocation_(allocation), channel_(channel) {
-    result_.local_address = endpoint_address;
-    if (const auto address = FindRegisteredAddress(allocation.GetInfo().spec, endpoint_address)) {
-      result_.registered_address = *address;
-      packed_address_ = ComputeHostTag() << kHostTagShift | Word{address->ip} << 16 | address->port;
-    }
+    result_.socket_id = MakeSocketId(endpoint_address);
+    // Forked processes would draw equal numbers from absl::BitGen.
+    std::random_device random;
+    result_.slot_sequence = std::uniform_int_distribution<Word>(1, Word{1} << 37)(random);
   }
 
   absl::StatusOr<Takeover> Run() {
-    CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
-    if (predecessor == 0 && result_.epoch == 1) {
-      // A clear empties the table too, so the first origin leaves a record for its successors.
-      CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
-                               RecordTakeoverAtAllocator(allocation_, result_.own_versions));
-      // An origin without a Client, or of release 0.2.0, leaves none, but the clear is counted.
-      const AllocationSpec spec = allocation_.GetInfo().spec;
-      may_be_first_origin_ = result_.own_versions->CountForeignVersions(0, spec.metadata_version) <
-                             kTakeoverUpdateCount;
-      is_first_origin_ = may_be_first_origin_ && spec.memory_change_count == 0;
-    }
+    // A silent switch fails the call here, before the earlier origin is fenced.
+    CAPSULE_ASSIGN_OR_RETURN(const Completion owner_read, SwapWord(kOwnerIndex, 0, 0));
+    result_.epoch = owner_read.epoch;
+    const Word owner = owner_read.results[0];
+    CAPSULE_ASSIGN_OR_RETURN(const AllocationSpec earlier_spec, RaiseGeneration(owner));
+    CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership(owner));
+    // The origins of release 0.2 left no generation in the record.
+    is_first_origin_ = earlier_spec.origin_generation == kNoOriginGeneration && predecessor == 0 &&
+                       result_.epoch == 1;
     if (!is_first_origin_) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
-      CAPSULE_RETURN_IF_ERROR(WaitForLease());
-      if ((words_[kHolderIndex] & kReleasedBit) == 0) {
-        CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
-      } else if (!IsAnyOriginRecorded()) {
-        // A handover needs no allocator. After a failure, CacheOwnership completes the record.
-        has_recorded_takeover_ =
-            RecordTakeoverAtAllocator(allocation_, result_.own_versions, kHandoverRecordTimeout)
-                .value_or(false);
-      }
+      CAPSULE_RETURN_IF_ERROR(WaitForLease(earlier_spec));
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
     }
@@ -159,8 +89,6 @@ class TakeoverRun {
     CAPSULE_RETURN_IF_ERROR(PublishGeneration(lacks_slots));
     if (lacks_slots) CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/false));
     result_.lease_start_time = Clock::now();
-    result_.metadata_version = allocation_.GetInfo().spec.metadata_version;
-    result_.is_recorded = IsAnyOriginRecorded();
     CAPSULE_RETURN_IF_ERROR(CheckOwnership());
 
     const uint32_t free_count = kCacheControlWordCount - kFirstSlotIndex - CountRegistrations();
@@ -174,22 +102,34 @@ class TakeoverRun {
   }
 
  private:
-  bool IsAnyOriginRecorded() const {
-    return has_recorded_takeover_ || result_.epoch > 1 ||
-           allocation_.GetInfo().spec.metadata_version >= kTakeoverUpdateCount;
-  }
-
-  absl::Status RequireTakeoverRecord() {
-    if (has_recorded_takeover_) return absl::OkStatus();
-    CAPSULE_ASSIGN_OR_RETURN(has_recorded_takeover_,
-                             RecordTakeoverAtAllocator(allocation_, result_.own_versions));
-    // A handle without a Client must be able to serve a new cache that has been cleared.
-    if (has_recorded_takeover_ || may_be_first_origin_) return absl::OkStatus();
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "allocation {} may have an earlier origin that has not handed over, and a "
-                     "handle without an open Client cannot fence it at the allocators; serve a "
-                     "handle from Client::OpenAllocation",
-                     FormatAllocationId(allocation_.GetId()));
+  // Afterwards no earlier origin can renew its lease at the allocators. Returns the replaced spec.
+  absl::StatusOr<AllocationSpec> RaiseGeneration(Word owner) {
+    const std::string id = FormatAllocationId(allocation_.GetId());
+    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+    while (true) {
+      AllocationSpec spec = allocation_.GetInfo().spec;
+      // The switch is ahead of the record after a recovery or an origin of release 0.2.
+      const Word last_generation = std::max(owner, spec.origin_generation);
+      if (last_generation >= kMaxGeneration) {
+        return MakeError(
+            absl::StatusCode::kOutOfRange,
+            "allocation {} has had about {} origins, which is the limit; create a new cache", id,
+            kMaxGeneration / kGenerationStep);
+      }
+      result_.generation = ComputeNextGeneration(last_generation, result_.epoch);
+      const absl::Status status = SendOriginChange(
+          allocation_, {spec.origin_generation, result_.generation, result_.socket_id}, deadline);
+      if (status.ok()) return spec;
+      if (!(absl::IsAborted(status) || absl::IsUnavailable(status)) || Clock::now() >= deadline) {
+        return MakeError(status.code(),
+                         "the new origin of allocation {} could not be recorded at the allocators "
+                         "({}); serve again",
+                         id, GetMessage(status));
+      }
+      // Starts a read, in case the handle's watch is behind.
+      allocation_.ConfirmRecord(Clock::now());
+      std::this_thread::sleep_for(kCacheControlRetryDelay);
+    }
   }
 
   // OK, after a delay, if the capsule of the failed `completion` is to be sent again.
@@ -212,35 +152,30 @@ class TakeoverRun {
     }
   }
 
-  // Returns the previous owner.
-  absl::StatusOr<Word> ClaimOwnership() {
-    // Forked processes would draw equal numbers from absl::BitGen.
-    std::random_device random;
-    std::uniform_int_distribution<Word> addends(1, kMaxRandomAddend);
-    const Word increment = kGenerationStep + addends(random);
-    result_.slot_sequence = addends(random);
-    for (Word expected = 0; expected < kMaxGeneration;) {
-      result_.generation = expected + increment;
+  // Returns the previous owner. The owner word only rises, so no generation owns an epoch twice.
+  absl::StatusOr<Word> ClaimOwnership(Word expected) {
+    while (true) {
       CAPSULE_ASSIGN_OR_RETURN(const Completion completion,
                                SwapWord(kOwnerIndex, expected, result_.generation));
-      result_.epoch = completion.epoch;
-      // An attempt that got no answer may have written the new generation already.
       const Word found = completion.results[0];
+      if (completion.epoch != result_.epoch || found > result_.generation)
+        return MakeInterruptionError(completion.epoch);
+      // An attempt that got no answer may have written the new generation already.
       if (found == expected || found == result_.generation) return expected;
       expected = found;
     }
-    return MakeError(absl::StatusCode::kOutOfRange,
-                     "allocation {} has had about {} origins, which is the limit; create a new "
-                     "cache",
-                     FormatAllocationId(allocation_.GetId()), kMaxGeneration / kGenerationStep);
   }
 
   absl::Status CheckOwnership() {
     CAPSULE_ASSIGN_OR_RETURN(const Completion completion, SwapWord(kOwnerIndex, 0, 0));
     if (completion.results[0] == result_.generation) return absl::OkStatus();
+    return MakeInterruptionError(completion.epoch);
+  }
+
+  absl::Status MakeInterruptionError(uint32_t epoch) const {
     return MakeError(absl::StatusCode::kAborted, "allocation {} got {} while this origin started",
                      FormatAllocationId(allocation_.GetId()),
-                     completion.epoch == result_.epoch ? "another origin" : "a new epoch");
+                     epoch == result_.epoch ? "another origin" : "a new epoch");
   }
 
   // Atomically replaces each word from `begin_index` up to `end_index` by `update(index, word)`,
@@ -289,48 +224,25 @@ class TakeoverRun {
     return std::ranges::count_if(std::span(words_).subspan(kFirstSlotIndex), IsRegistration);
   }
 
-  // Requires that the slots are fenced, because a registration renews the lease.
-  absl::Status WaitForLease() {
-    const TimePoint refusal_time = Clock::now() + kLeaseExpiryDelay;
-    for (TimePoint end_time = TimePoint::max();;
+  // Requires that the generation is raised and the slots are fenced, so that no lease is renewed.
+  absl::Status WaitForLease(const AllocationSpec& earlier_spec) {
+    const bool has_same_socket =
+        !result_.socket_id.empty() && earlier_spec.origin_socket_id == result_.socket_id;
+    for (const TimePoint end_time = Clock::now() + kLeaseExpiryDelay; Clock::now() < end_time;
          std::this_thread::sleep_for(kCacheControlRetryDelay)) {
       CAPSULE_RETURN_IF_ERROR(
-          UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
-      if ((words_[kHolderIndex] & kReleasedBit) != 0) return absl::OkStatus();
-      const bool has_same_address =
-          packed_address_ != 0 && GetHolderAddress() == result_.registered_address;
-      const Word host_tag = (words_[kAddressIndex] ^ words_[kHolderIndex]) >> kHostTagShift;
-      // On one host, the holder has closed its socket. Another host can get the address back.
-      if (has_same_address && (host_tag == 0 || host_tag == packed_address_ >> kHostTagShift))
-        return absl::OkStatus();
-      // Endpoint 0 can renew its lease at the allocator, so the wait begins when that has changed,
-      // or else with the record of the takeover.
-      if (has_same_address || words_[kAddressIndex] == 0)
-        CAPSULE_RETURN_IF_ERROR(RequireTakeoverRecord());
-      if (!has_same_address && IsFirstEndpoint(allocation_, GetHolderAddress())) {
-        if (Clock::now() >= refusal_time) break;
-        end_time = TimePoint::max();
-      } else {
-        end_time = std::min(end_time, Clock::now() + kLeaseExpiryDelay);
-        if (Clock::now() >= end_time) return absl::OkStatus();
-      }
+          UpdateWords(kHolderIndex, kHolderIndex + 1, [](uint32_t, Word word) { return word; }));
+      const Word holder = words_[kHolderIndex];
+      if ((holder & kReleasedBit) != 0) break;
+      // The holder gets no more requests, because this origin has its socket.
+      if (has_same_socket && holder == earlier_spec.origin_generation) break;
     }
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "the earlier origin at {} does not answer and is still endpoint 0; register "
-                     "the new origin as endpoint 0, then serve again",
-                     GetHolderAddress().ToString());
-  }
-
-  Address GetHolderAddress() const {
-    const Word packed_address = words_[kAddressIndex] ^ words_[kHolderIndex];
-    return {static_cast<uint32_t>(packed_address >> 16), static_cast<uint16_t>(packed_address)};
+    return absl::OkStatus();
   }
 
   absl::Status PublishGeneration(bool lacks_slots) {
-    result_.address_word = result_.generation ^ packed_address_;
     return UpdateWords(0, kFirstSlotIndex, [&](uint32_t index, Word word) {
-      if (index == kOwnerIndex) return word;
-      if (index == kAddressIndex) return result_.address_word;
+      if (index == kOwnerIndex || index == kUnusedIndex) return word;
       const bool is_complete = index == kCompletenessIndex && !lacks_slots &&
                                (word == kAllWritesRegistered || (word == 0 && is_first_origin_));
       return is_complete ? kAllWritesRegistered : result_.generation;
@@ -339,30 +251,13 @@ class TakeoverRun {
 
   const Allocation& allocation_;
   Channel& channel_;
-  // 0 unless the origin is endpoint 0.
-  Word packed_address_ = 0;
-  // Neither the switch nor the allocators have a record of an earlier origin.
-  bool may_be_first_origin_ = false;
   bool is_first_origin_ = false;
-  bool has_recorded_takeover_ = false;
   // What the switch is expected to hold.
   std::array<Word, kCacheControlWordCount> words_{};
   Takeover result_;
 };
 
 }  // namespace
-
-void OwnVersions::AddVersion(uint64_t version) {
-  const std::scoped_lock lock(mutex_);
-  versions_.push_back(version);
-}
-
-uint64_t OwnVersions::CountForeignVersions(uint64_t base_version, uint64_t version) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(versions_, [&](uint64_t own) { return own <= base_version; });
-  return std::max(version, base_version) - base_version -
-         std::ranges::count_if(versions_, [&](uint64_t own) { return own <= version; });
-}
 
 CacheCapsule MakeControlSwap(const ControlSwap& swap) {
   static const Program& program = GetSharedProgram(R"(
@@ -372,15 +267,6 @@ CacheCapsule MakeControlSwap(const ControlSwap& swap) {
       cas found, control[index], expected, desired
       reply)");
   return {&program, {swap.index, swap.expected, swap.desired}, 3};
-}
-
-std::optional<Address> FindRegisteredAddress(const AllocationSpec& spec, Address local_address) {
-  const absl::StatusOr<Address> address =
-      Address::Parse(spec.endpoints.empty() ? "" : spec.endpoints[0]);
-  if (!address.ok() || address->port != local_address.port) return std::nullopt;
-  if (local_address.ip == 0 ? IsInterfaceIp(address->ip) : *address == local_address)
-    return *address;
-  return std::nullopt;
 }
 
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address) {

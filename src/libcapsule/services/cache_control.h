@@ -5,8 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <chrono>
-#include <memory>
-#include <mutex>
+#include <string>
 #include <vector>
 
 #include "base/timing.h"
@@ -16,7 +15,8 @@
 
 namespace capsule::services {
 
-// A generation identifies an origin. Every word is 0 in a new epoch.
+// A generation identifies an origin, which gets it as AllocationSpec::origin_generation. Every word
+// is 0 in a new epoch.
 enum ControlIndex : uint8_t {
   // The generation whose rows are valid. Reads add it to the time, and each exceeds the last by
   // more than any lifetime, so raising it expires every row.
@@ -25,8 +25,8 @@ enum ControlIndex : uint8_t {
   kOwnerIndex,
   // The generation that may hold the origin lease, with kReleasedBit once it has given that up.
   kHolderIndex,
-  // The holder's generation XOR [its host tag, its IP, its port]. Release 0.2.0 has the tag 0.
-  kAddressIndex,
+  // A table that release 0.2 has written has an address here.
+  kUnusedIndex,
   // kAllWritesRegistered, or the generation of an origin that found registrations missing, plus 1
   // if a store write of its own has failed.
   kCompletenessIndex,
@@ -55,34 +55,16 @@ struct ControlWord {
   Word value = 0;
 };
 
-// The updates with which an origin records its takeover at the allocators.
-inline constexpr uint32_t kTakeoverUpdateCount = 2;
-
 // A compare-and-swap of one control word. Its result is the value that it found.
 CacheCapsule MakeControlSwap(const ControlSwap& swap);
-
-// The metadata versions that show no successor: those of an origin's own updates, and those that
-// its MetadataObserver adds. Thread-safe.
-class OwnVersions {
- public:
-  void AddVersion(uint64_t version);
-  // Counts the other versions above `base_version`, up to `version`. `base_version` never falls.
-  uint64_t CountForeignVersions(uint64_t base_version, uint64_t version);
-
- private:
-  std::mutex mutex_;
-  std::vector<uint64_t> versions_;
-};
 
 // The state with which an origin starts.
 struct Takeover {
   Word generation = 0;
   uint32_t epoch = 0;
   TimePoint lease_start_time{};
-  Address local_address{};
-  // Endpoint 0 if that is the origin, else the default value.
-  Address registered_address{};
-  Word address_word = 0;
+  // See AllocationSpec::origin_socket_id. Empty if the socket is unknown.
+  std::string socket_id{};
   Word slot_sequence = 0;
   // Half of the free slots, which leaves the rest to a successor if this origin dies.
   std::vector<ControlWord> own_slots{};
@@ -90,16 +72,7 @@ struct Takeover {
   std::vector<ControlWord> inherited_slots{};
   // There may be other such writes, of any key.
   bool has_unregistered_writes = false;
-  // No successor's update is included in it.
-  uint64_t metadata_version = 0;
-  // The allocation's record shows that it has had an origin. Otherwise a successor that follows a
-  // clear knows of no write in progress, so every write must invalidate again before its reply.
-  bool is_recorded = false;
-  std::shared_ptr<OwnVersions> own_versions = std::make_shared<OwnVersions>();
 };
-
-// Endpoint 0, if a socket of this host that is bound to `local_address` receives its datagrams.
-std::optional<Address> FindRegisteredAddress(const AllocationSpec& spec, Address local_address);
 
 // Fences every earlier origin, waits until none holds the lease, and expires every row. Blocks.
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address);

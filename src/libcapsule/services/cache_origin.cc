@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "base/status.h"
-#include "services/cache_expiry.h"
 #include "services/cache_operations.h"
 #include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
@@ -26,11 +25,6 @@ constexpr uint64_t kReadsPerMaintenanceCheck = 64;
 
 using Counter = uint64_t CacheOriginCounters::*;
 
-absl::Status MakeLeaseError() {
-  return absl::UnavailableError(
-      "without the switch, the origin cannot tell that its value is current");
-}
-
 }  // namespace
 
 // Follows the two rules of cache_protocol.h. A write of an earlier origin can change the store at
@@ -47,8 +41,8 @@ class alignas(64) CacheOrigin::Impl {
         max_age_(options.max_age) {}
 
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    const bool is_valid = forward.words.size() == 1 ? HandleWrite(forward, endpoint, channel)
-                                                    : HandleRead(forward, endpoint, channel);
+    const bool is_valid = IsCacheWrite(forward) ? HandleWrite(forward, endpoint, channel)
+                                                : HandleRead(forward, endpoint, channel);
     if (!is_valid) ++counters_.malformed_forwards;
   }
 
@@ -193,7 +187,7 @@ class alignas(64) CacheOrigin::Impl {
   // the store's item, however long the fill takes.
   Counter Fill(Channel& channel, const CacheKey& key, std::string_view key_text, Word lease,
                Word time_us, std::optional<std::string_view> value) {
-    const std::chrono::microseconds lifetime = std::clamp(expiry_.GetTtl(key_text), {}, max_age_);
+    const std::chrono::microseconds lifetime = std::clamp(store_.GetTtl(key_text), {}, max_age_);
     if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
     if (ownership_.NeedsValueDigest(key.hash)) {
       value_digests_.StartEviction([&](const CacheKey& evicted_key, size_t index) {
@@ -214,7 +208,7 @@ class alignas(64) CacheOrigin::Impl {
   }
 
   bool HandleWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    if (forward.arguments.size() != 1) return false;
+    if (forward.arguments.empty()) return false;
     const auto header = std::bit_cast<WriteHeader>(forward.arguments[0]);
     const std::chrono::milliseconds ttl(Word{header.ttl_ms});
     if (header.key_size > programs_.GetShape().key_bytes ||
@@ -236,6 +230,7 @@ class alignas(64) CacheOrigin::Impl {
       write.value = forward.payload.substr(header.key_size);
       write.has_value = header.has_value != 0;
       write.ttl = ttl;
+      write.deadline = ComputeWriteDeadline(forward, Clock::now());
       StartOperation(*index, endpoint, channel);
     }
     return true;
@@ -252,6 +247,7 @@ class alignas(64) CacheOrigin::Impl {
       operation.key_text = key_text;
       operation.invalidation_count = 0;
       operation.is_read = is_read;
+      if (is_read) operation.deadline = Clock::now() + kMaxUnrepeatedReadWait;
     } else {
       RefuseRequest(target, is_read,
                     absl::ResourceExhaustedError("the origin has too many pending writes"),
@@ -305,12 +301,14 @@ class alignas(64) CacheOrigin::Impl {
       return waiting_indexes_.push_front(index);
     }
     if (ownership_.has_earlier_writes()) value_digests_.Erase(operation.key);
-    if (!operation.is_read) ApplyWrite(operation);
+    const bool is_overdue = Clock::now() > operation.deadline;
+    if (!operation.is_read && !is_overdue) ApplyWrite(operation);
     ownership_.ReleaseSlot(operation.slot_index);
+    if (is_overdue) return AbortOperation(index, MakeOriginOverloadError(), endpoint);
     const TimePoint now = Clock::now();
     Maintain(now, channel);
     if (operation.is_read) return FinishRead(index, words, endpoint, channel);
-    if (!ownership_.HoldsLease(now) || !ownership_.is_recorded()) {
+    if (!ownership_.HoldsLease(now)) {
       ownership_.RecordLateWrite();
       return ConfirmLateWrite(index, Completion{}, endpoint, channel);
     }
@@ -346,7 +344,7 @@ class alignas(64) CacheOrigin::Impl {
     std::optional<std::string_view> value;
     if (write.has_value) value = write.value;
     write.status = value && write.ttl.count() > 0
-                       ? expiry_.WriteWithTtl(write.key_text, *value, write.ttl)
+                       ? store_.WriteWithTtl(write.key_text, *value, write.ttl)
                        : store_.Write(write.key_text, value);
     if (!write.status.ok()) return ownership_.RecordFailedWrite(write.key.hash);
     ++counters_.applied_writes;
@@ -404,7 +402,6 @@ class alignas(64) CacheOrigin::Impl {
   // Operations that wait for a slot or for the channel.
   std::deque<uint32_t> waiting_indexes_;
   ValueDigests value_digests_;
-  StoreExpiry expiry_{store_};
   bool is_store_fenced_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/origin_generation.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
 #include "services/tables.h"
@@ -23,10 +24,6 @@ enum Tag : uint16_t {
 // Further failed writes add the wildcard.
 constexpr size_t kMaxOverdueFingerprintCount = 4096;
 
-std::string GetFirstEndpoint(const AllocationSpec& spec) {
-  return spec.endpoints.empty() ? "" : spec.endpoints[0];
-}
-
 }  // namespace
 
 absl::Status MakeReplacedError() {
@@ -34,23 +31,14 @@ absl::Status MakeReplacedError() {
       "another origin has replaced the one at endpoint 0; register the new one, or serve again");
 }
 
-void CacheOwnership::Lease::Renew(TimePoint start_time) {
-  // A race between two renewals can only shorten the lease.
-  end_time.store(std::max(end_time.load(), start_time + kOriginLeaseDuration),
-                 std::memory_order_release);
-}
-
 CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix)
     : generation_(takeover.generation),
-      epoch_(takeover.epoch),
+      state_(takeover.epoch, takeover.lease_start_time),
       next_maintenance_time_(takeover.lease_start_time),
       slot_sequence_(takeover.slot_sequence),
       allocation_(std::move(allocation)),
       tag_prefix_(tag_prefix),
       takeover_(std::move(takeover)) {
-  lease_->Renew(takeover_.lease_start_time);
-  first_endpoint_ = GetFirstEndpoint(allocation_.GetInfo().spec);
-  first_endpoint_version_ = seen_version_ = takeover_.metadata_version;
   for (const ControlWord& word : std::exchange(takeover_.own_slots, {})) {
     free_slot_indexes_.push_back(slots_.size());
     slots_.push_back({word.index, word.value});
@@ -60,10 +48,9 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
 }
 
 bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel) {
-  if (is_replaced_ || epoch < takeover_.epoch) return false;
+  if (is_replaced() || epoch < takeover_.epoch) return false;
   if (found == 0) {
-    forwarding_epoch_ = std::max(forwarding_epoch_, epoch);
-    if (HoldsLease(Clock::now())) restorable_epoch_ = std::max(restorable_epoch_, epoch);
+    state_.ObserveEmptyTable(epoch, Clock::now());
     StartOwnerCheck(channel);
     return epoch > takeover_.epoch;
   }
@@ -121,8 +108,9 @@ void CacheOwnership::UpdateHasEarlierWrites() {
 }
 
 absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& channel) {
-  if (is_replaced_) return MakeReplacedError();
-  const bool has_table = allocation_.GetEpoch() == epoch_ && !HasUnpublishedFailure();
+  if (is_replaced()) return MakeReplacedError();
+  const bool has_table =
+      state_.IsInPhase(Phase::kOwner, allocation_.GetEpoch()) && !HasUnpublishedFailure();
   if (has_table && !free_slot_indexes_.empty()) {
     const uint32_t slot_index = free_slot_indexes_.back();
     free_slot_indexes_.pop_back();
@@ -148,17 +136,16 @@ ControlSwap CacheOwnership::ProposeSwap(uint32_t slot_index, Word fingerprint, T
 }
 
 bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel) {
-  if (is_replaced_) {
+  if (is_replaced()) {
     // The swap may have followed those of Resign.
     must_resign_again_ = true;
     return false;
   }
   Slot& slot = slots_[slot_index];
   const bool is_swapped = found == slot.expected || found == slot.proposed;
-  // A clear also resets a slot that a successor has changed.
-  if (epoch == epoch_ && is_swapped && (slot.expected != 0 || HoldsLease(Clock::now()))) {
+  if (is_swapped && state_.IsInPhase(Phase::kOwner, epoch)) {
     slot.is_confirmed = true;
-    lease_->Renew(slot.proposal_time);
+    state_.RenewLease(slot.proposal_time);
     return true;
   }
   slot.found = is_swapped ? slot.proposed : found;
@@ -185,13 +172,14 @@ bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& 
 bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
   if (now < next_maintenance_time_) return false;
   next_maintenance_time_ = now + CacheOrigin::kMaintenanceInterval;
-  if (is_replaced_) {
+  if (is_replaced()) {
     if (must_resign_again_) Resign(channel);
     return false;
   }
-  RenewLeaseAtAllocator(now);
+  CheckRecord(now, channel);
+  if (is_replaced()) return false;
   StartOwnerCheck(channel);
-  if (allocation_.GetEpoch() != epoch_) return true;
+  if (!state_.IsInPhase(Phase::kOwner, allocation_.GetEpoch())) return true;
   if (!HasUnpublishedFailure()) ClearFreeSlots(now, channel);
   PollInheritedSlots(now, channel);
   return true;
@@ -221,51 +209,33 @@ void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
   }
 }
 
-// Each change of the endpoints raises the version, so it takes two to replace and restore one.
-bool CacheOwnership::TrackFirstEndpoint(const AllocationSpec& spec, TimePoint now) {
-  const std::string endpoint = GetFirstEndpoint(spec);
-  if (endpoint != first_endpoint_ && HoldsLease(now) &&
-      FindRegisteredAddress(spec, takeover_.local_address)) {
-    first_endpoint_ = endpoint;
-  }
-  if (endpoint != first_endpoint_) return false;
-  seen_version_ = spec.metadata_version;
-  return takeover_.own_versions->CountForeignVersions(first_endpoint_version_,
-                                                      spec.metadata_version) <= 1;
-}
-
-// Keeps reads working while the cache has no switch for long. A successor at another address gets
-// requests only as endpoint 0, and waits for the lease after it has become that.
-void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
+void CacheOwnership::CheckRecord(TimePoint now, Channel& channel) {
   const bool has_read_record = record_read_time_ && allocation_.ConfirmRecord(*record_read_time_);
   const AllocationInfo info = allocation_.GetInfo();
-  const bool is_first_endpoint = TrackFirstEndpoint(info.spec, Clock::now());
-  if (has_read_record && is_first_endpoint) lease_->Renew(*record_read_time_);
-  if (has_read_record) record_read_time_.reset();
-  const bool is_registered = takeover_.registered_address != Address();
-  // The lease of an idle origin without a timer ends although its switch answers.
-  const bool lacks_switch = !allocation_.IsSwitchAvailable() || HoldsLease(now);
-  const bool needs_lease =
-      is_registered && lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2);
-  // A read renews the lease, because an update whose answer is lost looks like a successor's. Only
-  // a handle without a Client is confirmed at once, which proves nothing.
-  if (is_first_endpoint && needs_lease && !record_read_time_ && !allocation_.ConfirmRecord(now)) {
-    record_read_time_ = now;
+  if (info.spec.origin_generation == kUnknownOriginGeneration) {
+    if (state_.IsInPhase(Phase::kOwner, info.epoch)) RecordGenerationAfterRecovery();
+    return;
   }
-  const bool needs_record = !is_recorded() && info.spec.metadata_version < kTakeoverUpdateCount;
-  const bool is_needed =
-      needs_record || (forwarding_epoch_ != 0 && !MayRestoreTable(forwarding_epoch_, now));
-  if (!is_first_endpoint || !is_needed || lease_->is_call_pending.exchange(true)) return;
-  allocator_call_time_ = now;
-  // An update that changes only the version proves that `info` is current.
+  if (info.spec.origin_generation != generation_) return Resign(channel);
+  if (has_read_record) state_.RenewLease(*std::exchange(record_read_time_, std::nullopt));
+  // The lease of an idle origin without a timer ends although its switch answers.
+  const bool lacks_switch =
+      !allocation_.IsSwitchAvailable() || HoldsLease(now) || state_.phase() == Phase::kUnclaimed;
+  if (lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2) && !record_read_time_) {
+    record_read_time_ = now;
+    allocation_.ConfirmRecord(now);
+  }
+}
+
+// Fails if a successor has raised the generation since the recovery.
+void CacheOwnership::RecordGenerationAfterRecovery() {
+  if (is_update_pending_->exchange(true)) return;
   allocation_.RequestUpdate(
-      {.metadata = info.spec.metadata, .expected_metadata_version = info.spec.metadata_version},
-      [lease = lease_, is_registered, now, own_versions = takeover_.own_versions,
-       version = info.spec.metadata_version + 1](const absl::Status& status) {
-        if (status.ok()) own_versions->AddVersion(version);
-        if (status.ok() && is_registered) lease->Renew(now);
-        if (status.ok()) lease->confirmation_end_time = now + kOriginLeaseDuration;
-        lease->is_call_pending = false;
+      {.marks_managed = true,
+       .origin = OriginChange{kUnknownOriginGeneration, generation_, takeover_.socket_id}},
+      // After any other error, such as for a revoked credential, the update is not repeated.
+      [is_pending = is_update_pending_](const absl::Status& status) {
+        if (status.ok() || absl::IsUnavailable(status)) *is_pending = false;
       });
 }
 
@@ -291,36 +261,29 @@ void CacheOwnership::StartOwnerCheck(Channel& channel) {
   }
   check_time_ = Clock::now();
   checked_slot_count_ = failed_slot_indexes_.size();
-  checked_version_ = seen_version_;
-  check_restores_ = allocation_.GetEpoch() == restorable_epoch_ &&
-                    MayRestoreTable(restorable_epoch_, check_time_);
+  check_restores_ = state_.IsInPhase(Phase::kClaiming, allocation_.GetEpoch());
   is_check_pending_ =
       SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag, channel);
 }
 
-// Under the lease, no successor can have finished a takeover before the table was emptied. Without
-// it, none has received a request if this origin has been endpoint 0 throughout.
-bool CacheOwnership::MayRestoreTable(uint32_t epoch, TimePoint now) const {
-  return HoldsLease(now) ||
-         (forwarding_epoch_ >= epoch && now < lease_->confirmation_end_time.load());
-}
-
 absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch, Channel& channel) {
   const TimePoint now = Clock::now();
-  if (now >= allocator_call_time_ + CacheOrigin::kMaintenanceInterval) RenewLeaseAtAllocator(now);
-  const bool is_call_pending = lease_->is_call_pending;
-  if (epoch >= restorable_epoch_ && MayRestoreTable(epoch, now)) {
-    restorable_epoch_ = epoch;
+  state_.ObserveEmptyTable(epoch, now);
+  CheckRecord(now, channel);
+  if (is_replaced()) return MakeReplacedError();
+  if (state_.IsInPhase(Phase::kClaiming, epoch)) {
     StartOwnerCheck(channel);
     return absl::OkStatus();
   }
   // AcquireSlot checks again.
-  if (is_call_pending && now < allocator_call_time_ + kConfirmationTimeout) return absl::OkStatus();
-  return MakeError(
-      absl::StatusCode::kUnavailable,
-      "epoch {} has no origin yet; if the endpoints or the metadata have changed since the "
-      "origin's lease ended, it must serve again",
-      epoch);
+  if (epoch < state_.epoch() ||
+      (record_read_time_ && now < *record_read_time_ + kConfirmationTimeout)) {
+    return absl::OkStatus();
+  }
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "epoch {} has no origin until the allocators confirm it; after a recovery, an "
+                   "origin whose lease has ended must serve again",
+                   epoch);
 }
 
 absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel) {
@@ -329,10 +292,12 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
     Resign(channel);
     return MakeReplacedError();
   }
-  lease_->Renew(check_time_);
-  // A successor claims the table before it records its takeover.
-  first_endpoint_version_ = checked_version_;
-  if (epoch >= forwarding_epoch_) forwarding_epoch_ = 0;
+  state_.ConfirmClaim(epoch);
+  const bool is_restoring = state_.IsInPhase(Phase::kRestoring, epoch);
+  // The handle can adopt an epoch just before a claim is submitted, which then proves nothing.
+  if (!is_restoring && !state_.IsInPhase(Phase::kOwner, epoch))
+    return HandleEmptyTable(epoch, channel);
+  state_.RenewLease(check_time_);
   if (failure_state_ == FailureState::kWritten) failure_state_ = FailureState::kPublished;
   for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
     Slot& slot = slots_[slot_index];
@@ -342,31 +307,27 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
   failed_slot_indexes_.erase(
       failed_slot_indexes_.begin(),
       failed_slot_indexes_.begin() + static_cast<ptrdiff_t>(checked_slot_count_));
-  if (owner == 0 || epoch != epoch_) StartRestoration(epoch, channel);
+  if (is_restoring) StartRestoration(channel);
   return absl::OkStatus();
 }
 
 // The words are written one at a time, and the completeness last. So a successor that interrupts
 // the restoration finds every inherited slot or knows that some are missing.
-void CacheOwnership::StartRestoration(uint32_t epoch, Channel& channel) {
-  epoch_ = 0;
-  restoration_epoch_ = epoch;
+void CacheOwnership::StartRestoration(Channel& channel) {
   Word completeness = takeover_.has_unregistered_writes ? generation_ : kAllWritesRegistered;
   if (failure_state_ != FailureState::kNone) completeness = generation_ + 1;
-  unrestored_words_ = {{kCompletenessIndex, completeness},
-                       {kAddressIndex, takeover_.address_word},
-                       {kHolderIndex, generation_}};
+  unrestored_words_ = {{kCompletenessIndex, completeness}, {kHolderIndex, generation_}};
   std::ranges::copy(takeover_.inherited_slots, std::back_inserter(unrestored_words_));
   unrestored_words_.push_back({kGenerationIndex, generation_});
   SubmitRestoration(channel);
 }
 
 void CacheOwnership::ContinueRestoration(Word found, uint32_t epoch, Channel& channel) {
-  if (epoch != restoration_epoch_) return;
+  if (!state_.IsInPhase(Phase::kRestoring, epoch)) return;
   const bool has_conflict = found != 0 && found != unrestored_words_.back().value;
   unrestored_words_.pop_back();
   if (has_conflict || unrestored_words_.empty()) {
-    epoch_ = epoch;
+    state_.FinishRestoration();
   } else {
     SubmitRestoration(channel);
   }
@@ -374,7 +335,7 @@ void CacheOwnership::ContinueRestoration(Word found, uint32_t epoch, Channel& ch
 
 void CacheOwnership::SubmitRestoration(Channel& channel) {
   const ControlWord& word = unrestored_words_.back();
-  is_check_pending_ = allocation_.GetEpoch() == restoration_epoch_ &&
+  is_check_pending_ = allocation_.GetEpoch() == state_.epoch() &&
                       SubmitSwap({word.index, 0, word.value}, kRestorationTag, channel);
 }
 
@@ -396,7 +357,7 @@ absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Chan
     HandleResignationResult(tag == kRepeatedResignationTag, completion.outcome, channel);
   } else if (tag != kIgnoredTag) {
     is_check_pending_ = false;
-    if (is_replaced_) return MakeReplacedError();
+    if (is_replaced()) return MakeReplacedError();
     // AcquireSlot checks again in the epoch that has been adopted since.
     if (completion.outcome == Outcome::kLost && !allocation_.IsLost()) return absl::OkStatus();
     if (!has_reply) return ToStatus(completion);
@@ -408,7 +369,7 @@ absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Chan
 }
 
 void CacheOwnership::Resign(Channel& channel) {
-  is_replaced_ = true;
+  state_.MarkReplaced();
   must_resign_again_ = resignation_repeat_count_ > 0;
   if (must_resign_again_) return;
   unconfirmed_resignations_.clear();

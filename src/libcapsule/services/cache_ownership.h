@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "services/cache_control.h"
-#include "services/cache_metadata_observer.h"
+#include "services/cache_ownership_state.h"
 
 namespace capsule::services {
 
@@ -27,12 +27,8 @@ class CacheOwnership {
   const Allocation& allocation() const { return allocation_; }
   Word generation() const { return generation_; }
   // Final.
-  bool is_replaced() const { return is_replaced_; }
-  // See Takeover. A later record counts once the switch has shown that it is not a successor's.
-  bool is_recorded() const {
-    return takeover_.is_recorded || first_endpoint_version_ >= kTakeoverUpdateCount;
-  }
-  bool HoldsLease(TimePoint now) const { return !is_replaced_ && now < lease_->end_time.load(); }
+  bool is_replaced() const { return state_.phase() == Phase::kReplaced; }
+  bool HoldsLease(TimePoint now) const { return state_.HoldsLease(now); }
 
   // Records that a forward carried the generation `found` in `epoch`. Returns whether that makes it
   // this origin's: it is its own, or 0 in an epoch that began after the takeover.
@@ -40,7 +36,7 @@ class CacheOwnership {
     if (found != generation_) [[unlikely]] {
       return ObserveOtherGeneration(found, epoch, channel);
     }
-    return !is_replaced_;
+    return !is_replaced();
   }
 
   // Whether a write of an earlier origin, or a failed one, may still reach the store.
@@ -88,16 +84,7 @@ class CacheOwnership {
   void Resign(Channel& channel);
 
  private:
-  // Shared with the callback of a renewal by the allocator.
-  struct Lease {
-    void Renew(TimePoint start_time);
-
-    std::atomic<TimePoint> end_time;
-    std::atomic<bool> is_call_pending = false;
-    // The allocator has shown that endpoint 0 has not changed. A successor that starts afterwards
-    // on an empty table does not serve before this time.
-    std::atomic<TimePoint> confirmation_end_time;
-  };
+  using Phase = OwnershipState::Phase;
 
   // How far the control table shows that a store write has failed.
   enum class FailureState : uint8_t {
@@ -126,10 +113,9 @@ class CacheOwnership {
   bool SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel);
   // Does nothing while a check or a restoration is in progress.
   void StartOwnerCheck(Channel& channel);
-  bool MayRestoreTable(uint32_t epoch, TimePoint now) const;
   absl::Status HandleEmptyTable(uint32_t epoch, Channel& channel);
   absl::Status FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel);
-  void StartRestoration(uint32_t epoch, Channel& channel);
+  void StartRestoration(Channel& channel);
   void ContinueRestoration(Word found, uint32_t epoch, Channel& channel);
   void SubmitRestoration(Channel& channel);
   void ClearFreeSlots(TimePoint now, Channel& channel);
@@ -140,15 +126,15 @@ class CacheOwnership {
     return failure_state_ == FailureState::kUnwritten || failure_state_ == FailureState::kWritten;
   }
   void HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel);
-  // Whether `spec` proves that endpoint 0 has not changed, and that no successor has recorded a
-  // takeover, since the switch last showed this origin as the owner.
-  bool TrackFirstEndpoint(const AllocationSpec& spec, TimePoint now);
-  void RenewLeaseAtAllocator(TimePoint now);
+  // Resigns if the allocation's record names a successor. Otherwise renews the lease from it, if
+  // the switch does not.
+  void CheckRecord(TimePoint now, Channel& channel);
+  void RecordGenerationAfterRecovery();
   void UpdateHasEarlierWrites();
 
   // A read uses only these four.
   const Word generation_;
-  bool is_replaced_ = false;
+  OwnershipState state_;
   bool has_earlier_writes_ = false;
   bool has_late_write_ = false;
 
@@ -157,16 +143,7 @@ class CacheOwnership {
   bool check_restores_ = false;
   bool must_resign_again_ = false;
   FailureState failure_state_ = FailureState::kNone;
-  // The epoch whose table is this origin's. 0 during a restoration.
-  uint32_t epoch_;
-  // The latest epoch whose empty table this origin has found while it was entitled to it.
-  uint32_t restorable_epoch_ = 0;
-  // The latest epoch that forwarded a request from an empty table to this origin. 0 once it owns
-  // that table.
-  uint32_t forwarding_epoch_ = 0;
-  uint32_t restoration_epoch_ = 0;
   TimePoint next_maintenance_time_;
-  const std::shared_ptr<Lease> lease_ = std::make_shared<Lease>();
   Word slot_sequence_;
   std::vector<Slot> slots_;
   // A stack, so that few slots are in use.
@@ -187,14 +164,9 @@ class CacheOwnership {
   // 0 unless a repeat is pending.
   uint32_t resignation_repeat_count_ = 0;
   Takeover takeover_;
-  MetadataObserver metadata_observer_{allocation_, takeover_.own_versions};
-  // Endpoint 0 as of the takeover, which it has been up to this metadata_version.
-  std::string first_endpoint_;
-  uint64_t first_endpoint_version_ = 0;
-  // The latest metadata_version that had `first_endpoint_`, now and when the owner check started.
-  uint64_t seen_version_ = 0;
-  uint64_t checked_version_ = 0;
-  TimePoint allocator_call_time_;
+  // Shared with the callback of RecordGenerationAfterRecovery.
+  const std::shared_ptr<std::atomic<bool>> is_update_pending_ =
+      std::make_shared<std::atomic<bool>>();
   // The start of a pending read of the record, from which that renews the lease.
   std::optional<TimePoint> record_read_time_;
   std::optional<std::chrono::microseconds> first_switch_time_;

@@ -77,7 +77,7 @@ constexpr std::string_view kAdmittedRefetch = R"(
 
 constexpr std::string_view kWriteSource = R"(
     .array    control
-    .argument header
+    .argument header, timeout_ms
     .result   generation
     .local    zero
       read  generation, control[zero]

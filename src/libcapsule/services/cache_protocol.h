@@ -54,14 +54,16 @@ enum MissWord : uint8_t {
 };
 inline constexpr Word kMissingChunkState = 1;
 
-// The argument of a write. The payload is the key and then the value. The switch forwards the
-// generation.
+// The first argument of a write. The second is the client's timeout in milliseconds. The payload is
+// the key and then the value. The switch forwards the generation.
 struct WriteHeader {
   Word has_value : 8;
   Word key_size : 8;
   // 0: the value does not expire.
   Word ttl_ms : 48;
 };
+
+inline bool IsCacheWrite(const Forward& forward) { return forward.words.size() == 1; }
 
 // The only result word of an origin's reply. The payload is the value or an error message.
 enum OriginCode : uint8_t { kOriginOk, kOriginAbsent, kOriginAborted, kOriginFailed };
@@ -77,6 +79,15 @@ inline void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode 
 inline void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
                       const absl::Status& status) {
   SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
+}
+
+inline absl::Status MakeLeaseError() {
+  return absl::UnavailableError(
+      "without the switch, the origin cannot tell that its value is current");
+}
+
+inline absl::Status MakeOriginOverloadError() {
+  return absl::ResourceExhaustedError("the request has waited too long for the store");
 }
 
 inline absl::Status CheckValueSize(std::string_view value) {
@@ -184,8 +195,13 @@ class CachePrograms {
             /*idempotent=*/true,
             Bypass::kIfUnavailable};
   }
-  CacheCapsule MakeWrite(WriteHeader header, std::string_view payload) const {
-    return {write_program_, {std::bit_cast<Word>(header)}, 1, payload, /*idempotent=*/false};
+  CacheCapsule MakeWrite(WriteHeader header, std::chrono::milliseconds timeout,
+                         std::string_view payload) const {
+    return {write_program_,
+            {std::bit_cast<Word>(header), static_cast<Word>(timeout.count())},
+            2,
+            payload,
+            /*idempotent=*/false};
   }
   // The reply has the new lease or 0, the generation, and the time.
   CacheCapsule MakeInvalidation(const CacheKey& key) const {

@@ -14,9 +14,13 @@
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
+#include "services/cache_protocol.h"
+#include "services/cache_read_queue.h"
 
 namespace capsule::services {
 namespace {
+
+thread_local bool is_cache_server_thread = false;
 
 // For two records with the same ID. Either may precede a rotation of the token or a move.
 bool IsSameAllocation(const AllocationInfo& first, const AllocationInfo& second) {
@@ -33,6 +37,7 @@ class CacheServer::Impl {
         channel_(std::move(channel)),
         address_(endpoint_->GetAddress()),
         thread_([this](const std::stop_token& stop) {
+          is_cache_server_thread = true;
           while (!stop.stop_requested()) {
             if (!HandleEvents()) WaitForEvents();
           }
@@ -141,24 +146,65 @@ class CacheServer::Impl {
       if (CacheOrigin* origin = FindOrigin(completion.tag)) {
         origin->HandleCompletion(completion, *endpoint_, *channel_);
       }
+      // A fill's completion calls no store.
+      if (completion.outcome != Outcome::kSent) ReceiveForwardsIfDue();
     }
     return !completions.empty();
+  }
+
+  // Needs mutex_, as do the next three methods.
+  void HandleForward(const Forward& forward) {
+    if (CacheOrigin* origin = FindOrigin(forward.tag))
+      origin->HandleForward(forward, *endpoint_, *channel_);
+  }
+
+  // Queues the reads that it does not reach within `read_duration`. A write calls no store yet.
+  // Returns false if nothing has arrived.
+  bool ReceiveForwards(Duration read_duration) {
+    receive_time_ = Clock::now();
+    const std::span<const Forward> forwards = endpoint_->Poll();
+    for (const Forward& forward : forwards) {
+      if (IsCacheWrite(forward) ||
+          (read_queue_.IsEmpty() && Clock::now() < receive_time_ + read_duration)) {
+        HandleForward(forward);
+      } else {
+        read_queue_.AddRead(forward, receive_time_, *endpoint_);
+      }
+    }
+    return !forwards.empty();
+  }
+
+  // In the socket, requests would wait for an unknown time.
+  void ReceiveForwardsIfDue() {
+    const TimePoint now = Clock::now();
+    if (now < receive_time_ + kOriginReceiveInterval) return;
+    while (ReceiveForwards({}) && receive_time_ < now + kOriginReceiveInterval) {
+    }
+    receive_time_ = Clock::now();
+  }
+
+  // Answers at least one, if any is queued.
+  void AnswerQueuedReads(TimePoint deadline) {
+    while (const auto read = read_queue_.TakeRead(Clock::now(), *endpoint_)) {
+      HandleForward(read->GetForward());
+      ReceiveForwardsIfDue();
+      if (Clock::now() >= deadline) return;
+    }
   }
 
   // Returns false if there was nothing to do.
   bool HandleEvents() {
     const absl::MutexLock lock(&mutex_);
     MaintainOrigins();
-    const std::span<const Forward> forwards = endpoint_->Poll();
-    for (const Forward& forward : forwards) {
-      if (CacheOrigin* origin = FindOrigin(forward.tag)) {
-        origin->HandleForward(forward, *endpoint_, *channel_);
-      }
-    }
+    const bool has_forwards = ReceiveForwards(kOriginReceiveInterval);
+    const TimePoint start_time = Clock::now();
     const bool has_completions = HandleCompletions({});
+    // Reads get as much time as the writes among the completions have taken.
+    const TimePoint now = Clock::now();
+    AnswerQueuedReads(now + std::max<Duration>(now - start_time, kOriginReceiveInterval));
     channel_->Flush();
     endpoint_->Flush();
-    return !forwards.empty() || has_completions;
+    return has_forwards || has_completions || !read_queue_.IsEmpty();
   }
 
   void WaitForEvents() const {
@@ -189,6 +235,8 @@ class CacheServer::Impl {
   // Serve has replaced these, and the thread closes them.
   std::vector<std::unique_ptr<CacheOrigin>> replaced_origins_;
   TimePoint next_maintenance_time_;
+  TimePoint receive_time_;
+  ReadQueue read_queue_;
   std::jthread thread_;
 };
 
@@ -204,8 +252,8 @@ CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 CacheServer::~CacheServer() {
   if (impl_->owner().IsInherited()) {
     LeakObject(std::move(impl_));
-  } else if (impl_->IsOwnThread()) {
-    // A store's method is destroying the server, whose thread cannot join itself.
+  } else if (is_cache_server_thread) {
+    // The server's thread may be this one, or be waiting for it.
     std::thread([impl = std::move(impl_)]() mutable { impl.reset(); }).detach();
   }
 }

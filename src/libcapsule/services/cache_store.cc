@@ -1,71 +1,11 @@
-// CacheStore, MemoryStore and StoreExpiry.
-#include <bit>
-#include <cstring>
+// CacheStore and MemoryStore.
 #include <typeinfo>
 
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
-#include "services/cache_expiry.h"
 
 namespace capsule::services {
-namespace {
-
-thread_local bool has_called_default_get_ttl = false;
-
-// C++ cannot ask whether a method is overridden. In the Itanium C++ ABI, an object starts with the
-// address of its virtual table, and a pointer to a virtual method with its byte offset there, in
-// which the lowest bit may be set.
-const void* GetTtlMethodAddress(const CacheStore& store) {
-  const auto method = std::bit_cast<std::array<uintptr_t, 2>>(&CacheStore::GetTtl);
-  const void* const* virtual_table = nullptr;
-  std::memcpy(static_cast<void*>(&virtual_table), static_cast<const void*>(&store),
-              sizeof(virtual_table));
-  return virtual_table[method[0] / sizeof(void*)];
-}
-
-bool OverridesGetTtl(const CacheStore& store) {
-  struct DefaultStore : CacheStore {
-    absl::StatusOr<std::optional<std::string_view>> Read(std::string_view /*key*/) override {
-      return std::nullopt;
-    }
-    absl::Status Write(std::string_view /*key*/,
-                       std::optional<std::string_view> /*value*/) override {
-      return absl::OkStatus();
-    }
-  };
-  return GetTtlMethodAddress(store) != GetTtlMethodAddress(DefaultStore());
-}
-
-}  // namespace
-
-absl::Status StoreExpiry::WriteWithTtl(std::string_view key, std::string_view value,
-                                       std::chrono::milliseconds ttl) {
-  if (!uncacheable_key_ && OverridesGetTtl(store_)) {
-    CAPSULE_RETURN_IF_ERROR(store_.WriteWithTtl(key, value, ttl));
-    if (!has_get_ttl_) CAPSULE_RETURN_IF_ERROR(ProbeGetTtl(key));
-    if (!uncacheable_key_) return absl::OkStatus();
-  }
-  return absl::UnimplementedError("a ttl needs a store that overrides GetTtl too");
-}
-
-absl::Status StoreExpiry::ProbeGetTtl(std::string_view key) {
-  CAPSULE_ASSIGN_OR_RETURN(std::optional<std::string_view> value, store_.Read(key));
-  if (!value) return absl::OkStatus();
-  has_called_default_get_ttl = false;
-  store_.GetTtl(key);
-  has_get_ttl_ = !has_called_default_get_ttl;
-  if (has_get_ttl_) return absl::OkStatus();
-  // The key may have expired between the two calls.
-  CAPSULE_ASSIGN_OR_RETURN(value, store_.Read(key));
-  if (value) uncacheable_key_ = key;
-  return absl::OkStatus();
-}
-
-std::chrono::milliseconds CacheStore::GetTtl(std::string_view /*key*/) {
-  has_called_default_get_ttl = true;
-  return kMaxCacheAge;
-}
 
 absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view /*value*/,
                                       std::chrono::milliseconds /*ttl*/) {

@@ -1,4 +1,4 @@
-"""A cache's origin that was never replaced keeps serving, and a handover needs no allocator."""
+"""A cache's origin that was never replaced keeps serving."""
 
 import os
 import signal
@@ -8,7 +8,6 @@ import pytest
 from cache.test_cache_fencing import (
     FIRST_ADDRESS,
     SECOND_ADDRESS,
-    check_origin_is_fenced,
     crash_switch,
     create_cache,
     start_origin,
@@ -67,22 +66,14 @@ def test_origin_outlasts_metadata_updates_without_its_switch():
     check_origin_serves(restart_switch(fleet, allocation))
 
 
-@pytest.mark.parametrize("changes_endpoints", [False, True])
-def test_metadata_updates_do_not_hide_a_takeover(changes_endpoints):
+def test_origin_outlasts_endpoint_changes_without_its_switch():
     fleet = start_fleet(3, allocator_count=1)
-    _client, _server, allocation = serve_cache_without_switch(fleet)
-    api = fleet.connect_api()
+    client, _server, allocation = serve_cache_without_switch(fleet)
     for address in [SECOND_ADDRESS, FIRST_ADDRESS]:
-        update = {"allocation_id": allocation.id, "metadata": address.encode()}
-        if changes_endpoints:
-            update["endpoints"] = {"addresses": [address]}
-        else:
-            # The repetition changes nothing, like an update of a takeover record.
-            api.call("UpdateAllocation", **update)
-        api.call("UpdateAllocation", **update)
+        client.set_endpoints(allocation, [address])
     time.sleep(LEASE_DURATION_S + 1)
 
-    check_origin_is_fenced(restart_switch(fleet, allocation))
+    check_origin_serves(restart_switch(fleet, allocation))
 
 
 def test_origin_outlasts_renewals_that_time_out():
@@ -96,31 +87,23 @@ def test_origin_outlasts_renewals_that_time_out():
     time.sleep(LEASE_DURATION_S + 1)
     clear_filter_rules()
 
-    # An update whose answer is lost could not be told from a successor's.
     last_version = fleet.connect_api().get_allocation(allocation.id).spec.metadata_version
     check_promise(last_version == version, f"renewals raised version {version} to {last_version}")
     check_origin_serves(restart_switch(fleet, allocation))
 
 
-def test_handover_from_an_unrecorded_origin_needs_no_allocator():
+def test_serve_without_the_allocators_fails_and_leaves_the_earlier_origin_serving():
     fleet = start_fleet(2, allocator_count=1)
     client = fleet.connect_client()
     allocation = create_cache(client)
-    start_origin(fleet, allocation, FIRST_ADDRESS, "--close-client")
-    server = capsule.CacheServer(SECOND_ADDRESS)
-    client.set_endpoints(allocation, [SECOND_ADDRESS])
-    fleet.kill("a1")
-
-    start_time = time.monotonic()
+    server = capsule.CacheServer(FIRST_ADDRESS)
     server.serve(allocation, {b"key": b"value"})
-    duration_s = time.monotonic() - start_time
+    add_filter_rules("tcp dport 7400 drop")
 
-    check_promise(duration_s < 3, f"Serve took {duration_s:.1f} s")
+    with pytest.raises(capsule.UnavailableError):
+        capsule.CacheServer(SECOND_ADDRESS).serve(allocation)
+
     check_origin_serves(capsule.Cache(allocation, timeout=5))
-    fleet.start("a1")
-    fleet.wait_until_ready()
-    api = fleet.connect_api()
-    wait_until(lambda: api.get_allocation(allocation.id).spec.metadata_version >= 2)
 
 
 @known_bug("B382")
@@ -143,7 +126,6 @@ def test_origin_without_a_lease_resumes_after_a_recovery():
     check_origin_serves(capsule.Cache(client.open_allocation(allocation.id), timeout=5))
 
 
-@known_bug("B382")
 def test_origin_without_its_switch_outlasts_updates_that_it_misses():
     fleet = start_fleet(3, allocator_count=1)
     tables = capsule.Cache.make_tables(5000)
@@ -166,7 +148,6 @@ def test_origin_without_its_switch_outlasts_updates_that_it_misses():
     check_origin_serves(restart_switch(fleet, allocation))
 
 
-@known_bug("B382")
 def test_origin_without_its_switch_outlasts_updates_that_change_nothing():
     fleet = start_fleet(3, allocator_count=1)
     _client, _server, allocation = serve_cache_without_switch(fleet)

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
+from cache.test_cache_fencing import clear_cache
 from harness import (
     check_promise,
     poll_until,
@@ -29,9 +30,13 @@ class FileStore:
         while not pathlib.Path("resume").exists():
             time.sleep(0.01)
         pathlib.Path(key.decode()).write_bytes(value)
-client, server = capsule.Client(sys.argv[1]), capsule.CacheServer()
+def adopt_epoch(notice):
+    if notice.kind == "lost":
+        allocation.adopt_epoch(notice.epoch)
+client, server = capsule.Client(sys.argv[1], on_notice=adopt_epoch), capsule.CacheServer()
 print(server.address)
-server.serve(client.open_allocation(int(input())), FileStore())
+allocation = client.open_allocation(int(input()))
+server.serve(allocation, FileStore())
 print("serving")
 input()
 """
@@ -76,17 +81,21 @@ def test_write_of_an_earlier_origin_is_seen_after_a_clear(is_created_with_endpoi
     write = run_in_background(capsule.Cache(allocation, timeout=60).put, "key", "new")
     assert first.stdout.readline() == "writing\n"
 
-    fleet.run_cli("alloc", "clear", f"{allocation.id:016x}")
+    clear_cache(client, allocation)
     client.set_endpoints(allocation, [second_address])
     serve_cache(second, allocation)
     cache = capsule.Cache(allocation)
     for _ in range(10):
         assert cache.get("key") == b"old"
         time.sleep(0.01)
+    wait_until(lambda: cache.get("key") == b"old" and cache.hit_count > 0)
+    # The write is never acknowledged, because its epoch has ended.
+    assert isinstance(write.exception(), capsule.StateLostError)
     Path("resume").touch()
-    write.result()
 
-    check_promise(cache.get("key") == b"new", "the cache serves the overwritten value")
+    poll_until(lambda: cache.get("key") == b"new", 10)
+    values = {cache.get("key") for _ in range(10)}
+    check_promise(values == {b"new"}, "the cache serves the overwritten value")
 
 
 def test_origin_that_was_replaced_behind_a_nat_after_a_clear_does_not_resume():
@@ -110,7 +119,7 @@ def test_origin_that_was_replaced_behind_a_nat_after_a_clear_does_not_resume():
     assert cache.get("key") == b"old"
     rule = "meta skgid 4242 ip protocol udp drop"
     add_nft_rules("cut", "type filter hook output priority 0", [rule])
-    client.clear_memory(allocation)
+    clear_cache(client, allocation)
     Path("key").write_text("new")
     translate_address(second_address)
     serve_cache(second, allocation)
@@ -118,8 +127,8 @@ def test_origin_that_was_replaced_behind_a_nat_after_a_clear_does_not_resume():
 
     second.kill()
     fleet.kill(f"s{allocation.info.switch_id}")
-    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
-    allocation.adopt_epoch(2)
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (3, "serving"))
+    allocation.adopt_epoch(3)
     translate_address(first_address)
     run_nft("delete table ip cut\n")
 

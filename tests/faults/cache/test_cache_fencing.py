@@ -4,16 +4,13 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
 import pytest
 from cache.test_cache_lease import LEASE_DURATION_S
 from harness import (
     Fleet,
     check_promise,
-    known_bug,
     poll_until,
-    run_in_background,
     start_fleet,
     start_python,
     try_call,
@@ -27,26 +24,17 @@ import capsule
 FIRST_ADDRESS, SECOND_ADDRESS = "127.0.0.1:9001", "127.0.0.1:9002"
 FLOATING_IP = "10.50.0.9"
 
-# Its store is in memory. With --file-store it is a directory, whose writes wait for "resume".
 ORIGIN_SOURCE = """
-import pathlib, sys, time, capsule
-class FileStore:
-    def get(self, key):
-        return pathlib.Path(key.decode()).read_bytes()
-    def __setitem__(self, key, value):
-        print("writing")
-        while not pathlib.Path("resume").exists():
-            time.sleep(0.01)
-        pathlib.Path(key.decode()).write_bytes(value)
+import sys, capsule
 def adopt_epoch(notice):
     if notice.kind == "lost":
         allocation.adopt_epoch(notice.epoch)
 client = capsule.Client(sys.argv[1], on_notice=adopt_epoch)
 allocation = client.open_allocation(int(sys.argv[2]))
+server = capsule.CacheServer(sys.argv[3])
+server.serve(allocation)
 if "--close-client" in sys.argv:
     client.close()
-server = capsule.CacheServer(sys.argv[3])
-server.serve(allocation, FileStore() if "--file-store" in sys.argv else None)
 print("serving")
 input()
 """
@@ -70,6 +58,13 @@ def crash_switch(fleet, allocation):
     fleet.kill(f"s{allocation.info.switch_id}")
     wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
     allocation.adopt_epoch(2)
+
+
+def clear_cache(client, allocation):
+    epoch = allocation.epoch + 1
+    client.clear_memory(allocation)
+    wait_until(lambda: allocation.info.epoch == epoch)
+    allocation.adopt_epoch(epoch)
 
 
 def check_origin_is_fenced(cache):
@@ -133,82 +128,53 @@ def test_replaced_origin_does_not_resume_after_a_clear(history):
     if history == "switch_crash":
         crash_switch(fleet, allocation)
     elif history == "clear":
-        client.clear_memory(allocation)
+        clear_cache(client, allocation)
     wait_until(lambda: try_call(cache.put, "key", "old")[1] is None)
     # The origin clears the registration of that write.
     time.sleep(0.6)
     origin.send_signal(signal.SIGSTOP)
     if history == "closed_client_and_clear":
-        client.clear_memory(allocation)
+        clear_cache(client, allocation)
     client.set_endpoints(allocation, [SECOND_ADDRESS])
     successor = start_origin(fleet, allocation, SECOND_ADDRESS)
     cache.put("key", "new")
     successor.kill()
     successor.wait()
 
-    client.clear_memory(allocation)
+    clear_cache(client, allocation)
     origin.send_signal(signal.SIGCONT)
     client.set_endpoints(allocation, [FIRST_ADDRESS])
 
     check_origin_is_fenced(cache)
 
 
-@pytest.mark.parametrize(
-    "successor_handle",
-    ["with_client", "without_client", pytest.param("before_clear", marks=known_bug("B358"))],
-)
-def test_successor_after_a_clear_waits_for_an_origin_without_a_client(successor_handle):
+def test_successor_after_a_clear_waits_for_the_lease_of_the_first_origin():
     fleet = start_fleet(2, allocator_count=1)
-    client, successor_client = fleet.connect_client(), fleet.connect_client()
+    client = fleet.connect_client()
     allocation = create_cache(client)
     start_origin(fleet, allocation, FIRST_ADDRESS, "--close-client").send_signal(signal.SIGSTOP)
     client.set_endpoints(allocation, [SECOND_ADDRESS])
-    if successor_handle != "before_clear":
-        client.clear_memory(allocation)
-    handle = successor_client.open_allocation(allocation.id)
-    if successor_handle != "with_client":
-        successor_client.close()
-    client.clear_memory(allocation)
-    assert fleet.connect_api().get_allocation(allocation.id).spec.memory_change_count <= 1
+    clear_cache(client, allocation)
 
     start_time = time.monotonic()
-    capsule.CacheServer(SECOND_ADDRESS).serve(handle)
+    capsule.CacheServer(SECOND_ADDRESS).serve(allocation)
     duration_s = time.monotonic() - start_time
 
     check_promise(duration_s > LEASE_DURATION_S, f"Serve took {duration_s:.1f} s")
 
 
-@known_bug("B358")
-def test_refused_load_is_not_counted():
-    fleet = start_fleet(1, allocator_count=1)
-    client = fleet.connect_client()
+def test_first_origin_waits_for_no_lease_after_a_refused_load_and_updates():
+    client = start_fleet(1, allocator_count=1).connect_client()
     allocation = create_cache(client)
-    assert "load has 1 arrays" in str(try_call(client.load_memory, allocation, [[1, 2, 3]])[1])
+    assert try_call(client.load_memory, allocation, [[1, 2, 3]])[1]
+    for address in [SECOND_ADDRESS, FIRST_ADDRESS]:
+        client.set_endpoints(allocation, [address])
 
-    count = fleet.connect_api().get_allocation(allocation.id).spec.memory_change_count
-    check_promise(count == 0, f"memory_change_count is {count}")
+    start_time = time.monotonic()
+    capsule.CacheServer(FIRST_ADDRESS).serve(allocation)
+    duration_s = time.monotonic() - start_time
 
-
-def test_write_of_a_first_origin_without_a_client_is_seen_after_a_clear():
-    fleet = start_fleet(2, allocator_count=1)
-    client = fleet.connect_client()
-    allocation = create_cache(client)
-    Path("key").write_text("old")
-    origin = start_origin(fleet, allocation, FIRST_ADDRESS, "--file-store", "--close-client")
-    write = run_in_background(capsule.Cache(allocation, timeout=60).put, "key", "new")
-    assert origin.stdout.readline() == "writing\n"
-
-    client.clear_memory(allocation)
-    client.set_endpoints(allocation, [SECOND_ADDRESS])
-    start_origin(fleet, allocation, SECOND_ADDRESS, "--file-store")
-    cache = capsule.Cache(allocation, admission_probability=1)
-    for _ in range(10):
-        assert cache.get("key") == b"old"
-        time.sleep(0.01)
-    Path("resume").touch()
-    write.result()
-
-    check_promise(cache.get("key") == b"new", "the cache serves the overwritten value")
+    check_promise(duration_s < LEASE_DURATION_S, f"Serve took {duration_s:.1f} s")
 
 
 def test_reads_bypass_the_switch_after_more_fills_than_the_origin_keeps_digests_of():

@@ -33,17 +33,18 @@ def test_reads_continue_while_most_switches_are_paused(paused_count):
         time.sleep(0.1)
 
 
-@pytest.mark.parametrize("fault", ["paused_allocator", "closed_client", "replaced_endpoint"])
-def test_lease_ends_unless_the_allocators_confirm_the_endpoint(fault):
+@pytest.mark.parametrize("fault", ["paused_allocator", "closed_client", "later_generation"])
+def test_lease_ends_unless_the_allocators_confirm_the_generation(fault):
     fleet = start_fleet(3, allocator_count=1)
     origin_client, reader_client = fleet.connect_client(), fleet.connect_client()
     _server, allocation = serve_cache(origin_client)
     cache = capsule.Cache(reader_client.open_allocation(allocation.id), timeout=10)
     assert cache.get("key") == b"value"
-    if fault == "replaced_endpoint":
-        # The reader keeps the earlier endpoint.
-        reader_client.close()
-        origin_client.set_endpoints(allocation, ["127.0.0.1:9"])
+    if fault == "later_generation":
+        api = fleet.connect_api()
+        generation = api.get_allocation(allocation.id).spec.origin_generation
+        origin = {"expected_generation": generation, "generation": 2 * generation}
+        api.call("UpdateAllocation", allocation_id=allocation.id, origin=origin)
     elif fault == "closed_client":
         origin_client.close()
     else:

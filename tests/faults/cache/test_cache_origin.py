@@ -158,7 +158,7 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     check_promise(value == expected_value, f"the origin returned {value}, not {expected_value}")
 
 
-def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time():
+def test_running_origin_without_a_lease_resumes_after_endpoint_updates():
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     client = fleet.connect_client()
@@ -173,7 +173,6 @@ def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time
 
     add_filter_rules("udp dport 7410 drop")
     time.sleep(6)
-    # To the origin, these equal the two updates of a successor at the same address.
     for port in [9001, 9002]:
         client.set_endpoints(allocation, ["127.0.0.1:9000", f"127.0.0.1:{port}"])
         time.sleep(1)
@@ -183,8 +182,8 @@ def test_running_origin_without_a_lease_counts_updates_that_arrive_one_at_a_time
     wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
     allocation.adopt_epoch(2)
 
-    value = poll_until(lambda: try_call(cache.get, "key")[0], 5)
-    check_promise(value is None, f"the origin returned {value}")
+    value = poll_until(lambda: try_call(cache.get, "key")[0], 30)
+    check_promise(value == b"old", f"the origin returned {value}")
 
 
 def test_origin_resumes_after_its_own_late_takeover_record():
@@ -214,13 +213,12 @@ def test_origin_resumes_after_its_own_late_takeover_record():
     check_promise(poll_until(lambda: try_call(cache.get, "key")[0], 30), "reads did not resume")
 
 
-def test_origin_does_not_count_its_own_updates_as_a_successor():
+def test_origin_resumes_in_an_epoch_that_it_could_not_reach_under_its_lease():
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
     _, address = start_origin(fleet, allocation, group=ORIGIN_GROUP_ID)
-    first_version = api.get_allocation(allocation.id).spec.metadata_version
-    # The origin still gets forwards, and without a lease makes an update to restore its table.
+    # The origin still gets forwards, but its capsules are dropped.
     rule = f"meta skgid {ORIGIN_GROUP_ID} ip daddr {fleet.ip_prefix}.2.0/24 mark set 1"
     add_nft_rules("origin", "type filter hook output priority 0", [rule])
     add_filter_rules(f"mark 1 udp sport != {address.split(':')[1]} drop")
@@ -230,21 +228,10 @@ def test_origin_does_not_count_its_own_updates_as_a_successor():
     cache = capsule.Cache(allocation, timeout=1)
 
     api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"")
-
-    def has_own_update():
-        return api.get_allocation(allocation.id).spec.metadata_version >= first_version + 2
-
-    def end_lease():
-        time.sleep(1)
-        fleet.pause(*fleet.allocators)
-        try_call(cache.get, "key")
-        time.sleep(6)
-        fleet.resume(*fleet.allocators)
-        return poll_until(has_own_update, 6)
-
-    wait_until(end_lease, 60)
-    # An update permits a restoration for 5 s.
+    fleet.pause(*fleet.allocators)
+    try_call(cache.get, "key")
     time.sleep(6)
+    fleet.resume(*fleet.allocators)
     clear_filter_rules()
 
     has_resumed = poll_until(lambda: try_call(cache.put, "key", "value")[1] is None, 30)
@@ -263,7 +250,6 @@ def test_origin_resumes_after_an_outage_with_one_foreign_update():
     origin.send_signal(signal.SIGSTOP)
     fleet.resume(*fleet.allocators)
     wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
-    # One update of another process does not show a successor, even if it changes nothing.
     api.call("UpdateAllocation", allocation_id=allocation.id, metadata=b"")
     allocation.adopt_epoch(2)
     origin.send_signal(signal.SIGCONT)

@@ -40,17 +40,13 @@ def test_server_accepts_a_handle_of_another_client_after_a_token_rotation():
     assert capsule.Cache(second).get("key") == b"second"
 
 
-def test_handle_of_a_closed_client_cannot_replace_an_origin_that_does_not_hand_over():
+def test_handle_of_a_closed_client_is_refused():
     fleet, server = start_fleet(1, allocator_count=1), capsule.CacheServer()
     client = fleet.connect_client()
     allocation = create_cache(client, server.address)
-    server.serve(allocation)
-    server.close()
-    # Erases the record of the handover.
-    fleet.run_cli("alloc", "clear", f"{allocation.id:016x}")
     client.close()
-    _, error = try_call(capsule.CacheServer().serve, allocation)
-    check_promise("without an open Client" in str(error), f"Serve returned {error}")
+    _, error = try_call(server.serve, allocation)
+    check_promise("Client of the allocation is closed" in str(error), f"Serve returned {error}")
 
 
 def test_write_with_a_ttl_fails_if_the_store_has_no_get_ttl():

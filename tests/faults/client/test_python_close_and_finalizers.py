@@ -6,7 +6,6 @@ import threading
 import pytest
 from harness import (
     check_promise,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -116,9 +115,7 @@ def test_finalizer_can_submit_during_poll():
     assert process.returncode == 0
 
 
-@pytest.mark.parametrize(
-    "first_server", ["own", pytest.param("other", marks=known_bug("B412", is_deterministic=False))]
-)
+@pytest.mark.parametrize("first_server", ["own", "other"])
 def test_two_stores_can_close_both_servers(first_server):
     process = start_python(MUTUAL_CLOSE_SOURCE, start_fleet(1).profile, first_server)
     assert process.stdout.readline() == "closing\n"

@@ -1,0 +1,67 @@
+"""An origin whose store is slower than its clients spends no time on those that have left."""
+
+import os
+import time
+
+import pytest
+from cache.test_cache_fencing import create_cache
+from harness import check_promise, start_fleet, try_call
+
+import capsule
+
+STORE_LATENCY_S = 0.02
+
+
+class CountingStore:
+    def __init__(self):
+        self.keys = set()
+
+    def get(self, key):
+        self.keys.add(key)
+        time.sleep(STORE_LATENCY_S)
+        return key
+
+    def __setitem__(self, key, value):
+        self.get(key)
+
+
+def serve_slow_store(uses_udp):
+    if uses_udp:
+        os.environ["CAPSULE_TRANSPORT"] = "udp"
+    client = start_fleet(2, allocator_count=1).connect_client()
+    server, store = capsule.CacheServer(), CountingStore()
+    allocation = create_cache(client, server.address)
+    server.serve(allocation, store)
+    return server, store, allocation
+
+
+def send_requests(cache, operation, request_count):
+    keys = [b"%d" % index for index in range(request_count)]
+    if operation == "read":
+        assert cache.get_many(keys) == keys
+    else:
+        cache.put_many(dict.fromkeys(keys, b"value"))
+
+
+@pytest.mark.parametrize("uses_udp", [False, True])
+@pytest.mark.parametrize("operation", ["read", "write"])
+def test_origin_drops_requests_that_have_timed_out(operation, uses_udp):
+    _server, store, allocation = serve_slow_store(uses_udp)
+
+    # The store needs 10 s for them.
+    assert try_call(send_requests, capsule.Cache(allocation, timeout=1), operation, 500)[1]
+
+    cache = capsule.Cache(allocation, timeout=60)
+    cache.put("last", "value")
+    assert cache.get("other") == b"other"
+    check_promise(len(store.keys) < 250, f"the store served {len(store.keys)} keys")
+
+
+@pytest.mark.parametrize("uses_udp", [False, True])
+@pytest.mark.parametrize("operation", ["read", "write"])
+def test_origin_serves_every_request_of_a_client_with_a_long_timeout(operation, uses_udp):
+    _server, store, allocation = serve_slow_store(uses_udp)
+
+    send_requests(capsule.Cache(allocation, timeout=60), operation, 100)
+
+    assert len(store.keys) == 100
