@@ -3,6 +3,7 @@
 
 #include <latch>
 
+#include "base/release.h"
 #include "capsule/client.h"
 #include "requests/request_id.h"
 #include "requests/retry_budget.h"
@@ -32,6 +33,7 @@ struct ScriptedReplica final : proto::Control::Service {
     list->add_addresses(address);
     if (const ScriptedReplica* other = peer) list->add_addresses(other->address);
     list->set_time_ms(kFleetTimeMs);
+    list->set_protocol_version(kProtocolVersion);
     return grpc::Status::OK;
   }
 

@@ -315,9 +315,9 @@ void CellState::SetHealthy(SwitchId switch_id, bool is_healthy) {
 
 void CellState::UpdateAdmission(SwitchId switch_id) {
   const proto::SwitchRecord& record = switches_.at(switch_id);
-  const bool accepts_placements = record.state() == proto::SWITCH_STATE_UP && !record.draining() &&
-                                  record.unregistered_data_address().empty() &&
-                                  healthy_switch_ids_.contains(switch_id);
+  const bool accepts_placements =
+      record.state() == proto::SWITCH_STATE_UP && !record.draining() && !IsDrainOnly(record) &&
+      record.unregistered_data_address().empty() && healthy_switch_ids_.contains(switch_id);
   memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
   if (accepts_placements) {
     ++release_count_;

@@ -80,9 +80,9 @@ absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
   if (!head.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
     return absl::DataLossError("the head record is damaged; restore the store from a backup");
   }
-  if (head.format_version() != kLedgerFormatVersion) {
+  if (head.format_version() == 0 || head.format_version() > kLedgerFormatVersion) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "the ledger has format version {} and this allocator reads version {}; "
+                     "the ledger has format version {} and this allocator reads up to {}; "
                      "upgrade the allocator",
                      head.format_version(), kLedgerFormatVersion);
   }

@@ -12,7 +12,8 @@
 
 namespace capsule::allocator {
 
-inline constexpr uint32_t kLedgerFormatVersion = 1;
+// Each campaign stores it. The records of every lower version are valid in this one.
+inline constexpr uint32_t kLedgerFormatVersion = 2;
 
 std::string GetCellPrefix(uint32_t cell);
 std::string GetHeadKey(uint32_t cell);

@@ -39,7 +39,7 @@ proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record*
       (is_deleting && !state.IsHealthy(history.peer().switch_id()))) {
     return MakeResponse(requests::MakeDeletedHistoryError());
   }
-  // Until it has removed the allocation, a switch of release 0.2.0 would run the command.
+  // The switch's history is final only once it has removed the allocation.
   if (is_deleting) return MakeResponse(absl::UnavailableError("the allocation is being deleted"));
   return history;
 }
@@ -204,6 +204,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
       record.state() == proto::SWITCH_STATE_UP && !state.HoldsLease(switch_id);
   status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
   status.set_draining(record.draining());
+  status.set_is_drain_only(IsDrainOnly(record));
   status.set_filling(record.filling());
   status.set_unregistered_data_address(record.unregistered_data_address());
   status.set_incarnation(record.incarnation());

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "allocator/encoded_layout.h"
+#include "base/release.h"
 #include "capsule/ledger.pb.h"
 #include "placement/block_layout.h"
 
@@ -18,6 +19,12 @@ using Record = proto::AllocationRecord;
 using RecordPointer = std::shared_ptr<const Record>;
 using Residencies = absl::InlinedVector<const proto::Residency*, 4>;
 using RowCounts = google::protobuf::RepeatedField<uint32_t>;
+
+// The recorded incarnation runs an earlier release. It gets no allocation, and only its exit or a
+// forced removal fences it.
+inline bool IsDrainOnly(const proto::SwitchRecord& record) {
+  return record.incarnation() != 0 && record.protocol_version() < kProtocolVersion;
+}
 
 inline bool IsOwned(const Record& record) { return record.ownership() == Record::OWNERSHIP_OWNED; }
 

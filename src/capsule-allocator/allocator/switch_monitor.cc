@@ -78,6 +78,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     if (record->state() != proto::SWITCH_STATE_JOINING) contact.restart_time = context_.now;
     proto::SwitchRecord next = *record;
     next.set_incarnation(heartbeat.incarnation());
+    next.set_protocol_version(heartbeat.protocol_version());
     next.clear_witness_sets();
     next.set_supports_cell_lease(heartbeat.has_lease_request());
     if (heartbeat.sequence() != 0 || heartbeat.has_foreign_allocations()) {

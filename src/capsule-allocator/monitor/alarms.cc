@@ -7,6 +7,7 @@
 #include <span>
 
 #include "allocator_limits/limits.h"
+#include "base/release.h"
 
 namespace capsule::monitor {
 namespace {
@@ -128,6 +129,19 @@ void CheckDataAddresses(const FleetView& view, Alarms& alarms) {
                   names.size() > 1 ? "switches" : "switch", JoinNames(names, kMaxNodeNameCount)));
 }
 
+void CheckSwitchReleases(const FleetView& view, Alarms& alarms) {
+  Names ids;
+  for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    if (status->is_drain_only()) ids.push_back(std::to_string(status->spec().id()));
+  }
+  if (ids.empty()) return;
+  AddAlarm(alarms, Severity::kWarning, "switch_needs_upgrade",
+           fmt::format("no allocation goes to {} {} of an earlier release; drain, restart and add "
+                       "each. See {}",
+                       ids.size() > 1 ? "switches" : "switch", JoinNames(ids, kMaxNodeNameCount),
+                       kUpgradeDocument));
+}
+
 // Raises an alarm if `count` is not 0, and names the most affected tenants.
 void CheckAllocations(const FleetView& view, Alarms& alarms, Severity severity, const char* kind,
                       uint32_t AllocationTotals::* count, std::string_view condition) {
@@ -198,6 +212,7 @@ std::vector<proto::Alarm> FindAlarms(const FleetView& view) {
   CheckSwitches(view, alarms);
   CheckLeases(view, alarms);
   CheckDataAddresses(view, alarms);
+  CheckSwitchReleases(view, alarms);
   CheckAllocations(view, alarms, Severity::kFault, "allocation_lost", &AllocationTotals::lost_count,
                    "lost and not serving");
   CheckAllocations(view, alarms, Severity::kFault, "allocation_unreachable",

@@ -13,7 +13,8 @@
 namespace capsule::replica {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+// The keys of every lower version are valid in this one.
+constexpr uint32_t kFormatVersion = 2;
 constexpr char kKeyPrefix[] = "capsule/";
 constexpr char kRestoreHaltReason[] = "the store was restored from a backup; run `capsule recover`";
 constexpr std::string_view kFileHeader = "capsule-backup\n";
@@ -206,7 +207,8 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_
 
 ResultTask<proto::StoreFormat> InitializeStore(
     store::StoreClient& store, uint32_t cell_count,
-    std::optional<absl::StatusOr<BackupFile>> loaded_file) {
+    std::optional<absl::StatusOr<BackupFile>> loaded_file,
+    std::function<Task<void>()> wait_for_upgrade) {
   const BackupFile* file = loaded_file && loaded_file->ok() ? &**loaded_file : nullptr;
   while (true) {
     const store::ReadResult value = co_await ReadKey(store, kFormatKey);
@@ -234,6 +236,14 @@ ResultTask<proto::StoreFormat> InitializeStore(
       co_return MakeInvalidArgument(
           "the store has {} cells but the fleet file only {}; cells cannot be removed",
           stored_cell_count, cell_count);
+    }
+    if (value->has_value() && format.version() < kFormatVersion) {
+      co_await wait_for_upgrade();
+      format.set_version(kFormatVersion);
+      store::Transaction upgrade{kFormatKey, *value, {}, {}};
+      upgrade.puts.push_back({kFormatKey, format.SerializeAsString()});
+      co_await Commit(store, upgrade);
+      continue;
     }
     if (format.cell_count() == cell_count && !format.restoring()) co_return format;
     if (format.restoring() && file == nullptr) {

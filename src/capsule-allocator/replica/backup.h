@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -29,9 +30,10 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_
 // filled from `loaded_file`, and replicas that have the same file share that work. Once a restore
 // is complete, the file may be missing or damaged, and after the recovery it may be another. Fails
 // when the store is of a newer version, has more than `cell_count` cells, or is in use and not made
-// from a file.
+// from a file. An older store gets the current version after `wait_for_upgrade` has returned.
 ResultTask<proto::StoreFormat> InitializeStore(
     store::StoreClient& store, uint32_t cell_count,
-    std::optional<absl::StatusOr<BackupFile>> loaded_file);
+    std::optional<absl::StatusOr<BackupFile>> loaded_file,
+    std::function<Task<void>()> wait_for_upgrade);
 
 }  // namespace capsule::replica

@@ -7,6 +7,7 @@
 #include "replica/answer_check.h"
 #include "replica/call_limiter.h"
 #include "replica/call_slots.h"
+#include "replica/library_check.h"
 #include "replica/request_scan.h"
 #include "replica/request_times.h"
 #include "rpc/control_methods.h"
@@ -299,6 +300,7 @@ absl::StatusOr<Identity> ControlServer::VerifyCaller(const rpc::ServerCall& call
 // With the nonce, the holder of a revoked credential cannot use up its tenant's limits.
 absl::StatusOr<rpc::ClientIdentity> ControlServer::IdentifyClient(
     const rpc::ServerCall& call) const {
+  CAPSULE_RETURN_IF_ERROR(CheckLibraryRelease(call));
   const absl::StatusOr<Identity> identity = VerifyCaller(call);
   AppendAuditRecord(call, identity.status(), {});
   if (!identity.ok()) return identity.status();
@@ -353,6 +355,7 @@ Task<void> ControlServer::ServeGetAllocators(CallPointer call) {
     list.add_addresses(allocator.api_address.ToString());
   }
   list.set_time_ms(parts_.clock.GetTimeMs());
+  list.set_protocol_version(kProtocolVersion);
   call->Finish(status, rpc::EncodeMessage(list));
 }
 

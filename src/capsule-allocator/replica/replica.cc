@@ -10,6 +10,7 @@
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
 #include "replica/ledger_progress.h"
+#include "replica/release_gate.h"
 #include "replica/request_times.h"
 #include "replica/standby_connections.h"
 #include "replica/store_confirmation.h"
@@ -194,8 +195,11 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
   // First, because the number of cells cannot be lowered again.
   exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
   if (exit_status_.ok()) {
-    const auto format =
-        co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+    const std::function<Task<void>()> wait_for_upgrade = [this] {
+      return WaitUntilRefusedNodesStop(options_.fleet, *message_bus_);
+    };
+    const auto format = co_await InitializeStore(*store_, options_.fleet.cell_count,
+                                                 std::move(backup), wait_for_upgrade);
     exit_status_ = format.status();
     if (format.ok()) first_added_cell_ = format->first_added_cell();
   }
@@ -295,6 +299,10 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
   }
   if (heartbeat.store_problem().empty()) {
     heartbeat.set_store_problem(GetMessage(tenants_->CheckCachedCellCount()));
+  }
+  if (const ReleaseRefusal refusal = message_bus_->GetLastReleaseRefusal();
+      !refusal.reason.empty() && Clock::now() < refusal.time + kReplicaHeartbeatLifetime) {
+    heartbeat.set_store_problem(refusal.reason);
   }
   heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   heartbeat.set_event_digest(host_->event_log().GetDigest());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/release.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::control {
@@ -189,6 +190,7 @@ bool Liveness::AnswerProbes() {
     if (steady_origin_) {
       answer.set_steady_time_ms((now_ - *steady_origin_) / std::chrono::milliseconds(1));
     }
+    answer.set_protocol_version(kProtocolVersion);
     answer.set_bound_data_address(data_address_);
     answer.set_holds_lease(now_ < GetEarlierExpiry());
     *answer.mutable_lease_request() = cell_lease_.MakeRequest(now_);

@@ -7,12 +7,14 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <atomic>
 #include <deque>
+#include <mutex>
 
 #include "base/status.h"
 #include "base/tcp.h"
 #include "net/connection.h"
 #include "net/datagram_socket.h"
 #include "net/limits.h"
+#include "net/release_check.h"
 
 namespace capsule {
 namespace {
@@ -115,6 +117,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void Send(Address recipient, NodeMessage message) {
     message.set_sender(address_text_);
+    message.set_protocol_version(kProtocolVersion);
     if (message.has_lease_request() || message.has_lease_grant()) {
       message.set_deferred_port(deferred_socket_.address().port);
     }
@@ -139,6 +142,11 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   BusCounters GetCounters() const {
     return {sent_count_, received_count_, dropped_count_, rejected_count_};
+  }
+
+  ReleaseRefusal GetLastReleaseRefusal() const {
+    const std::lock_guard lock(refusal_mutex_);
+    return last_refusal_;
   }
 
  private:
@@ -196,6 +204,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
       return Reject(fmt::format("{} may not send message kind {}", sender->ToString(),
                                 static_cast<int>(message.body_case())));
     }
+    const absl::Status release_status = net::CheckSenderRelease(
+        message, route.from_allocator || message.has_probe() || message.has_epoch_revocation());
+    if (!release_status.ok()) return RefuseRelease(GetMessage(release_status));
     if (route.datagram && message.deferred_port() != 0) {
       deferred_ports_[*sender] = message.deferred_port();
     }
@@ -280,6 +291,16 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     Warn(reason);
   }
 
+  // Has its own log interval, so that other warnings cannot hide the upgrade step.
+  void RefuseRelease(std::string reason) {
+    ++rejected_count_;
+    const std::lock_guard lock(refusal_mutex_);
+    last_refusal_ = {Clock::now(), std::move(reason)};
+    if (last_refusal_.time < next_refusal_log_time_) return;
+    next_refusal_log_time_ = last_refusal_.time + kBusWarningInterval;
+    spdlog::error("{}", last_refusal_.reason);
+  }
+
   void Warn(std::string_view text) {
     const TimePoint now = Clock::now();
     if (now < next_warning_time_.load()) return;
@@ -296,6 +317,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   const BatchEndHandler batch_end_handler_;
   bool stopped_ = false;
   std::atomic<TimePoint> next_warning_time_;
+  mutable std::mutex refusal_mutex_;
+  ReleaseRefusal last_refusal_;      // Guarded by refusal_mutex_.
+  TimePoint next_refusal_log_time_;  // Guarded by refusal_mutex_.
 
   // Of the thread of datagram_context_.
   DatagramSocket datagram_socket_;
@@ -348,5 +372,7 @@ void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
 bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }
 
 BusCounters MessageBus::GetCounters() const { return impl_->GetCounters(); }
+
+ReleaseRefusal MessageBus::GetLastReleaseRefusal() const { return impl_->GetLastReleaseRefusal(); }
 
 }  // namespace capsule

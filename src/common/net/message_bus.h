@@ -8,6 +8,7 @@
 // Configure, MemoryCommand, Inspect and replica_message are delivered only from a peer that holds
 // the allocator certificate. Report, MemoryResult, Inspection and replica_message are sent only to
 // such a peer. All nodes share the datagram key, so a Probe must not change its receiver's state.
+// Messages that net/release_check.h refuses are not delivered.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -18,6 +19,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/timing.h"
 #include "capsule/address.h"
 #include "capsule/node.pb.h"
 #include "security/secrets.h"
@@ -36,8 +38,13 @@ struct BusCounters {
   uint64_t received = 0;
   // Outgoing: too large, queue full, or connection failed.
   uint64_t dropped = 0;
-  // Incoming: failed authentication, malformed, or not allowed for the peer's role.
+  // Incoming: failed authentication, malformed, or not allowed for the peer's role or release.
   uint64_t rejected = 0;
+};
+
+struct ReleaseRefusal {
+  TimePoint time;
+  std::string reason;
 };
 
 class MessageBus {
@@ -75,8 +82,10 @@ class MessageBus {
   // did nothing.
   bool ConnectBothWays(Address peer);
 
-  // Thread-safe.
+  // These two are thread-safe.
   BusCounters GetCounters() const;
+  // Has no reason before the first refusal.
+  ReleaseRefusal GetLastReleaseRefusal() const;
 
  private:
   class Impl;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/file.h"
+#include "base/release.h"
 #include "base/status.h"
 #include "base/tcp.h"
 #include "rpc/http2_connection.h"
@@ -131,7 +132,8 @@ class ClientConnection final : public Http2Connection {
         MakeHeader(":path", request.path),
         MakeHeader(":authority", options.server_name.empty() ? peer_name_ : options.server_name),
         MakeHeader("content-type", kContentType),
-        MakeHeader("te", "trailers")};
+        MakeHeader("te", "trailers"),
+        MakeHeader("user-agent", user_agent_)};
     const std::string timeout = request.timeout ? EncodeTimeout(*request.timeout) : "";
     if (request.timeout) {
       headers.push_back(MakeHeader("grpc-timeout", timeout));
@@ -236,6 +238,7 @@ class ClientConnection final : public Http2Connection {
 
   const std::weak_ptr<const ChannelOptions> options_;
   const std::string peer_name_;
+  const std::string user_agent_ = fmt::format("capsule/{}", kProtocolVersion);
   // By stream ID.
   std::map<int32_t, Call> calls_;
   std::vector<int32_t> readable_stream_ids_;

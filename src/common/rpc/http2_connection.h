@@ -49,6 +49,11 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   // Without `tls` it uses cleartext.
   Http2Connection(Socket socket, std::optional<TlsSession> tls);
 
+  // Whether the client's TLS handshake has named a server.
+  bool HasServerName() const {
+    return tls_ && SSL_get_servername(tls_->get(), TLSEXT_NAMETYPE_host_name) != nullptr;
+  }
+
   void CreateSession(Role role, std::vector<nghttp2_settings_entry> settings);
   // A failure is ignored: the options only tune an open socket.
   void SetSocketOption(int level, int name, int value);

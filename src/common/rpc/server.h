@@ -34,6 +34,8 @@ class ServerCall {
   // TimePoint::max() if the client set none.
   TimePoint deadline() const { return deadline_; }
   Address peer() const { return peer_; }
+  // The client has sent a TLS server name.
+  bool has_server_name() const { return has_server_name_; }
   // The client has cancelled the call or is gone, or the response has been sent.
   bool IsClosed() const { return connection_.expired(); }
   // Serialized. Empty once IsClosed().
@@ -60,6 +62,7 @@ class ServerCall {
   asio::any_io_executor executor_;
   int32_t stream_id_ = 0;
   Address peer_;
+  bool has_server_name_ = false;
   TimePoint deadline_ = TimePoint::max();
   Metadata headers_;
   size_t header_bytes_ = 0;

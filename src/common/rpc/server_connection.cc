@@ -213,6 +213,7 @@ void ServerConnection::RecordStreamOpen(int32_t stream_id) {
   call->executor_ = socket_.get_executor();
   call->stream_id_ = stream_id;
   call->peer_ = peer_;
+  call->has_server_name_ = HasServerName();
   call->transfer_deadline_ = Clock::now() + limits_.transfer_timeout;
   calls_.emplace(stream_id, std::move(call));
 }

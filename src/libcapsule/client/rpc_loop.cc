@@ -8,6 +8,7 @@
 #include <charconv>
 #include <random>
 
+#include "base/release.h"
 #include "base/status.h"
 #include "client_limits/limits.h"
 
@@ -41,6 +42,15 @@ absl::Status MakeLateDenialError(const absl::Status& denial) {
 
 absl::Status MakeStoppedError() {
   return absl::UnknownError("the client was destroyed; the outcome of the call is unknown");
+}
+
+absl::StatusOr<proto::AllocatorList> CheckRelease(
+    const absl::StatusOr<proto::AllocatorList>& list) {
+  if (!list.ok() || list->protocol_version() >= kProtocolVersion) return list;
+  return MakeError(
+      absl::StatusCode::kFailedPrecondition,
+      "the allocators run an earlier release than this program; upgrade them first. See {}",
+      kUpgradeDocument);
 }
 
 absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, bool is_change,
@@ -127,8 +137,9 @@ void RpcLoop::StartDiscovery(Duration timeout) {
   StartCall(call, timeout);
 }
 
-void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list) {
+void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& answer) {
   if (IsStopping()) return;
+  const absl::StatusOr<proto::AllocatorList> list = CheckRelease(answer);
   is_discovering_ = false;
   discovery_timer_.emplace(io_context_, kDiscoveryInterval);
   discovery_timer_->async_wait([this](const asio::error_code& cancellation) {
@@ -205,11 +216,12 @@ size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
 void RpcLoop::StartAttempt(const CallPointer& call) {
   if (!call->unknown_status.ok()) return;
   const TimePoint now = Clock::now();
+  // Also with the caller's own request ID, because the discovery checks the allocators' release.
+  if (call->is_change && !fleet_clock_origin_) {
+    calls_awaiting_clock_.push_back(call);
+    return StartDiscovery(std::min(timeout_, call->deadline - now));
+  }
   if (call->encode_with_new_id) {
-    if (!fleet_clock_origin_) {
-      calls_awaiting_clock_.push_back(call);
-      return StartDiscovery(std::min(timeout_, call->deadline - now));
-    }
     const milliseconds fleet_time = std::chrono::floor<milliseconds>(now) - *fleet_clock_origin_;
     call->body = std::exchange(call->encode_with_new_id, nullptr)(fleet_time.count());
   }
