@@ -137,9 +137,6 @@ inline constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + kOrigin
 inline constexpr std::chrono::seconds kLockReplyTimeout{3};
 // Shorter than any idle_timeout of the origin.
 inline constexpr std::chrono::milliseconds kSettingsReadInterval{500};
-// A replaced front end sends nothing new. So a connection that has been active for this long in
-// total belongs to another program, such as a monitor.
-inline constexpr std::chrono::minutes kMaxSuspectActiveTime{2};
 // Linux answers a SYN for an established connection at most twice a second.
 inline constexpr std::chrono::milliseconds kSuspectResetInterval{600};
 // A connection that outlasts this many resets is alive behind an address translation.

@@ -48,15 +48,20 @@ absl::Status OriginConnection::EnsureConnected() {
   stream_ = std::move(*stream);
   // After a kill, the kernel would otherwise keep sending writes that the lock no longer covers.
   stream_.ResetOnClose(true);
-  receive_time_ = Clock::now();
+  connect_time_ = receive_time_ = Clock::now();
+  context_.progress_check_time =
+      std::min(context_.progress_check_time, connect_time_ + kProgressCheckInterval);
   local_address_ = stream_.GetLocalAddress();
   context_.shared.monitor.AddOwnConnection(local_address_);
   return absl::OkStatus();
 }
 
+bool OriginConnection::PredatesLock(TimePoint now) const {
+  return now - connect_time_ > context_.lock.GetHeldTime(now);
+}
+
 absl::Status OriginConnection::ReplaceOldSocket() {
-  const TimePoint now = Clock::now();
-  if (now - receive_time_ <= context_.lock.GetHeldTime(now)) return absl::OkStatus();
+  if (!PredatesLock(Clock::now())) return absl::OkStatus();
   std::string output = std::move(stream_.output());
   Disconnect(/*has_unanswered_writes=*/false);
   stream_.output() = std::move(output);
@@ -126,6 +131,8 @@ void OriginConnection::HandleEvents(uint32_t events) {
 }
 
 void OriginConnection::CheckProgress(TimePoint now) {
+  // Behind an address translation, the monitor would take such a socket for a foreign one.
+  if (requests_.empty() && PredatesLock(now)) Disconnect(/*has_unanswered_writes=*/false);
   if (requests_.empty() || now - wait_start_time_ < kProgressCheckInterval) return;
   if (owner_ != nullptr && owner_->HasClientClosed() && stream_.GetUnsentByteCount() == 0) {
     // The client may still receive. The origin answers every complete command, and then closes.

@@ -77,8 +77,10 @@ class OriginConnection final : public EventHandler {
   // Sends the queued requests. Returns false if they, or replies, wait for a renewal of the lock.
   bool Flush();
   // Ends the requests of a silent connection, and those that only a closed client waits for.
+  // Closes an idle socket that predates the lock.
   void CheckProgress(TimePoint now);
   bool HasPendingRequests() const { return !requests_.empty(); }
+  bool NeedsProgressCheck() const { return HasPendingRequests() || stream_.socket().is_open(); }
   void HandleEvents(uint32_t events) override;
 
  private:
@@ -92,7 +94,8 @@ class OriginConnection final : public EventHandler {
     bool is_streaming = false;
   };
 
-  // Connects again if the lock has lapsed since the socket's last use: the origin's host may have
+  bool PredatesLock(TimePoint now) const;
+  // Connects again if the lock has lapsed since the socket was opened: the origin's host may have
   // rebooted. No request may have been sent.
   absl::Status ReplaceOldSocket();
   absl::Status ReceiveReplies();
@@ -118,6 +121,7 @@ class OriginConnection final : public EventHandler {
   OriginRead open_read_;
   // Since then the connection has waited for the origin.
   TimePoint wait_start_time_;
+  TimePoint connect_time_;
   // Of the last receive, or of the connect.
   TimePoint receive_time_;
   // The input has replies that arrived while the lock was not held.

@@ -73,7 +73,6 @@ absl::Status OriginLock::RenewMark() {
   const bool is_first = marked_stream_ == nullptr;
   if (is_first) {
     CAPSULE_ASSIGN_OR_RETURN(marked_stream_, ConnectToOrigin(origin_address_));
-    monitor_.AddOwnMark(marked_stream_->GetLocalAddress());
   }
   const std::string request = fmt::format("{}mn\r\n{}", is_first ? "" : "\r\n", kMarkCommand);
   CAPSULE_ASSIGN_OR_RETURN(std::string_view line, marked_stream_->Exchange(request));

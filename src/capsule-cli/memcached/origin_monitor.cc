@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
@@ -26,10 +27,6 @@ absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address) {
   CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(address));
   stream->SetReceiveTimeout(kLockReplyTimeout);
   return stream;
-}
-
-bool OriginMonitor::Connection::HasRecentMark() const {
-  return HasMark() && idle_time < kMarkLifetime;
 }
 
 absl::Status OriginMonitor::Connect() {
@@ -63,7 +60,8 @@ absl::StatusOr<OriginMonitor::Connections> OriginMonitor::ListConnections() {
     const auto idle_time = stats.find(descriptor + ":secs_since_last_cmd");
     if (state == stats.end() || idle_time == stats.end()) return MakeReplyError(name);
     if (state->second == "conn_listening") continue;
-    connections[address] = {state->second, std::chrono::seconds(ParseStat(idle_time->second))};
+    connections[address] = state->second == "conn_swallow" &&
+                           std::chrono::seconds(ParseStat(idle_time->second)) < kMarkLifetime;
   }
   return connections;
 }
@@ -74,58 +72,29 @@ absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
   CAPSULE_RETURN_IF_ERROR(stream_->Flush());
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
   std::vector<std::string> addresses;
-  auto earlier_suspects = std::exchange(suspects_, {});
-  for (const auto& [address, connection] : connections) {
-    if (connection.HasRecentMark()) {
+  suspects_.clear();
+  for (const auto& [address, has_recent_mark] : connections) {
+    if (has_recent_mark) {
       addresses.push_back(fmt::format("{:?}", address));
     } else {
-      suspects_[address] = {.state = connection.state,
-                            .may_hold_write = earlier_suspects[address].may_hold_write};
+      suspects_[address] = 0;
     }
   }
-  FindPossibleWriters(connections);
-  ResetHalfOpenSuspects(connections);
+  ResetHalfOpenSuspects();
   return addresses;
 }
 
-void OriginMonitor::FindPossibleWriters(const Connections& connections) {
-  absl::erase_if(own_mark_addresses_,
-                 [&](const std::string& address) { return !connections.contains(address); });
-  for (const auto& [mark_address, mark] : connections) {
-    if (!mark.HasMark() || mark.HasRecentMark() || own_mark_addresses_.contains(mark_address)) {
-      continue;
-    }
-    const std::string host_prefix = mark_address.substr(0, mark_address.rfind(':') + 1);
-    for (auto& [address, suspect] : suspects_) {
-      suspect.may_hold_write |= address.starts_with(host_prefix) && address != mark_address;
-    }
-  }
-}
-
-void OriginMonitor::ResetHalfOpenSuspects(const Connections& connections) {
+void OriginMonitor::ResetHalfOpenSuspects() {
   if (check_time_ < next_reset_time_) return;
   next_reset_time_ = check_time_ + kSuspectResetInterval;
-  const auto has_mark = [&](const std::string& address) {
-    return connections.at(address).HasMark();
-  };
-  const bool has_possible_writer = std::ranges::any_of(suspects_, [&](const auto& entry) {
-    return entry.second.may_hold_write && !has_mark(entry.first);
-  });
   const uint32_t local_ip = stream_->GetLocalAddress().ip;
-  for (auto& [address, suspect] : suspects_) {
-    // The mark of another front end tells the next successor about the possible writers.
-    if (has_possible_writer && has_mark(address) && !own_mark_addresses_.contains(address))
-      continue;
+  for (auto& [address, reset_count] : suspects_) {
     const absl::StatusOr<Address> source = Address::Parse(address.substr(address.find(':') + 1));
-    if (source.ok() && source->ip == local_ip && suspect.reset_count < kMaxSuspectResetCount &&
+    if (source.ok() && source->ip == local_ip && reset_count < kMaxSuspectResetCount &&
         ResetHalfOpenConnection(*source, origin_address_)) {
-      ++suspect.reset_count;
+      ++reset_count;
     }
   }
-}
-
-void OriginMonitor::AddOwnMark(Address local_address) {
-  own_mark_addresses_.insert(FormatAddress(local_address));
 }
 
 absl::Status OriginMonitor::TakeOver() {
@@ -139,9 +108,9 @@ absl::Status OriginMonitor::TakeOver() {
 absl::Status OriginMonitor::StartCheck() {
   {
     const std::scoped_lock lock(mutex_);
-    for (const std::string& address : std::exchange(failed_addresses_, {})) suspects_[address] = {};
+    for (const std::string& address : std::exchange(failed_addresses_, {})) suspects_[address] = 0;
   }
-  previous_check_time_ = std::exchange(check_time_, Clock::now());
+  check_time_ = Clock::now();
   checked_flush_count_ = delayed_flush_count_;
   // A suspect may have scheduled a flush.
   if (!suspects_.empty() || checked_flush_count_ > 0) next_settings_time_ = {};
@@ -160,26 +129,17 @@ absl::Status OriginMonitor::FinishCheck() {
 
 absl::Status OriginMonitor::CheckSuspects() {
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
-  const TimePoint now = Clock::now();
-  const Duration interval = now - previous_check_time_;
-  std::unique_lock lock(mutex_);
-  absl::erase_if(suspects_, [&](auto& entry) {
-    auto& [address, suspect] = entry;
-    const auto listed = connections.find(address);
-    // A connection may have executed its last commands just before it ended.
-    const bool has_ended = listed == connections.end() || own_addresses_.contains(address);
-    if (!has_ended && suspect.may_hold_write) coherence_.SuspendFills(now + kLockLeaseDuration);
-    // The end of a data block changes the state, but not the idle time.
-    if (!has_ended && std::exchange(suspect.state, listed->second.state) == listed->second.state &&
-        listed->second.idle_time > interval + kOriginClockError) {
-      return false;
-    }
-    coherence_.SuspendFills(has_ended ? now : now + kLockLeaseDuration);
-    suspect.active_time += interval;
-    return has_ended || suspect.active_time > kMaxSuspectActiveTime;
-  });
-  lock.unlock();
-  ResetHalfOpenSuspects(connections);
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(suspects_, [&](const auto& suspect) {
+      return !connections.contains(suspect.first) || own_addresses_.contains(suspect.first);
+    });
+    suspect_addresses_ = fmt::to_string(fmt::join(std::views::keys(suspects_), ","));
+  }
+  // The suspension outlasts the lease that follows this check. The last suspect may have written
+  // just before it ended, so that discards the pending fills too.
+  coherence_.SuspendFills(Clock::now() + (suspects_.empty() ? Duration() : kLockLeaseDuration));
+  ResetHalfOpenSuspects();
   return absl::OkStatus();
 }
 
@@ -210,6 +170,11 @@ absl::Status OriginMonitor::ReadSettings() {
     coherence_.ReplaceFlush(start, end);
   }
   return absl::OkStatus();
+}
+
+std::string OriginMonitor::GetSuspectAddresses() {
+  const std::scoped_lock lock(mutex_);
+  return suspect_addresses_;
 }
 
 void OriginMonitor::AddOwnConnection(Address local_address) {

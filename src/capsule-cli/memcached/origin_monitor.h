@@ -7,6 +7,7 @@
 #include <absl/status/statusor.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -22,10 +23,9 @@ namespace capsule::memcached {
 // A blocking connection whose replies have a timeout.
 absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address);
 
-// memcached cannot fence or close another client's connection. So every connection that may still
-// deliver a write is a suspect for as long as the origin lists it, and its activity discards the
-// cache. Nobody acknowledges such a write: see OriginConnection. A check shows the activity only
-// afterwards, so nothing is cached while a front end that was cut off or paused may deliver one.
+// memcached cannot fence or close another client's connection, and a hit does not ask the origin.
+// So nothing is cached while the origin lists a suspect: a connection that predates the lock, or
+// one of this process that failed with unanswered writes. Either may still deliver a write.
 class OriginMonitor {
  public:
   // `coherence` must outlive the monitor.
@@ -34,10 +34,9 @@ class OriginMonitor {
 
   // These block, and only the lock's thread calls them. After an error, call Connect again.
   absl::Status Connect();
-  // The addresses of the connections with a recent mark of an OriginLock. The connections of other
-  // processes that have none become the suspects.
+  // The addresses of the connections with a recent mark of an OriginLock. All other connections
+  // become the suspects.
   absl::StatusOr<std::vector<std::string>> ListMarks();
-  void AddOwnMark(Address local_address);
   // Discards the cache. Call once ListMarks has shown that no other front end holds the lock.
   absl::Status TakeOver();
   // Both must precede each extension of the lock's lease. The first sends every request, so that a
@@ -48,6 +47,8 @@ class OriginMonitor {
   // The other methods are thread-safe.
   void AddOwnConnection(Address local_address);
   void RemoveOwnConnection(Address local_address, bool has_unanswered_writes);
+  // As of the last check, separated by commas. Empty if there is no suspect.
+  std::string GetSuspectAddresses();
   // Calls Coherence::EndFlush once the origin has told when the flush takes effect.
   void EndDelayedFlush() { ++delayed_flush_count_; }
 
@@ -59,30 +60,12 @@ class OriginMonitor {
 
  private:
   using Stats = absl::flat_hash_map<std::string, std::string>;
-  struct Connection {
-    bool HasMark() const { return state == "conn_swallow"; }
-    bool HasRecentMark() const;
+  // Whether each connection has a recent mark, by the address that the origin shows.
+  using Connections = absl::flat_hash_map<std::string, bool>;
 
-    std::string state;
-    std::chrono::seconds idle_time{};
-  };
-  // By the address that the origin shows.
-  using Connections = absl::flat_hash_map<std::string, Connection>;
-  struct Suspect {
-    // As of the last check.
-    std::string state;
-    Duration active_time{};
-    // It may deliver a write of a front end that did not release the lock. No time bounds that,
-    // because the process or its host may be paused.
-    bool may_hold_write = false;
-    uint32_t reset_count = 0;
-  };
-
-  // Sets may_hold_write for each suspect from a host that has left an expired mark.
-  void FindPossibleWriters(const Connections& connections);
   // Ends the suspects that this host has closed during an outage or lost in a reboot. The origin
-  // would list them until its TCP keepalive, and a successor would take them for possible writers.
-  void ResetHalfOpenSuspects(const Connections& connections);
+  // would list them until its TCP keepalive.
+  void ResetHalfOpenSuspects();
 
   // Each of these receives the replies to requests that have been sent.
   absl::StatusOr<Stats> ReadStats();
@@ -95,12 +78,10 @@ class OriginMonitor {
   Coherence& coherence_;
 
   std::unique_ptr<TcpStream> stream_;
-  absl::flat_hash_map<std::string, Suspect> suspects_;
-  // The origin can list a mark long after this process has closed its connection.
-  absl::flat_hash_set<std::string> own_mark_addresses_;
-  // When the current check and the one before it started.
+  // The number of attempts to reset each, by its address.
+  std::map<std::string, uint32_t> suspects_;
+  // When the current check started.
   TimePoint check_time_;
-  TimePoint previous_check_time_;
   TimePoint next_settings_time_;
   TimePoint next_reset_time_;
   // The delayed flushes that preceded the current check.
@@ -111,9 +92,10 @@ class OriginMonitor {
   bool is_taking_over_ = false;
 
   std::mutex mutex_;
-  // Both are guarded by mutex_.
+  // These three are guarded by mutex_.
   absl::flat_hash_set<std::string> own_addresses_;
   std::vector<std::string> failed_addresses_;
+  std::string suspect_addresses_;
 
   ExpiryDetector expiry_detector_;
   std::atomic<uint32_t> delayed_flush_count_ = 0;

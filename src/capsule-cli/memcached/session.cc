@@ -157,7 +157,8 @@ bool Session::StartBatch() {
       StartOversizedStore(*command);
       break;
     case CommandKind::kCacheStats:
-      Relay(context_.shared.statistics.FormatCacheStats(context_.shared.allocation.Get()));
+      Relay(context_.shared.statistics.FormatCacheStats(
+          context_.shared.allocation.Get(), context_.shared.monitor.GetSuspectAddresses()));
       break;
     case CommandKind::kLocal:
       AppendReply(client_.output(), command->reply);

@@ -37,7 +37,8 @@ std::optional<uint64_t> Statistics::Adjust(std::string_view name,
   return std::nullopt;
 }
 
-std::string Statistics::FormatCacheStats(const Allocation& allocation) const {
+std::string Statistics::FormatCacheStats(const Allocation& allocation,
+                                         std::string_view suspect_addresses) const {
   constexpr std::array kMissNames = {"switch_fills",     "unadmitted_misses", "oversized_misses",
                                      "contended_misses", "expiring_misses",   "unavailable_misses"};
   std::string miss_lines;
@@ -49,10 +50,10 @@ std::string Statistics::FormatCacheStats(const Allocation& allocation) const {
   }
   return fmt::format(
       "STAT allocation {}\r\nSTAT epoch {}\r\nSTAT switch_hits {}\r\nSTAT switch_misses "
-      "{}\r\n{}END\r\n",
+      "{}\r\n{}STAT blocking_connections {}\r\nEND\r\n",
       allocation ? FormatAllocationId(allocation.GetId()) : "none",
       allocation ? allocation.GetEpoch() : 0, Get(kItemHits) + Get(kAbsenceHits), miss_count,
-      miss_lines);
+      miss_lines, suspect_addresses.empty() ? "none" : suspect_addresses);
 }
 
 }  // namespace capsule::memcached

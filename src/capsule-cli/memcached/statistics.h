@@ -57,7 +57,8 @@ class Statistics {
   // Absent when that is `origin_value`.
   std::optional<uint64_t> Adjust(std::string_view name, std::string_view origin_value) const;
   // The reply to `stats capsule`. `allocation` may be null.
-  std::string FormatCacheStats(const Allocation& allocation) const;
+  std::string FormatCacheStats(const Allocation& allocation,
+                               std::string_view suspect_addresses) const;
 
  private:
   std::array<std::atomic<uint64_t>, kCounterCount> counts_{};

@@ -166,7 +166,7 @@ void Worker::CheckOriginConnections() {
   context_.progress_check_time = TimePoint::max();
   for (OriginConnection* connection : context_.connections) {
     connection->CheckProgress(now);
-    if (connection->HasPendingRequests()) {
+    if (connection->NeedsProgressCheck()) {
       context_.progress_check_time = now + kProgressCheckInterval;
     }
   }

@@ -10,7 +10,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     start_fleet,
     wait_until,
@@ -127,7 +126,6 @@ def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_c
     check_promise(reader.get_value("key") == expected_value, "the cached value is stale")
 
 
-@known_bug("K2", is_deterministic=False)
 def test_write_that_outlives_the_connection_of_its_lock_is_noticed_at_once():
     start_memcached()
     # Stands for a TCP proxy that still holds a write of a front end that has exited.
@@ -135,6 +133,16 @@ def test_write_that_outlives_the_connection_of_its_lock_is_noticed_at_once():
     proxy_connection.set_value("key", "old")
     start_front_end(start_fleet(2, allocator_count=1))
     reader = Connection()
-    wait_for_hit(reader, "key")
+    end_time = time.monotonic() + 5
+    while time.monotonic() < end_time:
+        assert reader.get_value("key") == "old"
+    stats = reader.get_stats("capsule")
+    check_promise(stats["switch_hits"] == "0", "the front end caches although a write can arrive")
+    assert stats["blocking_connections"].startswith("tcp:127.0.0.1:")
     proxy_connection.set_value("key", "new")
     check_promise(reader.get_value("key") == "new", "the front end returned the old value")
+
+    proxy_connection.close()
+    wait_for_hit(reader, "key")
+    assert reader.get_value("key") == "new"
+    assert reader.get_stats("capsule")["blocking_connections"] == "none"

@@ -118,6 +118,23 @@ def has_hits():
     return poll_until(lambda: is_hit(client, "key"), 20)
 
 
+def test_front_end_behind_address_translation_caches_again_after_a_pause():
+    run_shell(
+        "nft 'add table ip translation; add chain ip translation output "
+        "{ type nat hook postrouting priority 100; }; "
+        f"add rule ip translation output tcp dport {ORIGIN_PORT} snat to 127.0.0.9'"
+    )
+    start_memcached()
+    front_end = start_front_end(start_fleet(1, allocator_count=1))
+    # Each worker opens a connection to the origin, and most of them stay idle.
+    for _ in range(16):
+        Connection().set_value("other", "value")
+    front_end.send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    front_end.send_signal(signal.SIGCONT)
+    check_promise(has_hits(), "the front end takes its own connections for foreign ones")
+
+
 def share_port_of_lock():
     """Returns a listener, and a connection to it from the port of the front end's lock."""
     origin = Connection(ORIGIN_PORT)
@@ -162,7 +179,6 @@ def test_clean_restart_caches_after_an_earlier_outage(is_port_shared):
     clear_filter_rules()
     time.sleep(8)
     assert has_hits()
-    idle_connection = Connection(ORIGIN_PORT)
     front_end.terminate()
     front_end.wait()
     set_origin_clock(1800)
@@ -170,7 +186,6 @@ def test_clean_restart_caches_after_an_earlier_outage(is_port_shared):
     start_front_end(fleet)
 
     check_promise(has_hits(), "no hit within 20 s of the restart")
-    idle_connection.close()
 
 
 def test_successor_caches_after_a_kill_that_the_origin_has_not_seen():
