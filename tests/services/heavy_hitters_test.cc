@@ -182,6 +182,40 @@ TEST(HeavyHitterReportTest, ListsStringKeysWholeAfterAResize) {
   EXPECT_EQ(hitters.back(), (HeavyHitter{7, 1}));
 }
 
+// Returns a key that starts with `first_word` and has the unkeyed fingerprint of 16 zero bytes.
+std::string MakeCollidingKey(Word first_word) {
+  const Word seed = MixWord(16 + kHashIncrement);
+  const Word words[] = {first_word, MixWord(seed) - MixWord(seed + first_word)};
+  return {reinterpret_cast<const char*>(words), sizeof(words)};
+}
+
+uint64_t CountCollidingKeys(const std::vector<TableSpec>& tables) {
+  SimulatedSwitch simulated(tables);
+  const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  EXPECT_EQ(counter.Add(*channel, MakeCollidingKey(1), 1000).value().estimate, 1000);
+  return counter.Add(*channel, MakeCollidingKey(2)).value().estimate;
+}
+
+TEST(HeavyHitterReportTest, AChosenStringKeyDoesNotCountAsAnother) {
+  EXPECT_EQ(CountCollidingKeys(HeavyHitters::MakeTables(50000, 3, 16).value()), 1);
+}
+
+TEST(HeavyHitterReportTest, TablesWithoutAFingerprintKeyKeepTheirFingerprints) {
+  std::vector<TableSpec> tables = HeavyHitters::MakeTables(50000, 3, 16).value();
+  tables[1].name = "sketch";
+  EXPECT_EQ(CountCollidingKeys(tables), 1001);
+}
+
+TEST(HeavyHitterReportTest, RefusesStringKeysOfAnotherFingerprintKey) {
+  SimulatedSwitch simulated(HeavyHitters::MakeTables(50000, 3, 16).value());
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  ASSERT_OK(HeavyHitters::Open(simulated.allocation())->Add(*channel, "key"));
+  MemorySnapshot snapshot = simulated.TakeSnapshot();
+  snapshot.tables = HeavyHitters::MakeTables(50000, 3, 16).value();
+  EXPECT_TRUE(absl::IsFailedPrecondition(HeavyHitterReport::FromSnapshot(snapshot).status()));
+}
+
 // The worst case: any one collision exceeds the error.
 TEST(HeavyHitterReportTest, GetWordCountBoundsTheError) {
   constexpr uint64_t kKeyCount = 999;

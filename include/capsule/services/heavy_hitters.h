@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -18,6 +19,9 @@
 namespace capsule::services {
 
 struct SketchShape;
+
+// The secret on which the fingerprints of string keys depend.
+using FingerprintKey = std::array<unsigned char, 16>;
 
 inline constexpr uint32_t kDefaultSketchDepth = 3;
 inline constexpr uint32_t kMaxSketchDepth = 8;
@@ -55,9 +59,11 @@ class HeavyHitterReport {
   uint64_t GetTotal() const;
 
  private:
-  explicit HeavyHitterReport(MemorySnapshot snapshot) : snapshot_(std::move(snapshot)) {}
+  HeavyHitterReport(MemorySnapshot snapshot, std::optional<FingerprintKey> fingerprint_key)
+      : snapshot_(std::move(snapshot)), fingerprint_key_(fingerprint_key) {}
 
   MemorySnapshot snapshot_;
+  std::optional<FingerprintKey> fingerprint_key_;
 };
 
 // Thread-safe and copyable. Submit and Parse methods do not allocate.
@@ -67,6 +73,7 @@ class HeavyHitters {
   // of counters for each key. `key_bytes` is the length limit of string keys: at most
   // 8 * (16 - depth), or 0 for integer keys only. A top-key row gets a second key, in the table
   // "runner_up", unless the stages for that would limit the growth of the sketch.
+  // With string keys, each call puts a new random FingerprintKey into a table's name.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
                                                            uint32_t depth = kDefaultSketchDepth,
                                                            uint32_t key_bytes = 0);
@@ -109,6 +116,7 @@ class HeavyHitters {
 
   Allocation allocation_;
   uint32_t key_word_count_;
+  std::optional<FingerprintKey> fingerprint_key_;
   const Program* add_program_;
   // Leaves the top keys alone.
   const Program* read_program_;

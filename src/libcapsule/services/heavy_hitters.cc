@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "requests/request_id.h"
 #include "services/hash.h"
+#include "services/string_fingerprint.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -26,16 +27,6 @@ constexpr Word kZeroHashSubstitute = Word{1} << 63;
 Word GetCounterHash(Word key_hash, uint32_t counter) {
   return counter < kCountersPerHash ? key_hash >> (counter * kRowBits)
                                     : HashWords(key_hash, counter);
-}
-
-uint64_t GetFingerprint(std::string_view key) {
-  Word fingerprint = MixWord(key.size() + kHashIncrement);
-  for (size_t offset = 0; offset < key.size(); offset += sizeof(Word)) {
-    Word word = 0;
-    key.copy(reinterpret_cast<char*>(&word), sizeof(word), offset);
-    fingerprint = MixWord(fingerprint + word);
-  }
-  return fingerprint;
 }
 
 // The arguments of a capsule. A string key is padded with zeros to `key_word_count` words.
@@ -61,11 +52,12 @@ class AddArguments {
 
 // The row does not store the key's length: it is the one that gives the fingerprint.
 std::optional<std::string> ReadStringKey(std::span<const std::vector<Word>> key_arrays, size_t row,
-                                         uint64_t fingerprint) {
+                                         uint64_t fingerprint,
+                                         const std::optional<FingerprintKey>& fingerprint_key) {
   std::string key;
   for (const std::vector<Word>& array : key_arrays)
     key.append(reinterpret_cast<const char*>(&array[row]), sizeof(Word));
-  for (; GetFingerprint(key) != fingerprint; key.pop_back()) {
+  for (; ComputeFingerprint(fingerprint_key, key) != fingerprint; key.pop_back()) {
     if (!key.ends_with('\0')) return std::nullopt;
   }
   return key;
@@ -122,10 +114,10 @@ std::string MakeRunnerUpSource(uint32_t key_word_count) {
 // The threshold of a row is the highest estimate that it has seen. It precedes the row in the
 // pipeline, so a key knows whether it takes the row before it reaches the row.
 std::string MakeAddSource(const SketchShape& shape, bool updates_top_keys) {
-  const auto [depth, key_word_count, has_runner_up] = shape;
+  const uint32_t key_word_count = shape.key_word_count;
   std::string rows = "row index0, counters.0, key_hash\n";
   std::string additions = "add_fetch estimate, counters.0[index0], weight\n";
-  for (uint32_t counter = 1; counter < depth; ++counter) {
+  for (uint32_t counter = 1; counter < shape.depth; ++counter) {
     rows += counter < kCountersPerHash ? fmt::format("shr bits, key_hash, {}\n", counter * kRowBits)
                                        : fmt::format("hash bits, key_hash, {}\n", counter);
     rows += fmt::format("row index{0}, counters.{0}, bits\n", counter);
@@ -134,7 +126,20 @@ std::string MakeAddSource(const SketchShape& shape, bool updates_top_keys) {
         counter);
   }
   const bool has_key = key_word_count > 0;
-  const std::string_view last = has_runner_up ? "runner_up" : "top";
+  const std::string_view last = shape.has_runner_up ? "runner_up" : "top";
+  const std::string top_key_update = fmt::format(
+      R"(
+      fetch_max highest, top_threshold[threshold_index], estimate
+      {choose_key}
+      row       key_index, {last}_hash, stored_hash
+      write     {last}_hash[key_index], stored_hash
+      write     {last}_count[key_index], stored_count
+      {write_key})",
+      fmt::arg("last", last),
+      fmt::arg("choose_key", shape.has_runner_up
+                                 ? MakeRunnerUpSource(key_word_count)
+                                 : fmt::format("jle estimate, highest, done{}", kEncodeKeySource)),
+      fmt::arg("write_key", has_key ? fmt::format("write {}_key[key_index], key", last) : ""));
   return fmt::format(
       R"(
     .array    sum, counters[{depth}]
@@ -146,24 +151,16 @@ std::string MakeAddSource(const SketchShape& shape, bool updates_top_keys) {
       {rows}
       add_fetch total, sum[0], weight
       {additions}
-      fetch_max highest, top_threshold[threshold_index], estimate
-      {choose_key}
-      row       key_index, {last}_hash, stored_hash
-      write     {last}_hash[key_index], stored_hash
-      write     {last}_count[key_index], stored_count
-      {write_key}
+      {top_key_update}
     done:
       reply)",
-      fmt::arg("depth", depth), fmt::arg("substitute", kZeroHashSubstitute),
-      fmt::arg("candidates", DeclareCandidate("top", key_word_count) +
-                                 (has_runner_up ? DeclareCandidate(last, key_word_count) : "")),
+      fmt::arg("depth", shape.depth), fmt::arg("substitute", kZeroHashSubstitute),
+      fmt::arg("candidates",
+               DeclareCandidate("top", key_word_count) +
+                   (shape.has_runner_up ? DeclareCandidate(last, key_word_count) : "")),
       fmt::arg("key_argument", has_key ? fmt::format(", key[{}]", key_word_count) : ""),
-      fmt::arg("rows", rows), fmt::arg("last", last),
-      fmt::arg("additions", additions + (updates_top_keys ? "" : "jump done")),
-      fmt::arg("choose_key", has_runner_up
-                                 ? MakeRunnerUpSource(key_word_count)
-                                 : fmt::format("jle estimate, highest, done{}", kEncodeKeySource)),
-      fmt::arg("write_key", has_key ? fmt::format("write {}_key[key_index], key", last) : ""));
+      fmt::arg("rows", rows), fmt::arg("additions", additions),
+      fmt::arg("top_key_update", updates_top_keys ? top_key_update : ""));
 }
 
 bool HasEveryWord(const MemorySnapshot& snapshot) {
@@ -175,14 +172,37 @@ bool HasEveryWord(const MemorySnapshot& snapshot) {
   return std::ranges::equal(sizes, snapshot.arrays, {}, {}, &std::vector<Word>::size);
 }
 
+uint64_t DecodeTopKey(Word stored_hash, Word stored_count) {
+  const bool is_zero = stored_hash == kZeroHashSubstitute && stored_count % 2 == 0;
+  return UnhashKey(is_zero ? 0 : stored_hash);
+}
+
+// Whether a row of the table "top" has a string that does not give the row's fingerprint.
+bool HasForeignFingerprint(const MemorySnapshot& snapshot, const SketchShape& shape) {
+  const auto arrays = std::span(snapshot.arrays).subspan(kFirstCounterArray + shape.depth + 1);
+  const auto key_arrays = arrays.subspan(2, shape.key_word_count);
+  for (size_t row = 0; row < arrays[0].size() && !key_arrays.empty(); ++row) {
+    if (arrays[0][row] == 0 || key_arrays[0][row] == 0) continue;
+    const uint64_t fingerprint = DecodeTopKey(arrays[0][row], arrays[1][row]);
+    if (!ReadStringKey(key_arrays, row, fingerprint, shape.fingerprint_key)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot snapshot) {
-  if (!FindSketchShape(snapshot.tables) || !HasEveryWord(snapshot)) {
+  const std::optional<SketchShape> shape = FindSketchShape(snapshot.tables);
+  if (!shape || !HasEveryWord(snapshot)) {
     return MakeInvalidArgument(
         "the snapshot lacks the arrays of heavy hitters; set MemoryAccess::snapshot");
   }
-  return HeavyHitterReport(std::move(snapshot));
+  if (HasForeignFingerprint(snapshot, *shape)) {
+    return absl::FailedPreconditionError(
+        "the string keys were loaded from heavy hitters with another fingerprint key; load them "
+        "into an allocation that was created with the tables of their snapshot");
+  }
+  return HeavyHitterReport(std::move(snapshot), shape->fingerprint_key);
 }
 
 std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
@@ -196,10 +216,10 @@ std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
     if (table.policy != TablePolicy::kKeyed) continue;
     for (size_t row = 0; row < table.row_count; ++row) {
       if (arrays[0][row] == 0) continue;
-      const bool is_zero = arrays[0][row] == kZeroHashSubstitute && arrays[1][row] % 2 == 0;
-      const uint64_t key = UnhashKey(is_zero ? 0 : arrays[0][row]);
+      const uint64_t key = DecodeTopKey(arrays[0][row], arrays[1][row]);
       if (!listed_keys.insert(key).second) continue;
-      keys.push_back({key, GetEstimate(key), ReadStringKey(arrays.subspan(2), row, key)});
+      keys.push_back(
+          {key, GetEstimate(key), ReadStringKey(arrays.subspan(2), row, key, fingerprint_key_)});
     }
   }
   std::ranges::stable_sort(keys, std::greater{}, &HeavyHitter::estimate);
@@ -224,7 +244,7 @@ uint64_t HeavyHitterReport::GetEstimate(uint64_t key) const {
 }
 
 uint64_t HeavyHitterReport::GetEstimate(std::string_view key) const {
-  return GetEstimate(GetFingerprint(key));
+  return GetEstimate(ComputeFingerprint(fingerprint_key_, key));
 }
 
 uint64_t HeavyHitterReport::GetTotal() const { return snapshot_.arrays[0][0]; }
@@ -256,6 +276,7 @@ absl::StatusOr<HeavyHitters> HeavyHitters::Open(const Allocation& allocation) {
 HeavyHitters::HeavyHitters(Allocation allocation, const SketchShape& shape)
     : allocation_(std::move(allocation)),
       key_word_count_(shape.key_word_count),
+      fingerprint_key_(shape.fingerprint_key),
       add_program_(&GetSharedProgram(MakeAddSource(shape, true))),
       read_program_(&GetSharedProgram(MakeAddSource(shape, false))),
       unanswered_resets_(std::make_shared<UnansweredResets>()) {}
@@ -273,14 +294,16 @@ bool HeavyHitters::SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, ui
 absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, std::string_view key,
                                            uint32_t weight) const {
   CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
-  const AddArguments arguments(GetFingerprint(key), weight, key_word_count_, key);
+  const AddArguments arguments(ComputeFingerprint(fingerprint_key_, key), weight, key_word_count_,
+                               key);
   return ParseReply(channel.Call(allocation_, GetProgram(weight), arguments.MakeRequest()));
 }
 
 absl::Status HeavyHitters::SubmitAdd(Channel& channel, std::string_view key, uint32_t weight,
                                      uint64_t tag) const {
   CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
-  const AddArguments arguments(GetFingerprint(key), weight, key_word_count_, key);
+  const AddArguments arguments(ComputeFingerprint(fingerprint_key_, key), weight, key_word_count_,
+                               key);
   return channel.Submit(allocation_, GetProgram(weight), arguments.MakeRequest(tag))
              ? absl::OkStatus()
              : MakeChannelFullError();

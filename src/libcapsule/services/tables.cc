@@ -1,5 +1,7 @@
 #include "services/tables.h"
 
+#include <sodium.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -12,6 +14,7 @@
 #include "capsule/services/heavy_hitters.h"
 #include "capsule/services/load_balancer.h"
 #include "capsule/services/sizing.h"
+#include "security/crypto.h"
 
 namespace capsule::services {
 namespace {
@@ -72,6 +75,19 @@ absl::StatusOr<std::vector<TableSpec>> MakeSketchTables(uint64_t word_count, uin
     tables.push_back({"runner_up", TablePolicy::kKeyed, top_row_count, candidate_word_count - 1});
   }
   return tables;
+}
+
+// Removes a colon and a hexadecimal key from the end of `table_name`, if it has them.
+std::optional<FingerprintKey> TakeFingerprintKey(std::string& table_name) {
+  FingerprintKey key;
+  const size_t key_offset = table_name.find(':') + 1;
+  if (key_offset == 0 || table_name.size() != key_offset + 2 * key.size() ||
+      sodium_hex2bin(key.data(), key.size(), &table_name[key_offset], 2 * key.size(), nullptr,
+                     nullptr, nullptr) != 0) {
+    return std::nullopt;
+  }
+  table_name.resize(key_offset - 1);
+  return key;
 }
 
 // For heavy hitters with `top_row_count` rows in their last table. Only the ratios of the row
@@ -137,6 +153,10 @@ absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_co
                            MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/false));
   CAPSULE_ASSIGN_OR_RETURN(auto tables,
                            MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/true));
+  if (key_bytes > 0) {
+    tables[1].name += ":" + EncodeHex(GenerateRandomBytes(sizeof(FingerprintKey)));
+    single_key_tables[1].name = tables[1].name;
+  }
   // A resize cannot drop a table, so the runner-up keys must fit at every size that fits without
   // them.
   constexpr uint32_t kRowCountStep = kStageWords / kSketchRowsPerTopRow;
@@ -186,10 +206,10 @@ bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
          tables[0].row_count >= kPoolRowCount;
 }
 
-std::optional<SketchShape> FindSketchShape(const std::vector<TableSpec>& tables) {
+std::optional<SketchShape> FindSketchShape(std::vector<TableSpec> tables) {
   if (tables.size() < 2) return std::nullopt;
   const SketchShape shape = {tables[1].array_count, tables.back().array_count - 2,
-                             tables.size() > kSketchTableCount};
+                             tables.size() > kSketchTableCount, TakeFingerprintKey(tables[1].name)};
   const auto expected =
       MakeSketchTables(0, shape.depth, shape.key_word_count * sizeof(Word), shape.has_runner_up);
   return MatchesExceptRowCounts(tables, expected) ? std::optional(shape) : std::nullopt;

@@ -12,6 +12,7 @@
 #include "capsule/allocation.h"
 #include "capsule/program.h"
 #include "capsule/services/cache.h"
+#include "capsule/services/heavy_hitters.h"
 
 namespace capsule::services {
 
@@ -23,11 +24,13 @@ struct SketchShape {
   uint32_t key_word_count;
   // Whether each top-key row has a second key.
   bool has_runner_up = false;
+  // For string keys. It is part of the name of the table "sketch", so a snapshot has it too.
+  std::optional<FingerprintKey> fingerprint_key{};
 };
 
 // Each returns the parameter that MakeTables was given, or nothing for other tables.
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables);
-std::optional<SketchShape> FindSketchShape(const std::vector<TableSpec>& tables);
+std::optional<SketchShape> FindSketchShape(std::vector<TableSpec> tables);
 bool AreLoadBalancerTables(const std::vector<TableSpec>& tables);
 
 // The error of an Open call on an allocation with other tables.
