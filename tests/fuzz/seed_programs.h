@@ -23,8 +23,8 @@ miss:
 .local scratch[2]
   nonce scratch.1
   select scratch.0, index, 1, value.2
-  add_fetch total, data.0[index], scratch
-  jump store
+  add_fetch total, data.0[index], scratch.0
+  jeq index, 0, store
   drop
 store: write data.1[index], value, 3
   rows _, data.3

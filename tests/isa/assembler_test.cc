@@ -106,6 +106,34 @@ TEST(AssemblerTest, AcceptsTheLowestNumberAndAnUnreadLocalUnlikeEveryResult) {
   EXPECT_TRUE(Program::Assemble(".array a\n.result total\nswap old, a[0], 1\nmov total, 1").ok());
 }
 
+TEST(AssemblerTest, RefusesAWideNameWhereOneWordIsUsed) {
+  const std::string declarations = ".array one, wide[2]\n.argument a[2], b[2]\n.result r\n";
+  for (const char* instruction :
+       {"eq r, a, b", "eq r, a.0, b", "mov a, 1", "add_fetch r, one[0], a",
+        "add_fetch r, wide[0], 1", "read r, one[a]", "write wide[a], b", "read r, wide[0]",
+        "write wide[0], 0", "forward a", "jeq a, 0, end\nend:"}) {
+    EXPECT_THAT(std::string(Program::Assemble(declarations + instruction).status().message()),
+                testing::ContainsRegex("line 4: .* has 2 elements"))
+        << instruction;
+  }
+  for (const char* instruction : {"eq r, a.0, b.1", "write wide[a.0], b", "read r, wide.0[0]",
+                                  "read r, wide[0], 1", "row r, wide, a.0"}) {
+    EXPECT_TRUE(Program::Assemble(declarations + instruction).ok()) << instruction;
+  }
+}
+
+TEST(AssemblerTest, RefusesUnreachableCode) {
+  for (const char* source : {"forward 0\nforward 1", "drop\nunused: reply",
+                             "jump end\ndrop\nend:", "reply\njump end\nend: drop"}) {
+    EXPECT_THAT(std::string(Program::Assemble(source).status().message()),
+                HasSubstr("line 2: the instruction is unreachable"))
+        << source;
+  }
+  for (const char* source : {"jeq 0, 1, other\nreply\nother: drop", "reply\nunused:"}) {
+    EXPECT_TRUE(Program::Assemble(source).ok()) << source;
+  }
+}
+
 TEST(AssemblerTest, AlternativeBranchesMayAccessTheSameArray) {
   EXPECT_TRUE(Program::Assemble(".array a\n.argument x\njeq x, 0, other\nwrite a[0], 1\nreply\n"
                                 "other: read x, a[0]")

@@ -22,6 +22,8 @@ struct PendingInstruction {
   std::optional<Reference> destination = {};
   std::vector<Reference> sources = {};
   uint32_t array = 0;
+  // The declared width of `array` if the source names it without an element.
+  uint32_t array_width = 1;
   uint32_t immediate = 0;
   std::optional<std::string_view> label = {};
   bool sends_all_results = false;
@@ -52,6 +54,13 @@ std::string FormatUsage(const OpcodeInfo& info) {
   return usage;
 }
 
+absl::Status RequireOneWord(const Reference& reference, std::string_view name, Opcode opcode) {
+  if (reference.width == 1) return absl::OkStatus();
+  return MakeInvalidArgument(
+      "{} has {} elements, but '{}' uses one here; write one of {}.0 to {}.{}", Quote(name),
+      reference.width, GetOpcodeInfo(opcode).mnemonic, name, name, reference.width - 1);
+}
+
 class Assembler {
  public:
   absl::Status AddStatement(const Statement& statement) {
@@ -64,9 +73,11 @@ class Assembler {
     if (instructions_.empty()) {
       return AddLine(last_line, MakeInvalidArgument("the source has no instruction"));
     }
-    const bool has_final_label = std::ranges::any_of(
-        labels_, [&](const auto& label) { return label.second == instructions_.size(); });
-    if (!EndsPath(instructions_.back().opcode) || has_final_label) {
+    const bool jumps_to_end = std::ranges::any_of(instructions_, [&](const auto& pending) {
+      const auto label = labels_.find(pending.label.value_or(""));
+      return label != labels_.end() && label->second == instructions_.size();
+    });
+    if (!EndsPath(instructions_.back().opcode) || jumps_to_end) {
       CAPSULE_RETURN_IF_ERROR(AddLine(last_line, AddInstruction({last_line, {}, "reply", {}})));
     }
     Assembly assembly{{std::bit_cast<Word>(MakeHeader())},
@@ -85,11 +96,27 @@ class Assembler {
       return AddLine(instructions_[validation.instruction_index].line,
                      MakeInvalidArgument("{}", DescribeViolation(validation.violation)));
     }
+    CAPSULE_RETURN_IF_ERROR(CheckForUnreachableCode());
     CAPSULE_RETURN_IF_ERROR(CheckForMistypedResults());
     return assembly;
   }
 
  private:
+  // Requires a valid program, whose jumps go forward.
+  absl::Status CheckForUnreachableCode() const {
+    std::set<size_t> jump_targets;
+    for (size_t index = 1; index < instructions_.size(); ++index) {
+      const PendingInstruction& previous = instructions_[index - 1];
+      if (previous.label) jump_targets.insert(labels_.at(*previous.label));
+      if (!EndsPath(previous.opcode) || jump_targets.contains(index)) continue;
+      return AddLine(instructions_[index].line,
+                     MakeInvalidArgument("the instruction is unreachable: '{}' in line {} ends the "
+                                         "path, and no jump leads here",
+                                         GetOpcodeInfo(previous.opcode).mnemonic, previous.line));
+    }
+    return absl::OkStatus();
+  }
+
   // Writing to a mistyped result declares a local that nothing reads.
   absl::Status CheckForMistypedResults() const {
     std::set<uint32_t> read_indexes;
@@ -189,22 +216,29 @@ class Assembler {
   }
 
   absl::Status AddOperand(char kind, std::string_view text, PendingInstruction& pending) {
+    const bool repeats = GetOpcodeInfo(pending.opcode).operands.ends_with(kRepeatCountOperand);
     if (kind == kDestinationOperand) {
       const uint32_t register_count = symbols_.GetRegisterCount();
       CAPSULE_ASSIGN_OR_RETURN(pending.destination, symbols_.ResolveDestination(text));
       if (symbols_.GetRegisterCount() > register_count && text != "_") pending.declared_name = text;
       if (text == "_") discard_register_ = pending.destination;
+      if (!repeats) return RequireOneWord(*pending.destination, text, pending.opcode);
     } else if (kind == kSourceOperand) {
       if (text == "_") return MakeInvalidArgument("'_' discards a value and cannot be read");
       CAPSULE_ASSIGN_OR_RETURN(pending.sources.emplace_back(), symbols_.ResolveSource(text));
+      if (!repeats) return RequireOneWord(pending.sources.back(), text, pending.opcode);
     } else if (kind == kArrayOperand) {
       CAPSULE_ASSIGN_OR_RETURN(const Reference array, symbols_.ResolveArray(text));
       pending.array = array.index;
+      pending.array_width = array.width;
+      if (!repeats && IsMemoryAccess(pending.opcode))
+        return RequireOneWord(array, text, pending.opcode);
     } else if (kind == kMemoryOperand) {
       const std::optional<Subscripted> access = ParseSubscripted(text);
       if (!access) return MakeInvalidArgument("expected array[index] but found {}", Quote(text));
       CAPSULE_RETURN_IF_ERROR(AddOperand(kArrayOperand, access->name, pending));
-      return AddOperand(kSourceOperand, access->subscript, pending);
+      CAPSULE_RETURN_IF_ERROR(AddOperand(kSourceOperand, access->subscript, pending));
+      return RequireOneWord(pending.sources.back(), access->subscript, pending.opcode);
     } else if (kind == kLabelOperand) {
       pending.label = text;
     } else {
@@ -229,6 +263,12 @@ class Assembler {
 
   absl::Status ResolveRepeatCount(bool is_omitted, PendingInstruction& pending) const {
     const Reference& first = pending.destination ? *pending.destination : pending.sources.back();
+    if (is_omitted && first.width < pending.array_width) {
+      return MakeInvalidArgument(
+          "the array has {} elements, but the register has {}; name an element of the array, or "
+          "add a count",
+          pending.array_width, first.width);
+    }
     if (is_omitted) pending.immediate = first.width;
     const uint32_t count = pending.immediate;
     if (pending.array + count > symbols_.GetElementCount(SymbolKind::kArray)) {

@@ -86,13 +86,20 @@ std::string Disassemble(const Assembly& assembly) {
                      FormatDirective(".local", assembly.locals);
   if (!text.empty()) text += "\n";
   std::set<uint32_t> jump_targets;
+  bool is_reachable = true;
   for (uint32_t index = 0; index < assembly.header().instruction_count; ++index) {
     const Instruction& instruction = assembly.header().instructions()[index];
-    if (GetOpcodeInfo(instruction.opcode).operands.ends_with(kLabelOperand)) {
+    if (jump_targets.contains(index)) {
+      text += FormatLabel(index) + ":\n";
+      is_reachable = true;
+    }
+    // A decoded program can have unreachable instructions, which the assembler would refuse.
+    text += (is_reachable ? "  " : "  ; unreachable: ") + DisassembleInstruction(assembly, index) +
+            "\n";
+    if (is_reachable && GetOpcodeInfo(instruction.opcode).operands.ends_with(kLabelOperand)) {
       jump_targets.insert(instruction.immediate);
     }
-    if (jump_targets.contains(index)) text += FormatLabel(index) + ":\n";
-    text += "  " + DisassembleInstruction(assembly, index) + "\n";
+    if (EndsPath(instruction.opcode)) is_reachable = false;
   }
   return text;
 }
