@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/file.h"
+#include "capsule/simulator.h"
 #include "support/cluster_fixture.h"
 
 namespace capsule {
@@ -36,6 +37,29 @@ std::regex MakePattern(const std::string& output) {
   const std::string escaped = std::regex_replace(output, std::regex(R"([^\w\s])"), R"(\$&)");
   return std::regex(absl::StrReplaceAll(std::regex_replace(escaped, std::regex(" +"), " +"),
                                         {{R"(\.\.\.)", ".*"}}));
+}
+
+TEST(RateLimiterTest, AllowsTheBurstAlsoAtItsExtremes) {
+  ASSERT_OK_AND_ASSIGN(
+      const std::string source,
+      ReadFile(CAPSULE_SOURCE_DIRECTORY "/examples/rate_limiter/rate_limiter.asm"));
+  ASSERT_OK_AND_ASSIGN(const Program program, Program::Assemble(source));
+  const auto count_allowed = [&](Word interval_us, Word burst) {
+    Simulator simulator = Simulator::CreateForProgram(program).value();
+    simulator.SetTime(1'800'000'000'000'000);
+    Word allowed_count = 0;
+    for (int request = 0; request < 5; ++request) {
+      allowed_count +=
+          simulator.Run(program, std::array<Word, 3>{7, interval_us, burst})->results[0];
+    }
+    return allowed_count;
+  };
+  for (const Word burst : {Word{0}, Word{1}, Word{3}, Word{INT64_MAX}, Word{UINT64_MAX}}) {
+    EXPECT_EQ(count_allowed(60'000'000, burst), std::min<Word>(burst, 5)) << burst;
+  }
+  EXPECT_EQ(count_allowed(0, 1), 5);
+  EXPECT_EQ(count_allowed(UINT64_MAX, 1), 1);
+  EXPECT_LE(count_allowed(UINT64_MAX, 3), 3);
 }
 
 using TutorialTest = ClusterTest;
