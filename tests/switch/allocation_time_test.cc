@@ -67,5 +67,54 @@ TEST(MoveTimeTest, ADelayedFirstChunkOfZeroMemoryDoesNotSetTheTimeBack) {
   EXPECT_TRUE(has_early_time_bound);
 }
 
+// Moves an allocation while the acknowledgements take `delays`, by their chunk index. The last
+// delay applies to later ones too. Returns how far `time` has advanced, or nothing if the source
+// still serves after 5 s.
+std::optional<Duration> MeasureTimeGain(std::span<const std::chrono::milliseconds> delays) {
+  SimulatedFleet fleet(2);
+  SimulatedSwitch& source = fleet.GetSwitch(1);
+  SimulatedSwitch& destination = fleet.GetSwitch(2);
+  std::multimap<TimePoint, proto::NodeMessage> delayed_acks;
+  const TimePoint start_time = fleet.now();
+  fleet.set_filter([&](const OutgoingMessage& outgoing) {
+    if (!outgoing.message.has_transfer_ack()) return true;
+    const size_t index = outgoing.message.transfer_ack().next_chunk_index();
+    delayed_acks.emplace(fleet.now() + delays[std::min(index, delays.size() - 1)],
+                         outgoing.message);
+    return false;
+  });
+  const proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+  source.Configure({{placement}});
+  fleet.RunUntilIdle();
+  const MovePlacements move =
+      MakeMove(placement, source.peer(), destination.peer(), placement.layout(), 2);
+  source.Configure({{move.send}});
+  destination.Configure({{move.receive}});
+  while (fleet.now() < start_time + std::chrono::seconds(5)) {
+    fleet.RunFor(std::chrono::milliseconds(1));
+    while (!delayed_acks.empty() && delayed_acks.begin()->first <= fleet.now()) {
+      source.Deliver(destination.node_address(),
+                     delayed_acks.extract(delayed_acks.begin()).mapped());
+    }
+  }
+  const Program program = Program::Assemble(".result now\ntime now").value();
+  if (source.Execute(MakeTarget(placement), program, {}).status == ReplyStatus::kOk) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(
+      destination.Execute(MakeTarget(move.serve), program, {}).results.at(0));
+}
+
+TEST(MoveTimeTest, ASlowSampleIsRepeated) {
+  using std::chrono_literals::operator""ms;
+  EXPECT_LE(MeasureTimeGain({{500ms, 500ms, 500ms, 60ms, 2ms}}).value(), 3ms);
+}
+
+TEST(MoveTimeTest, ALongRoundTripIsAcceptedOnlyWithinTheBound) {
+  using std::chrono_literals::operator""ms;
+  EXPECT_LE(MeasureTimeGain({{140ms}}).value(), 141ms);
+  EXPECT_EQ(MeasureTimeGain({{160ms}}), std::nullopt);
+}
+
 }  // namespace
 }  // namespace capsule::control

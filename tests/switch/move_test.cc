@@ -60,6 +60,9 @@ class MoveTest : public testing::Test {
 };
 
 TEST_F(MoveTest, SendsNoChunkTwiceOverASlowLink) {
+  // Between two hosts, this round trip would exceed kMaxMoveTimeGain.
+  source_.SetClockId(1);
+  destination_.SetClockId(1);
   std::vector<proto::NodeMessage> link;
   fleet_.set_filter([&](const OutgoingMessage& outgoing) {
     if (!outgoing.message.has_transfer() && !IsHandover(outgoing.message)) return true;

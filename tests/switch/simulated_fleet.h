@@ -60,6 +60,7 @@ class SimulatedSwitch {
     core_.HandleLoad();
     Poll();
   }
+  void SetClockId(uint64_t clock_id) { core_.SetClockId(clock_id); }
   void StepWallClock(int64_t step_us) { wall_offset_us_ += step_us; }
 
   TestReply Execute(const wire::Target& target, const Program& program,

@@ -76,6 +76,8 @@ struct SwitchContext {
   // The wall clock minus the time that the pipeline is given.
   const std::function<int64_t()> read_wall_offset_us;
 
+  // Equal for switches that read the same monotonic clock. 0: unknown.
+  uint64_t clock_id = 0;
   // Called between the steps of bulk work.
   std::function<void()> yield = [] {};
 

@@ -10,9 +10,6 @@
 namespace capsule::control {
 namespace {
 
-// A smaller improvement of the time offset is not worth another publication.
-constexpr int64_t kMinTimeCorrectionUs = 1000;
-
 int64_t GetNanoseconds(TimePoint time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
@@ -143,7 +140,8 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
 bool MoveDestination::UpdateTimeOffset(const proto::Transfer& chunk) {
   if (chunk.has_max_time_offset_us() && chunk.max_time_offset_us() != INT64_MAX) {
     if (std::exchange(has_time_bound_, true) &&
-        time_offset_us_ - chunk.max_time_offset_us() < kMinTimeCorrectionUs)
+        std::chrono::microseconds(time_offset_us_ - chunk.max_time_offset_us()) <
+            kMinMoveTimeCorrection)
       return false;
     time_offset_us_ = chunk.max_time_offset_us();
     return true;
@@ -161,6 +159,7 @@ bool MoveDestination::UpdateTimeOffset(const proto::Transfer& chunk) {
 void MoveDestination::SendAck(bool chunks_missing) {
   ack_.set_chunks_missing(chunks_missing);
   ack_.set_grants_forwarding_lease(true);
+  ack_.set_clock_id(context_.clock_id);
   ack_.set_sent_at_ns(GetNanoseconds(context_.now));
   proto::TransferAck& ack = *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
   // A handover datagram would activate this move alone.

@@ -62,6 +62,11 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds)
   while (job_ != nullptr && !job_->IsComplete() &&
          unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     if (job_->finished_pass_count() > 0) {
+      if (!clock_.IsAccurate()) {
+        clock_.RaiseTolerance();
+        SendChunk(header_);
+        return nullptr;
+      }
       barrier_.Arrive();
       if (!barrier_.IsOpen()) return nullptr;
     }
@@ -87,9 +92,7 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
     if (job->executed_count() > 0) header_.set_was_used(true);
   }
   const std::span<const Word> delta = job->GetDelta();
-  // Chunk 1 is the first with a bound of the time offset, which must precede the handover.
-  const bool lacks_time_bound = next_chunk_index_ == 1 && job->IsBetweenPasses();
-  if (!delta.empty() || job->IsComplete() || lacks_time_bound) {
+  if (!delta.empty() || job->IsComplete()) {
     proto::Transfer chunk = header_;
     chunk.mutable_delta()->Add(delta.begin(), delta.end());
     chunk.set_last(job->IsComplete());
@@ -107,21 +110,25 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
   handover_key_ = ParseCipherKey(ack.handover_key());
   needs_forwarding_lease_ = ack.grants_forwarding_lease();
   UpdateClockSample(ack);
-  // The acknowledgement was sent before now.
-  header_.set_max_time_offset_us(std::min<int64_t>(
-      header_.max_time_offset_us(), GetAllocationTimeUs() - ack.sent_at_ns() / 1000));
+  const TimePoint remote_time(std::chrono::nanoseconds(ack.sent_at_ns()));
+  clock_.AddAck(remote_time, context_.now);
   while (!unacknowledged_chunks_.empty() &&
-         unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
-    if (unacknowledged_chunks_.front().last()) FinishMove(ack);
+         unacknowledged_chunks_.front().message.chunk_index() < ack.next_chunk_index()) {
+    const SentChunk& chunk = unacknowledged_chunks_.front();
+    clock_.AddAcknowledgedChunk(remote_time, chunk.send_time, chunk.max_clock_offset);
+    if (chunk.message.last()) FinishMove(ack);
     unacknowledged_chunks_.pop_front();
     last_activity_time_ = context_.now;
     query_timeout_ = kMinQueryTimeout;
   }
+  if (ack.clock_id() != 0 && ack.clock_id() == context_.clock_id) clock_.ShareClock();
+  header_.set_max_time_offset_us(
+      time_offset_us_ + std::chrono::ceil<std::chrono::microseconds>(clock_.max_offset()).count());
   if (!ack.chunks_missing()) return;
   last_activity_time_ = context_.now;
-  for (proto::Transfer& chunk : unacknowledged_chunks_) {
-    chunk.set_max_time_offset_us(header_.max_time_offset_us());
-    *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
+  for (SentChunk& chunk : unacknowledged_chunks_) {
+    chunk.message.set_max_time_offset_us(header_.max_time_offset_us());
+    *context_.effects.AddMessage(destination_).mutable_transfer() = chunk.message;
   }
 }
 
@@ -174,7 +181,7 @@ void MoveSource::SendChunk(proto::Transfer chunk) {
   if (unacknowledged_chunks_.empty()) last_activity_time_ = context_.now;
   chunk.set_chunk_index(next_chunk_index_++);
   *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
-  unacknowledged_chunks_.push_back(std::move(chunk));
+  unacknowledged_chunks_.push_back({std::move(chunk), context_.now, clock_.max_offset()});
 }
 
 }  // namespace capsule::control

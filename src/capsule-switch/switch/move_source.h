@@ -12,11 +12,13 @@
 #include "switch/conversions.h"
 #include "switch/effects.h"
 #include "switch/former_switches.h"
+#include "switch/move_clock.h"
 
 namespace capsule::control {
 
 // Sends chunks with a go-back-N window. A pass, and so the seal, begins only when every earlier
 // chunk is acknowledged: both connections are then open, and the last delta queues behind nothing.
+// Empty chunks precede the seal until the destination has an accurate time offset.
 class MoveSource {
  public:
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
@@ -61,6 +63,13 @@ class MoveSource {
     TimePoint ConvertTime(Duration time) const;
   };
 
+  struct SentChunk {
+    proto::Transfer message;
+    // Both as of its first copy.
+    TimePoint send_time;
+    Duration max_clock_offset;
+  };
+
   int64_t GetAllocationTimeUs() const;
   void UpdateClockSample(const proto::TransferAck& ack);
   void FinishMove(const proto::TransferAck& ack);
@@ -76,7 +85,8 @@ class MoveSource {
   proto::PlacementStatus::Phase phase_ = proto::PlacementStatus::PHASE_WORKING;
   // Null while it runs, and once cancelled.
   std::unique_ptr<memory::CollectJob> job_;
-  std::deque<proto::Transfer> unacknowledged_chunks_;
+  std::deque<SentChunk> unacknowledged_chunks_;
+  MoveClock clock_;
   uint32_t next_chunk_index_ = 0;
   Duration query_timeout_;
   TimePoint last_activity_time_;

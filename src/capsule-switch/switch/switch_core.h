@@ -42,6 +42,8 @@ class SwitchCore {
 
   Effects Poll(TimePoint now);
 
+  // See SwitchContext::clock_id.
+  void SetClockId(uint64_t clock_id) { context_.clock_id = clock_id; }
   // See SwitchContext::yield.
   void SetYieldFunction(std::function<void()> yield) { context_.yield = std::move(yield); }
 

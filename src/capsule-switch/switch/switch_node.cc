@@ -7,6 +7,7 @@
 #include <ctime>
 #include <utility>
 
+#include "base/file.h"
 #include "base/status.h"
 #include "security/crypto.h"
 #include "switch/periodic_yield.h"
@@ -18,6 +19,13 @@ namespace {
 int64_t ReadWallOffsetUs() {
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   return (wall_time - Clock::now().time_since_epoch()) / std::chrono::microseconds(1);
+}
+
+// The monotonic clock is that of the running kernel, plus the offset of the time namespace.
+uint64_t ReadClockId() {
+  const absl::StatusOr<std::string> boot_id = ReadFile("/proc/sys/kernel/random/boot_id");
+  if (!boot_id.ok()) return 0;
+  return std::hash<std::string>()(*boot_id + ReadFile("/proc/self/timens_offsets").value_or(""));
 }
 
 float ComputeDelayedFraction(const port::ResidenceHistogram::Counts& before,
@@ -44,6 +52,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
   node->liveness_record_ = options.liveness_record;
   node->core_.liveness().SetDataAddress(node->data_address());
+  node->core_.SetClockId(ReadClockId());
   node->core_.SetYieldFunction(YieldPeriodically);
   node->certificate_expiry_unix_s_ = secrets.tls.expiry_unix_s;
   CAPSULE_ASSIGN_OR_RETURN(

@@ -82,6 +82,12 @@ inline constexpr Duration kRedirectUpdateDuration = kRedirectDuration + kFenceDe
 inline constexpr Duration kRedirectUpdateInterval = std::chrono::milliseconds(100);
 // Keeps a Heartbeat within one datagram.
 inline constexpr int kMaxSealedMovesPerHeartbeat = 32;
+// A move repeats its clock sample until that bounds the gain of `time` by a tolerance, which
+// doubles with each sample from the first value to the second. See journal/allocation-clock.md.
+inline constexpr Duration kInitialMoveTimeTolerance = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxMoveTimeGain = std::chrono::milliseconds(150);
+// A smaller improvement of the time offset is not worth another publication.
+inline constexpr Duration kMinMoveTimeCorrection = std::chrono::milliseconds(1);
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 
