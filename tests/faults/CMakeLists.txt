@@ -1,4 +1,3 @@
-include(${PROJECT_SOURCE_DIR}/cmake/Pytest.cmake)
 if(NOT TARGET capsule_python)
   return()
 endif()
@@ -18,10 +17,18 @@ add_library(fault_wall_clock MODULE plugins/wall_clock.cc)
 set_target_properties(fault_busy_client fault_wall_clock PROPERTIES PREFIX "" SUFFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
-file(GLOB_RECURSE test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
-capsule_add_pytest(faults ${test_files})
-list(TRANSFORM test_files PREPEND faults/ OUTPUT_VARIABLE test_names)
-set_tests_properties(${test_names} PROPERTIES
-                     PROCESSORS 4 PROCESSOR_AFFINITY TRUE SKIP_RETURN_CODE 77)
-set_property(TEST ${test_names} APPEND PROPERTY
-             ENVIRONMENT CAPSULE_TEST_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/test-bin)
+file(GLOB_RECURSE python_files CONFIGURE_DEPENDS *.py)
+add_custom_command(
+  OUTPUT cases.cmake
+  COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_BINARY_DIR}/python
+          CAPSULE_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/bin
+          CAPSULE_TEST_BINARY_DIRECTORY=${PROJECT_BINARY_DIR}/test-bin
+          ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/write_ctest_file.py
+          ${PROJECT_BINARY_DIR} cases.cmake
+  DEPENDS capsule_python ${python_files}
+  VERBATIM)
+add_custom_target(fault_cases ALL DEPENDS cases.cmake)
+# ctest must also work after a build of other targets only.
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/include_cases.cmake
+     "include(\"${CMAKE_CURRENT_BINARY_DIR}/cases.cmake\" OPTIONAL)\n")
+set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/include_cases.cmake)

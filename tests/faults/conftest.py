@@ -24,7 +24,7 @@ def pytest_runtest_setup(item):
 
 
 def pytest_itemcollected(item):
-    if os.geteuid() != 0:
+    if os.geteuid() != 0 and not item.config.option.collectonly:
         pytest.exit("the fault tests need root", SKIP_EXIT_CODE)
     # A namespace applies to one thread and its descendants, and gRPC's threads outlive a test.
     item.add_marker(pytest.mark.forked)

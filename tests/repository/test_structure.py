@@ -34,6 +34,17 @@ def test_public_headers_include_no_internal_header():
             assert (ROOT / "include" / name).exists(), f"{path} includes {name}"
 
 
+def test_using_declarations_are_used():
+    """clang-tidy checks this only in a main file, which no source of a unity build is."""
+    unused_names = []
+    for path in list_sources(SOURCE_DIRECTORIES):
+        text = path.read_text() if path.suffix == ".cc" else ""
+        for name in re.findall(r"^using [\w:]+::(\w+);", text, re.MULTILINE):
+            if len(re.findall(rf"\b{name}\b", text)) == 1:
+                unused_names.append(f"{path}: {name}")
+    assert unused_names == []
+
+
 def list_anchors(path):
     headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
     return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]

@@ -38,6 +38,7 @@ def drop_results(api, fillers):
 
 @pytest.mark.parametrize("cell_count", [1, 2])
 @pytest.mark.parametrize("method", ["CreateAllocation", "ResizeAllocation"])
+@pytest.mark.long
 def test_long_queued_request_is_granted_once_after_a_failover(method, cell_count):
     fleet = start_fleet(4, cell_count)
     api = fleet.connect_api()

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import INCREMENT, check_promise, poll_until, start_fleet
 
 import capsule
@@ -34,6 +35,7 @@ def test_switch_executes_the_backlog_of_a_ring_that_has_overflowed():
     check_promise(is_complete, f"{channel.call(allocation, read).results[0]} were executed")
 
 
+@pytest.mark.long
 def test_channel_that_is_polled_once_a_minute_uses_no_expired_sender_id():
     fleet = start_fleet()
     client, channel = fleet.connect_client(), capsule.Channel()

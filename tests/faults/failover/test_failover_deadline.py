@@ -5,6 +5,8 @@ import time
 import pytest
 from harness import add_filter_rules, check_promise, start_fleet, wait_until
 
+pytestmark = pytest.mark.own_cores
+
 
 def measure_failover(fleet, reaches_store):
     """Returns the seconds without an answer after the leader stops receiving packets."""

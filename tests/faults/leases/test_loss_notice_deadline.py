@@ -9,6 +9,8 @@ from harness import check_promise, known_bug, poll_until, run_in_background, sta
 
 import capsule
 
+pytestmark = pytest.mark.own_cores
+
 
 def check_notice_deadline(fleet, killed_nodes, profile=None, kill_nodes=None):
     """Creates an allocation on switch 1, which `killed_nodes` include, and waits for its loss."""
@@ -86,6 +88,7 @@ def fill_switch_with_long_records(fleet):
     return profiles[0]
 
 
+@pytest.mark.long
 def test_records_of_other_tenants_do_not_delay_the_notice():
     fleet = start_fleet()
     fill_switch_with_long_records(fleet)
@@ -93,6 +96,7 @@ def test_records_of_other_tenants_do_not_delay_the_notice():
 
 
 @known_bug("B84", is_deterministic=False)
+@pytest.mark.long
 def test_records_of_the_same_tenant_do_not_delay_the_notice():
     fleet = start_fleet()
     check_notice_deadline(fleet, ["s1"], fill_switch_with_long_records(fleet))

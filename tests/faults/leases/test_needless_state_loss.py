@@ -13,6 +13,8 @@ from harness.processes import list_process_tree
 
 import capsule
 
+pytestmark = pytest.mark.own_cores
+
 PTRACE_DETACH = 17
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207

@@ -5,9 +5,12 @@ import signal
 import statistics
 import time
 
+import pytest
 from harness import INCREMENT, check_promise, known_bug, start_fleet, start_python
 
 import capsule
+
+pytestmark = pytest.mark.own_cores
 
 CHURN_SOURCE = """
 import itertools, sys, capsule

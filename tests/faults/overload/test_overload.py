@@ -18,6 +18,8 @@ from harness import (
 
 import capsule
 
+pytestmark = pytest.mark.own_cores
+
 SLOW_ENDPOINT_SOURCE = """
 import sys, time, capsule
 client, endpoint = capsule.Client(sys.argv[1]), capsule.Endpoint(sys.argv[3])

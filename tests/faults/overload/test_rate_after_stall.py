@@ -4,7 +4,10 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import BINARY_DIRECTORY, check_promise, known_bug
+
+pytestmark = pytest.mark.own_cores
 
 WORKLOAD_TEMPLATE = """
 name = "stall"

@@ -299,6 +299,7 @@ def test_member_behind_the_retained_log_restores_the_quorum():
     check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
 
 
+@pytest.mark.long
 def test_disk_of_a_fork_older_than_its_log_changes_nothing():
     fleet = start_fleet()
     wait_for_members(fleet)
