@@ -101,6 +101,17 @@ class MessageBusTest : public testing::Test {
   uint32_t used_ip_count_ = 0;
 };
 
+TEST_F(MessageBusTest, BacksOffWhileAPeerRefusesConnections) {
+  const Node& node = AddNode(NodeRole::kSwitch);
+  const Address peer = GetUnusedAddress();
+  const TimePoint start_time = Clock::now();
+  for (uint64_t count = 1; count <= 6; ++count) {
+    node.bus->Send(peer, MakeReport(count));
+    ASSERT_TRUE(RunUntilDropped(node, count));
+  }
+  EXPECT_GE(Clock::now() - start_time, std::chrono::milliseconds(10 + 20 + 40 + 80 + 100) / 2);
+}
+
 TEST_F(MessageBusTest, DeliversDatagramsWithTheSender) {
   Node& allocator = AddNode(NodeRole::kAllocator);
   Node& node = AddNode(NodeRole::kSwitch);

@@ -4,6 +4,7 @@
 
 #include "allocator/context.h"
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -167,7 +168,7 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   if (response.is_allocation_deleted()) call.request.set_is_allocation_deleted(true);
   call.last_error = response.status_message();
   call.resend_interval = {};
-  call.resend_time = Clock::now() + call.retry_delay;
+  call.resend_time = Clock::now() + ApplyJitter(call.retry_delay);
   call.retry_delay =
       std::min(2 * call.retry_delay + allocator::kTickInterval, kMaxRoutingRetryDelay);
   if (!response.has_forwarding_cell() || response.forwarding_cell() >= cell_count_) return;

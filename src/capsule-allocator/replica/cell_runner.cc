@@ -10,6 +10,16 @@ namespace {
 
 constexpr auto kUnavailableCode = static_cast<int32_t>(absl::StatusCode::kUnavailable);
 
+// Front ends repeat a request that is refused beyond this.
+constexpr size_t kMaxWaitingRequestCount = 65536;
+
+proto::CellResponse MakeUnavailableResponse(const char* message) {
+  proto::CellResponse response;
+  response.set_status_code(kUnavailableCode);
+  response.set_status_message(message);
+  return response;
+}
+
 }  // namespace
 
 CellRunner::CellRunner(asio::io_context& io_context, allocator::CellOptions options,
@@ -148,11 +158,9 @@ void CellRunner::Tick() {
 }
 
 void CellRunner::EnqueueRequest(proto::CellRequest request, ResponseCallback callback) {
-  if (!cell_) {
-    proto::CellResponse response;
-    response.set_status_code(kUnavailableCode);
-    response.set_status_message("the replica is starting");
-    return callback(std::move(response));
+  if (!cell_) return callback(MakeUnavailableResponse("the replica is starting"));
+  if (waiting_requests_.size() >= kMaxWaitingRequestCount && !request.has_status()) {
+    return callback(MakeUnavailableResponse("the cell's leader is overloaded"));
   }
   // Behind a backlog, a status request would time out and report the cell as leaderless.
   const auto position = request.has_status() ? waiting_requests_.begin() : waiting_requests_.end();
@@ -168,6 +176,11 @@ void CellRunner::AdmitRequests() {
     const TimePoint now = Clock::now();
     if (is_loading && now - waiting.arrival_time < kMaxLoadingWait) return;
     if (now - start_time > kAdmissionSlice) return ScheduleEffects();
+    const std::chrono::milliseconds timeout(waiting.request.timeout_ms());
+    if (timeout.count() > 0 && now - waiting.arrival_time > timeout) {
+      waiting.callback(MakeUnavailableResponse("the request expired in the leader's queue"));
+      continue;
+    }
     callbacks_[++last_handle_] = std::move(waiting.callback);
     cell_->HandleRequest(now, last_handle_, std::move(waiting.request));
   }

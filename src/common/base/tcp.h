@@ -2,6 +2,7 @@
 #pragma once
 
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 namespace capsule {
@@ -14,6 +15,12 @@ inline void ShortenRetransmissionTimeout(int descriptor) {
   constexpr int kOptionName = 45;
   constexpr int kMinTimeoutUs = 20'000;
   setsockopt(descriptor, IPPROTO_TCP, kOptionName, &kMinTimeoutUs, sizeof(kMinTimeoutUs));
+}
+
+// Whether the peer has closed or reset the connection, even if some of its bytes are unread.
+inline bool HasPeerClosed(int descriptor) {
+  pollfd event{descriptor, POLLRDHUP, 0};
+  return poll(&event, 1, 0) > 0;
 }
 
 }  // namespace capsule

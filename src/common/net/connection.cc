@@ -54,7 +54,13 @@ auto Connection::BindContinuation(Continuation continuation) {
   };
 }
 
-void Connection::Dial(uint32_t source_ip) {
+void Connection::Dial(uint32_t source_ip, TimePoint start_time) {
+  if (start_time <= Clock::now()) return StartConnect(source_ip);
+  timer_.expires_at(start_time);
+  timer_.async_wait(BindContinuation([this, source_ip] { StartConnect(source_ip); }));
+}
+
+void Connection::StartConnect(uint32_t source_ip) {
   auto on_connected = BindContinuation([this] { StartHandshake(); });
   try {
     socket_.open(tcp::v4());
@@ -108,6 +114,9 @@ void Connection::StartRead() {
 }
 
 void Connection::HandleRead(size_t byte_count) {
+  if (!std::exchange(has_read_, true) && inbound_ && HasPeerClosed(socket_.native_handle())) {
+    return Fail("the peer disconnected before the handshake");
+  }
   if (!Decrypt({read_buffer_.data(), byte_count})) return;
   // A full buffer means that more may be waiting. The next asynchronous read reports any error.
   std::array<char, kScratchBytes> scratch;

@@ -41,7 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
              Listener& listener);
 
   // Call the one that matches the role of `session`. Neither calls the listener before it returns.
-  void Dial(uint32_t source_ip);
+  void Dial(uint32_t source_ip, TimePoint start_time);
   void Accept();
 
   // Drops the frame when the queue is full, or when it is for allocators and the peer is not one.
@@ -62,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Continuation>
   auto BindContinuation(Continuation continuation);
 
+  void StartConnect(uint32_t source_ip);
   void StartHandshake();
   // Returns false when the connection has failed.
   bool Decrypt(std::string_view ciphertext);
@@ -81,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Null once closed.
   Listener* listener_;
   bool inbound_ = false;
+  bool has_read_ = false;
   std::optional<NodeRole> peer_role_;
   bool closes_when_idle_ = false;
 

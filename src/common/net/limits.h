@@ -13,6 +13,9 @@ namespace capsule::net {
 // partition heals: the connection is abandoned and the next message dials again.
 inline constexpr Duration kConnectTimeout = std::chrono::milliseconds(300);
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
+// From the start of a dial that fails to the next one. Messages are queued meanwhile.
+inline constexpr Duration kFirstRedialDelay = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxRedialDelay = std::chrono::milliseconds(100);
 // Switches exchange frames only during a move, so they do not keep a connection to every peer.
 inline constexpr Duration kSwitchIdleTimeout = std::chrono::seconds(30);
 // What one connection may use of a turn of the event loop.

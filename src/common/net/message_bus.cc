@@ -9,6 +9,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/backoff.h"
 #include "base/status.h"
 #include "base/tcp.h"
 #include "net/connection.h"
@@ -30,6 +31,11 @@ struct Route {
   bool datagram = false;
   bool from_allocator = false;
   bool to_allocator = false;
+};
+
+struct DialSchedule {
+  Backoff backoff{net::kFirstRedialDelay, net::kMaxRedialDelay};
+  TimePoint next_time;
 };
 
 Route GetRoute(const NodeMessage& message) {
@@ -260,7 +266,10 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (!connection) {
       connection = std::make_shared<Connection>(
           tcp::socket(io_context_), CreateSession(TlsSession::Role::kClient), recipient, *this);
-      connection->Dial(address_.ip);
+      DialSchedule& schedule = dial_schedules_[recipient];
+      const TimePoint start_time = std::max(Clock::now(), schedule.next_time);
+      schedule.next_time = start_time + schedule.backoff.TakeDelay();
+      connection->Dial(address_.ip, start_time);
     }
     return *connection;
   }
@@ -282,6 +291,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (connection.is_inbound()) {
       inbound_.erase(&connection);
     } else {
+      if (connection.is_established()) dial_schedules_.erase(connection.peer_address());
       outbound_.erase(connection.peer_address());
     }
   }
@@ -332,6 +342,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   tcp::endpoint accepted_endpoint_;
   asio::steady_timer accept_timer_{io_context_};
   absl::flat_hash_map<Address, std::shared_ptr<Connection>> outbound_;
+  absl::flat_hash_map<Address, DialSchedule> dial_schedules_;
   absl::flat_hash_map<const Connection*, std::shared_ptr<Connection>> inbound_;
   // Inbound connections in order of arrival, from the oldest that may still be in its handshake.
   std::deque<std::weak_ptr<Connection>> handshakes_;

@@ -44,11 +44,14 @@ class ClientConnection final : public Http2Connection {
     CreateSession(Role::kClient, {{NGHTTP2_SETTINGS_ENABLE_PUSH, 0}});
   }
 
-  void Dial(const ChannelOptions& options) {
+  // `response_timeout` is for the server's first bytes, once the socket is connected.
+  void Dial(const ChannelOptions& options, Duration response_timeout) {
     SetEstablishmentTimeout(kConnectTimeout);
-    const auto on_connected = [self = GetSelf()](const asio::error_code& error) {
+    const auto on_connected = [self = GetSelf(), response_timeout](const asio::error_code& error) {
       if (error) return self->Close(error.message());
-      if (!self->is_closed()) self->StartTransfers();
+      if (self->is_closed()) return;
+      self->SetEstablishmentTimeout(response_timeout);
+      self->StartTransfers();
     };
     if (!options.socket_path.empty()) {
       // The path itself may exceed the 108 bytes of a socket address.
@@ -66,6 +69,8 @@ class ClientConnection final : public Http2Connection {
     SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
     SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
   }
+
+  bool HasCalls() const { return !calls_.empty(); }
 
   // False after a GOAWAY frame, and when the stream IDs are used up.
   bool CanStartCall() const {
@@ -259,10 +264,25 @@ Channel::~Channel() {
 void Channel::Connect() {
   if (connection_ && connection_->CanStartCall()) return;
   if (connection_) connection_->Close("the server accepts no more calls");
-  if (Clock::now() < next_connect_time_) return;
-  next_connect_time_ = Clock::now() + kReconnectDelay;
+  const TimePoint now = Clock::now();
+  if (now < next_connect_time_) return;
+  const bool has_failed = connection_ && !connection_->is_established();
+  if (connection_ && connection_->establishment_time() < now - kMinStableConnectionAge) {
+    backoff_.Reset();
+  }
+  next_connect_time_ = now + backoff_.TakeDelay();
   connection_ = std::make_shared<ClientConnection>(io_context_, options_);
-  connection_->Dial(*options_);
+  connection_->Dial(*options_, has_failed ? kHandshakeTimeout : kConnectTimeout);
+}
+
+void Channel::CancelUnusedDial() {
+  if (connection_ && !connection_->is_established() && !connection_->HasCalls()) {
+    connection_->Close("the connection attempt was cancelled");
+  }
+}
+
+bool Channel::HasConnectedSince(TimePoint time) const {
+  return IsConnected() && connection_->establishment_time() > time;
 }
 
 bool Channel::IsConnected() const {

@@ -12,8 +12,10 @@
 #include <memory>
 #include <string>
 
+#include "base/backoff.h"
 #include "capsule/address.h"
 #include "rpc/grpc_format.h"
+#include "rpc/limits.h"
 #include "rpc/tls_context.h"
 
 namespace capsule::rpc {
@@ -33,6 +35,8 @@ struct ChannelOptions {
   std::filesystem::path socket_path;
   // Sent with every call.
   Metadata metadata;
+  // At least kFirstReconnectDelay.
+  Duration max_reconnect_delay = kMaxNodeReconnectDelay;
 };
 
 class ClientConnection;
@@ -67,12 +71,14 @@ struct EncodedCall {
 // Use it on the thread of the io_context only. Callbacks run there, never inside a method of the
 // channel. Destruction drops the outstanding calls without running their callbacks.
 //
-// A call that finds the channel disconnected connects it, at most once in 100 ms. A failure of the
-// connection is UNAVAILABLE.
+// A call that finds the channel disconnected connects it, with exponential backoff. A failure of
+// the connection is UNAVAILABLE.
 class Channel {
  public:
   Channel(asio::io_context& io_context, ChannelOptions options)
-      : io_context_(io_context), options_(std::make_shared<ChannelOptions>(std::move(options))) {}
+      : io_context_(io_context),
+        options_(std::make_shared<ChannelOptions>(std::move(options))),
+        backoff_(kFirstReconnectDelay, options_->max_reconnect_delay) {}
   ~Channel();
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -80,6 +86,10 @@ class Channel {
   // Starts connecting, unless the channel is connected or connecting.
   void Connect();
   bool IsConnected() const;
+  // Whether it is connected, by a handshake that ended after `time`.
+  bool HasConnectedSince(TimePoint time) const;
+  // Abandons a connection attempt that no call waits for.
+  void CancelUnusedDial();
   const ChannelOptions& options() const { return *options_; }
 
   // `callback` takes an absl::StatusOr<Response>, and optionally the trailers. It runs once.
@@ -127,6 +137,7 @@ class Channel {
   // Connections hold it weakly, and run no callback once it has expired.
   const std::shared_ptr<const ChannelOptions> options_;
   std::shared_ptr<ClientConnection> connection_;
+  Backoff backoff_;
   TimePoint next_connect_time_;
 };
 

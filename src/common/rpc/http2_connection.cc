@@ -157,6 +157,10 @@ void Http2Connection::HandleRead(size_t byte_count) {
 }
 
 void Http2Connection::ProcessInput(size_t byte_count) {
+  if (!std::exchange(has_processed_input_, true) &&
+      establishment_timer_.expiry() < Clock::now() + kConnectTimeout) {
+    SetEstablishmentTimeout(kConnectTimeout);
+  }
   for (size_t total_bytes = 0; byte_count > 0;) {
     if (!ConsumeInput({input_.data(), byte_count})) return;
     total_bytes += byte_count;
@@ -177,7 +181,10 @@ bool Http2Connection::ConsumeInput(std::string_view bytes) {
 }
 
 absl::Status Http2Connection::Parse(std::string_view plaintext) {
-  if (!std::exchange(is_established_, true)) establishment_timer_.expires_at(TimePoint::max());
+  if (!is_established()) {
+    establishment_time_ = Clock::now();
+    establishment_timer_.expires_at(TimePoint::max());
+  }
   const ssize_t result = nghttp2_session_mem_recv(
       session_, reinterpret_cast<const uint8_t*>(plaintext.data()), plaintext.size());
   if (result >= 0) return absl::OkStatus();

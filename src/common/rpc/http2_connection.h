@@ -38,7 +38,9 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
 
   bool is_closed() const { return is_closed_; }
   // Whether the peer has ever sent HTTP/2 data.
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return establishment_time_ != TimePoint::max(); }
+  // TimePoint::max() until then.
+  TimePoint establishment_time() const { return establishment_time_; }
 
  protected:
   using Role = TlsSession::Role;
@@ -57,7 +59,8 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   void CreateSession(Role role, std::vector<nghttp2_settings_entry> settings);
   // A failure is ignored: the options only tune an open socket.
   void SetSocketOption(int level, int name, int value);
-  // Closes the connection unless the peer has sent HTTP/2 data within `timeout`.
+  // Closes the connection unless the peer has sent HTTP/2 data within `timeout`. The first input
+  // leaves at least kConnectTimeout, so that the work on a handshake is not wasted.
   void SetEstablishmentTimeout(Duration timeout);
   // Requires a connected socket and CreateSession().
   void StartTransfers();
@@ -101,8 +104,9 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   std::optional<TlsSession> tls_;
   asio::steady_timer establishment_timer_;
   asio::steady_timer write_timer_;
+  TimePoint establishment_time_ = TimePoint::max();
   bool is_started_ = false;
-  bool is_established_ = false;
+  bool has_processed_input_ = false;
   bool is_closed_ = false;
   bool is_write_blocked_ = false;
   // What the socket has not accepted yet.

@@ -13,17 +13,27 @@ namespace capsule::rpc {
 inline constexpr Duration kWriteTimeout = std::chrono::seconds(10);
 // What one connection may read, and write, in one turn of the event loop.
 inline constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 
 // ---- Clients ----
 
-inline constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
+inline constexpr Duration kFirstReconnectDelay = std::chrono::milliseconds(100);
+// A failover may need a store member that has just restarted, and that has only a few clients.
+inline constexpr Duration kMaxNodeReconnectDelay = std::chrono::milliseconds(150);
+// For a connection or a watch. Shorter than the time that restarted allocators need to serve.
+inline constexpr Duration kMaxTenantReconnectDelay = std::chrono::milliseconds(500);
+// A connection that ends sooner, as an evicted one can, does not reset the backoff.
+inline constexpr Duration kMinStableConnectionAge = std::chrono::seconds(1);
+// For each step of a connection attempt. After a failed attempt the server may have a backlog, so
+// the next one waits kHandshakeTimeout for the server's first bytes.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 
 // ---- Servers ----
 
 // After an error such as a lack of file descriptors.
 inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
-inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+// For handshakes, in one turn of the event loop.
+inline constexpr Duration kMaxHandshakeTimePerTurn = std::chrono::milliseconds(2);
 // Keeps the kernel from buffering megabytes for each client that does not read.
 inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
 // Such a request is accepted even while its client has no room for larger ones.

@@ -34,15 +34,16 @@ bool HasGrpcContentType(const ServerCall& call) {
 // Assigning an empty string would keep the capacity.
 void FreeBuffer(std::string& buffer) { std::string().swap(buffer); }
 
-// One step for each turn of the event loop, so that established connections are served in between.
+// A few steps for each turn of the event loop, so established connections are served in between.
 void PostHandshakeStep(const asio::any_io_executor& executor,
                        const std::shared_ptr<ServerState>& state) {
   if (std::exchange(state->is_handshake_step_posted, true)) return;
   asio::post(executor, [executor, state] {
     state->is_handshake_step_posted = false;
-    if (const HandshakeQueue::Step step = state->handshakes.TakeNext()) {
+    const TimePoint deadline = Clock::now() + kMaxHandshakeTimePerTurn;
+    while (const HandshakeQueue::Step step = state->handshakes.TakeNext()) {
       step();
-      PostHandshakeStep(executor, state);
+      if (Clock::now() >= deadline) return PostHandshakeStep(executor, state);
     }
   });
 }
@@ -305,7 +306,9 @@ void ServerConnection::HandleRead(size_t byte_count) {
   if (!is_established()) {
     state_->handshakes.Add(peer_.ip, id_, [this, weak = weak_from_this(), byte_count] {
       const auto self = weak.lock();
-      if (self) Http2Connection::HandleRead(byte_count);
+      if (!self) return;
+      if (HasPeerClosed(socket_.native_handle())) return Close("the client has disconnected");
+      Http2Connection::HandleRead(byte_count);
     });
     return PostHandshakeStep(socket_.get_executor(), state_);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client_limits/limits.h"
 #include "security/secrets.h"
 
 namespace capsule::client {
@@ -11,6 +12,7 @@ ReplicaSet::ReplicaSet(asio::io_context& io_context, const ClientOptions& option
     : io_context_(io_context) {
   channel_options_.tls_context = tls_context;
   channel_options_.server_name = kAllocatorServerName;
+  channel_options_.max_reconnect_delay = rpc::kMaxTenantReconnectDelay;
   channel_options_.metadata = {{rpc::kAuthorizationKey, "Bearer " + options.credential}};
   for (const std::string& address : options.allocator_addresses) {
     FindOrAdd(Address::Parse(address).value());
@@ -40,6 +42,18 @@ std::vector<std::string> ReplicaSet::ListAddresses() const {
 
 size_t ReplicaSet::CountMembers() const {
   return std::ranges::count(replicas_, false, &Replica::is_removed);
+}
+
+std::optional<size_t> ReplicaSet::FindConnectedSince(TimePoint time) const {
+  const auto found = std::ranges::find_if(replicas_, [time](const Replica& replica) {
+    return !replica.is_removed && replica.channel.HasConnectedSince(time);
+  });
+  if (found == replicas_.end()) return std::nullopt;
+  return found - replicas_.begin();
+}
+
+void ReplicaSet::CancelUnusedDials() {
+  for (Replica& replica : replicas_) replica.channel.CancelUnusedDial();
 }
 
 void ReplicaSet::ApplyList(const proto::AllocatorList& list) {

@@ -41,6 +41,10 @@ class ReplicaSet {
   std::vector<std::string> ListAddresses() const;
   size_t CountMembers() const;
 
+  // A replica whose handshake ended after `time`.
+  std::optional<size_t> FindConnectedSince(TimePoint time) const;
+  void CancelUnusedDials();
+
   // Adds the new addresses, and removes those that only earlier lists had.
   void ApplyList(const proto::AllocatorList& list);
 

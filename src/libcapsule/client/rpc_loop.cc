@@ -8,6 +8,7 @@
 #include <charconv>
 #include <random>
 
+#include "base/backoff.h"
 #include "base/release.h"
 #include "base/status.h"
 #include "client_limits/limits.h"
@@ -123,10 +124,16 @@ rpc::Channel& RpcLoop::GetChannel(size_t replica) {
   return replicas_[replica].channel;
 }
 
-Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
+Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count, Duration max_delay) {
   if (current_replica_ == replica) current_replica_ = replicas_.GetNextIndex(replica);
   const auto round_count = static_cast<int64_t>(failure_count / replicas_.CountMembers());
-  return std::min(kMaxCallRetryDelay, kCallRetryDelayStep * round_count);
+  return ApplyJitter(std::min(max_delay, kCallRetryDelayStep * round_count));
+}
+
+bool RpcLoop::SelectReplicaConnectedSince(TimePoint time) {
+  const std::optional<size_t> replica = replicas_.FindConnectedSince(time);
+  current_replica_ = replica.value_or(current_replica_);
+  return replica.has_value();
 }
 
 void RpcLoop::StartDiscovery(Duration timeout) {
@@ -242,7 +249,9 @@ void RpcLoop::StartAttempt(const CallPointer& call) {
   if (call->attempt_count < replicas_.CountMembers() || retry_budget_.TryWithdraw(now)) {
     return SendAttempt(call, replica);
   }
-  if (now + kMaxCallRetryDelay < call->deadline) return ScheduleAttempt(call, kMaxCallRetryDelay);
+  if (now + kMaxCallRetryDelay < call->deadline) {
+    return ScheduleAttempt(call, ApplyJitter(kMaxCallRetryDelay));
+  }
   FinishCall(call,
              {MakeTimeoutError(replicas_.ListAddresses(), call->is_change, call->last_error)});
 }

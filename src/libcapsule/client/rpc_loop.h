@@ -69,7 +69,12 @@ class RpcLoop {
   rpc::Channel& GetChannel(size_t replica);
   // Loop thread. Moves new attempts away from `replica`. Returns the delay before the retry that
   // follows `failure_count` consecutive failures.
-  Duration ReportFailure(size_t replica, uint32_t failure_count);
+  Duration ReportFailure(size_t replica, uint32_t failure_count,
+                         Duration max_delay = kMaxCallRetryDelay);
+  // Loop thread. Moves new attempts to a replica whose handshake ended after `time`, if any.
+  bool SelectReplicaConnectedSince(TimePoint time);
+  // Loop thread. Spares the replicas the handshakes that no call waits for.
+  void CancelUnusedDials() { replicas_.CancelUnusedDials(); }
 
  private:
   struct Answer {

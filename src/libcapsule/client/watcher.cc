@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "client/proto_conversion.h"
 #include "client_limits/limits.h"
 
@@ -76,13 +77,13 @@ void Watcher::CoverTenants(const std::string& tenant_prefix) {
   } else if (!tenant_prefix.starts_with(tenant_prefix_) || is_credential_revoked_) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
-    is_widening_ = true;
+    is_replacing_ = true;
     stream_->Cancel();
   }
 }
 
 void Watcher::OpenStream() {
-  is_widening_ = false;
+  is_replacing_ = false;
   proto::ListAllocationsRequest request;
   request.set_tenant_prefix(tenant_prefix_);
   if (is_credential_revoked_) request.set_tokens(ConcatenateTokens(registry_));
@@ -90,11 +91,12 @@ void Watcher::OpenStream() {
   request.set_allows_expiry(!is_credential_revoked_);
   first_list_ids_.emplace();
   replica_ = loop_.GetCurrentReplica();
+  open_time_ = Clock::now();
   silence_deadline_ =
-      Clock::now() + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
+      open_time_ + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
   const auto on_message = [this](const proto::AllocationList& list) {
     ApplyList(list);
-    failure_count_ = 0;
+    if (std::exchange(failure_count_, 0) > 0) loop_.CancelUnusedDials();
     silence_deadline_ = Clock::now() + kStreamSilenceTimeout;
   };
   stream_ =
@@ -103,18 +105,22 @@ void Watcher::OpenStream() {
 }
 
 void Watcher::HandleStreamEnd(const absl::Status& status) {
-  if (is_widening_) return OpenStream();
+  if (is_replacing_) return OpenStream();
   if (absl::IsUnauthenticated(status) && !std::exchange(is_credential_revoked_, true)) {
     return OpenStream();
   }
   const bool is_permanent = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
-  loop_.RunAfter(
-      is_permanent ? kPermanentErrorDelay : loop_.ReportFailure(replica_, ++failure_count_),
-      [this] { OpenStream(); });
+  const Duration delay =
+      is_permanent ? ApplyJitter(kPermanentErrorDelay)
+                   : loop_.ReportFailure(replica_, ++failure_count_, rpc::kMaxTenantReconnectDelay);
+  loop_.RunAfter(delay, [this] { OpenStream(); });
 }
 
 void Watcher::CheckSilence() {
-  if (Clock::now() > silence_deadline_) stream_->Cancel();
+  // Replicas with a backlog of handshakes are dialed in turn, and the first to answer is used.
+  is_replacing_ |=
+      !loop_.GetChannel(replica_).IsConnected() && loop_.SelectReplicaConnectedSince(open_time_);
+  if (is_replacing_ || Clock::now() > silence_deadline_) stream_->Cancel();
   loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
 }
 

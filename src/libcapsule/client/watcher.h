@@ -57,14 +57,15 @@ class Watcher {
   uint32_t refresh_call_count_ = 0;
 
   std::string tenant_prefix_;
-  // The stream was cancelled to be replaced with a wider one.
-  bool is_widening_ = false;
+  // The stream was cancelled to be replaced at once: with a wider one, or on a connected replica.
+  bool is_replacing_ = false;
   // The stream then covers only the open allocations, whose tokens the client presents.
   bool is_credential_revoked_ = false;
   // Absent until the first stream.
   std::optional<rpc::CallHandle> stream_;
   size_t replica_ = 0;
   uint32_t failure_count_ = 0;
+  TimePoint open_time_;
   TimePoint silence_deadline_;
   // Those in the pages of the stream's first list, until its last page has arrived.
   std::optional<absl::flat_hash_set<AllocationId>> first_list_ids_;
