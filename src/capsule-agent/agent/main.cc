@@ -1,5 +1,4 @@
 // capsule-agent: merges the traffic of a host's tenants.
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +7,7 @@
 #include "agent/agent.h"
 #include "base/process.h"
 #include "base/status.h"
+#include "fleet/logging.h"
 
 int main(int argc, char** argv) {
   CLI::App app(
@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
   options.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
   capsule::ReserveFileDescriptors();
-  spdlog::set_default_logger(spdlog::stderr_color_mt("agent"));
+  capsule::StartLogging("agent");
   const sigset_t stop_signals = capsule::BlockStopSignals();
   const auto agent = capsule::agent::Agent::Open(options);
   if (!agent.ok()) {

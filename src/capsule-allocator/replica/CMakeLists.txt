@@ -5,7 +5,8 @@ capsule_add_library(capsule_cell_host
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica
-  SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc control_server.cc
+  SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc
+          backup.cc control_server.cc
           cell_changes.cc credentials.cc default_tenant.cc home_cell_transfer.cc
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
@@ -13,7 +14,8 @@ capsule_add_library(capsule_replica
           cell_count_check.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
   DEPENDS capsule_cell_host capsule_monitor capsule_rpc capsule_store nlohmann_json::nlohmann_json)
 
-capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)
+capsule_add_executable(capsule-allocator SOURCES main.cc
+  DEPENDS capsule_replica capsule_logging CLI11::CLI11)
 
 # Asio 1.22 does not detect Clang's coroutines.
 target_compile_definitions(capsule_cell_host PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)

@@ -1,14 +1,14 @@
 // capsule-allocator: one replica of the allocator, or a backup of the fleet's store.
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 #include <cstdlib>
 
+#include "base/output_queue.h"
 #include "base/process.h"
+#include "fleet/logging.h"
 #include "replica/replica.h"
 
 namespace capsule::replica {
@@ -16,7 +16,9 @@ namespace {
 
 // Ends the process without destructors. See Replica.
 [[noreturn]] void ExitWithStatus(const absl::Status& status) {
-  if (!status.ok()) fmt::print(stderr, "capsule-allocator: {}\n", GetMessage(status));
+  OutputQueue& log = OutputQueue::GetStandardError();
+  if (!status.ok()) log.Append(fmt::format("capsule-allocator: {}\n", GetMessage(status)));
+  log.Flush();
   std::fflush(nullptr);
   std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
@@ -52,6 +54,7 @@ absl::Status PrintMonitorPassword(const Fleet& fleet) {
   // See SupervisorOptions::on_exit.
   if (absl::IsAborted(status)) {
     spdlog::warn("store: {}", GetMessage(status));
+    OutputQueue::GetStandardError().Flush();
     close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
     execv(program.c_str(), arguments);
   }
@@ -90,8 +93,7 @@ int RunMain(int argument_count, char** arguments) {
 
   ReserveFileDescriptors();
   umask(0077);
-  std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));
+  StartLogging("allocator");
   absl::StatusOr<Fleet> fleet = LoadFleet(fleet_path);
   if (!fleet.ok()) ExitWithStatus(fleet.status());
   if (!backup_path.empty()) ExitWithStatus(BackUpStore(*fleet, backup_path));

@@ -111,7 +111,6 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
     if (has_path) CAPSULE_RETURN_IF_ERROR(CheckOutputPath(options.path));
     CAPSULE_RETURN_IF_ERROR(CheckFreeSpace(has_path ? options.path : "/dev/stdout", info));
     std::signal(SIGPIPE, SIG_IGN);
-    std::signal(SIGXFSZ, SIG_IGN);
     DeferStopSignals(
         fmt::format("Saving the snapshot first, because the memory may have been cleared. If you "
                     "interrupt again, repeat with --request-id {} and --epoch {}",

@@ -112,6 +112,7 @@ absl::StatusOr<udp_proxy::ProxyOptions> MakeProxyOptions(const BalancerArguments
 absl::Status ServeClients(const BalancerArguments& arguments, const Allocation& allocation,
                           Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(udp_proxy::ProxyOptions options, MakeProxyOptions(arguments));
+  context.EnableOutputQueues();
   options.log = [&context](const std::string& line) { context.PrintProgress(line); };
   asio::io_context io_context(1);
   asio::signal_set stop_signals(io_context, SIGINT, SIGTERM);

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/file.h"
+#include "base/output_queue.h"
 #include "base/status.h"
 
 namespace capsule::cli {
@@ -78,10 +79,14 @@ void Context::SetDefaultTimeout(std::chrono::duration<double> timeout) {
 int Context::RunAction() {
   absl::Status status =
       action_ ? action_() : MakeInvalidArgument("a subcommand is required; run with --help");
+  if (uses_output_queues_) output_errno_ = OutputQueue::GetStandardOutput().Flush();
   status.Update(GetOutputStatus());
-  if (status.ok()) return 0;
-  PrintError(status);
-  return 1;
+  if (!status.ok()) {
+    PrintError(status);
+    OutputQueue::GetStandardOutput().Flush();
+  }
+  OutputQueue::GetStandardError().Flush();
+  return status.ok() ? 0 : 1;
 }
 
 absl::StatusOr<ClientOptions> Context::LoadClientOptions() const {
@@ -106,7 +111,7 @@ void Context::PrintResult(const Json& object, std::string_view text) {
             : EscapeLines(text);
   if (!output.empty() && !output.ends_with('\n')) output += '\n';
   if (!is_output_reserved_) return WriteOutput(output);
-  std::fputs(output.c_str(), stderr);
+  WriteStandardError(output);
 }
 
 void Context::ReserveOutputPath(const std::string& path) {
@@ -115,6 +120,7 @@ void Context::ReserveOutputPath(const std::string& path) {
 
 void Context::WriteOutput(std::string_view bytes) {
   result_printed_ = true;
+  if (uses_output_queues_) return OutputQueue::GetStandardOutput().Append(std::string(bytes));
   if (output_errno_ != 0) return;
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() ||
       std::fflush(stdout) != 0) {
@@ -127,8 +133,13 @@ absl::Status Context::GetOutputStatus() const {
 }
 
 // fmt::print would throw when standard error is closed or its disk is full.
+void Context::WriteStandardError(const std::string& text) const {
+  if (uses_output_queues_) return OutputQueue::GetStandardError().Append(text);
+  std::fputs(text.c_str(), stderr);
+}
+
 void Context::PrintProgress(std::string_view text) const {
-  std::fputs(fmt::format("{}\n", EscapeLines(text)).c_str(), stderr);
+  WriteStandardError(EscapeLines(text) + '\n');
 }
 
 void Context::PrintError(const absl::Status& status) {

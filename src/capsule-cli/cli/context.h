@@ -31,6 +31,9 @@ class Context {
   // Runs the selected action and returns the exit code.
   int RunAction();
 
+  // For a command that serves until it is stopped: from now on no output waits for its reader.
+  void EnableOutputQueues() { uses_output_queues_ = true; }
+
   bool IsJson() const { return json_; }
   // The value of --profile. Empty selects the default profile.
   const std::string& GetProfilePath() const { return profile_path_; }
@@ -51,7 +54,10 @@ class Context {
   void PrintError(const absl::Status& status);
 
  private:
+  void WriteStandardError(const std::string& text) const;
+
   bool json_ = false;
+  std::atomic<bool> uses_output_queues_ = false;
   bool result_printed_ = false;
   bool is_output_reserved_ = false;
   std::atomic<int> output_errno_ = 0;

@@ -135,6 +135,7 @@ void StopNodes(std::map<NodeId, NodeProcess>& processes) {
 }
 
 absl::Status RunHostNodes(Context& context, RunArguments arguments) {
+  context.EnableOutputQueues();
   CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(arguments.fleet_path));
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectHostNodes(fleet, arguments));
   const Path directory = std::filesystem::absolute(arguments.state_directory);

@@ -1,6 +1,8 @@
 // The `capsule` command.
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "base/status.h"
 #include "cli/commands.h"
 
@@ -55,6 +57,8 @@ absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
 }
 
 int Run(int argc, char** argv) {
+  // A write beyond the file size limit then fails with an error.
+  std::signal(SIGXFSZ, SIG_IGN);
   CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
   app.set_version_flag("--version", CAPSULE_VERSION);
   app.require_subcommand(0, 1);

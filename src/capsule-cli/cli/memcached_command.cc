@@ -43,6 +43,7 @@ absl::Status Serve(const memcached::FrontEnd& front_end, memcached::AllocationKe
 absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context) {
   const sigset_t stop_signals = BlockStopSignals();
   ReserveFileDescriptors();
+  context.EnableOutputQueues();
   memcached::FrontEndOptions options = arguments.options;
   options.max_age = std::chrono::seconds(arguments.max_age_s);
   CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));

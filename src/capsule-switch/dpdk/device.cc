@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/output_queue.h"
 #include "base/status.h"
 
 namespace capsule::dpdk {
@@ -19,6 +20,16 @@ absl::Status CheckResult(int result, std::string_view action) {
   if (result >= 0) return absl::OkStatus();
   return MakeError(absl::StatusCode::kUnavailable, "DPDK cannot {}: {}", action,
                    rte_strerror(-result));
+}
+
+// DPDK and its drivers log on the packet thread too.
+void RedirectRuntimeLog() {
+  cookie_io_functions_t functions{};
+  functions.write = [](void* /*cookie*/, const char* bytes, size_t byte_count) {
+    OutputQueue::GetStandardError().Append({bytes, byte_count});
+    return static_cast<ssize_t>(byte_count);
+  };
+  rte_openlog_stream(fopencookie(nullptr, "w", functions));
 }
 
 absl::Status InitializeRuntime(const DeviceOptions& options) {
@@ -39,6 +50,7 @@ absl::Status InitializeRuntime(const DeviceOptions& options) {
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index)
     pointers[index] = arguments[index].data();
+  RedirectRuntimeLog();
   const int result = rte_eal_init(static_cast<int>(arguments.size()), pointers.data());
   // rte_eal_init pins its caller, and later threads would inherit that core.
   sched_setaffinity(0, sizeof(cores), &cores);

@@ -12,6 +12,6 @@ capsule_add_library(capsule_switch_node
 
 capsule_add_library(capsule_switch_command
   SOURCES starvation_monitor.cc switch_command.cc
-  DEPENDS capsule_switch_node capsule_exit_report CLI11::CLI11)
+  DEPENDS capsule_switch_node capsule_exit_report capsule_logging CLI11::CLI11)
 
 capsule_add_executable(capsule-switch SOURCES main.cc DEPENDS capsule_switch_command)

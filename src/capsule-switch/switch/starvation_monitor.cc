@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/file_size_limit.h"
 #include "base/scheduling.h"
 #include "base/status.h"
 #include "capsule/node.pb.h"
@@ -212,9 +213,8 @@ void ReportEndedIncarnation(uint64_t incarnation, const ReportSender& sender) {
 
 absl::StatusOr<std::unique_ptr<StarvationMonitor>> StarvationMonitor::Start(
     const Fleet& fleet, const SwitchConfig& config, const std::string& datagram_key) {
-  FileDescriptor file(memfd_create("liveness-record", MFD_CLOEXEC));
-  if (!file.is_open() || ftruncate(file.get(), sizeof(LivenessRecord)) != 0)
-    return MakeErrnoError("cannot create the starvation monitor's memory");
+  CAPSULE_ASSIGN_OR_RETURN(FileDescriptor file,
+                           CreateMemoryFile("liveness-record", sizeof(LivenessRecord)));
   void* memory = MapRecord(file.get());
   if (memory == MAP_FAILED) return MakeErrnoError("cannot map the starvation monitor's memory");
   std::unique_ptr<StarvationMonitor> monitor(

@@ -1,7 +1,6 @@
 #include "switch/switch_command.h"
 
 #include <malloc.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/signal_set.hpp>
@@ -13,6 +12,7 @@
 #include "base/status.h"
 #include "fleet/exit_report.h"
 #include "fleet/fleet_file.h"
+#include "fleet/logging.h"
 #include "switch/starvation_monitor.h"
 #include "switch/switch_node.h"
 #include "switch_limits/limits.h"
@@ -97,9 +97,7 @@ int RunSwitchCommand(CLI::App& app, int argc, char** argv, const DeviceFactory& 
   // next move.
   mallopt(M_MMAP_THRESHOLD, kMaxHeapBufferBytes);
   mallopt(M_TRIM_THRESHOLD, kMaxIdleHeapBytes);
-  // A closed log pipe must not end the switch.
-  std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));
+  StartLogging(fmt::format("switch-{}", options.switch_id));
   const absl::Status status = reports_exit ? ReportExit(fleet_path, options.switch_id)
                                            : RunSwitch(fleet_path, options, open_device, argv);
   if (!status.ok()) spdlog::error("{}", GetMessage(status));

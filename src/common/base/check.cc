@@ -1,14 +1,12 @@
 #include "base/check.h"
 
-#include <cstdio>
-#include <cstdlib>
+#include "base/output_queue.h"
 
 namespace capsule {
 
 void AbortOnFailedCheck(const char* file, int line, const char* condition,
                         std::string_view message) {
-  fmt::print(stderr, "{}:{}: check failed: {}: {}\n", file, line, condition, message);
-  std::abort();
+  AbortWithMessage(fmt::format("{}:{}: check failed: {}: {}\n", file, line, condition, message));
 }
 
 }  // namespace capsule

@@ -6,3 +6,5 @@ capsule_add_library(capsule_fleet
 capsule_add_library(capsule_exit_report
   SOURCES exit_report.cc
   DEPENDS capsule_fleet capsule_net)
+
+capsule_add_library(capsule_logging SOURCES logging.cc DEPENDS capsule_base spdlog::spdlog)

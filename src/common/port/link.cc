@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "base/file_size_limit.h"
+
 namespace capsule::port {
 namespace {
 
@@ -18,10 +20,9 @@ RingMemory GetRing(LinkMemory& memory, size_t index, const LinkDescription& desc
 void LinkMemoryDeleter::operator()(LinkMemory* memory) const { munmap(memory, sizeof(*memory)); }
 
 FileDescriptor CreateLinkMemory() {
-  FileDescriptor file(memfd_create("capsule-link", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  const bool is_sealed =
-      ftruncate(file.get(), sizeof(LinkMemory)) == 0 && fcntl(file.get(), F_ADD_SEALS, kSeals) == 0;
-  return is_sealed ? std::move(file) : FileDescriptor();
+  absl::StatusOr<FileDescriptor> file = CreateMemoryFile("capsule-link", sizeof(LinkMemory));
+  const bool is_sealed = file.ok() && fcntl(file->get(), F_ADD_SEALS, kSeals) == 0;
+  return is_sealed ? *std::move(file) : FileDescriptor();
 }
 
 LinkMapping MapLinkMemory(const FileDescriptor& file) {
