@@ -14,7 +14,9 @@ endforeach()
 add_library(fault_busy_client MODULE plugins/busy_client.cc)
 target_link_libraries(fault_busy_client PRIVATE capsule_shared)
 add_library(fault_wall_clock MODULE plugins/wall_clock.cc)
-set_target_properties(fault_busy_client fault_wall_clock PROPERTIES PREFIX "" SUFFIX ""
+add_library(fault_audit_disk MODULE plugins/audit_disk.cc)
+set_target_properties(fault_audit_disk fault_busy_client fault_wall_clock
+                      PROPERTIES PREFIX "" SUFFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
 file(GLOB_RECURSE python_files CONFIGURE_DEPENDS *.py)

@@ -339,9 +339,10 @@ inline constexpr Duration kMinEventLogInterval = std::chrono::seconds(2);
 inline constexpr size_t kMaxAuditFileBytes = size_t{64} << 20;
 inline constexpr size_t kRotatedAuditFileCount = 4;
 inline constexpr size_t kMaxQueuedAuditLines = 8192;
-// Lines that are formatted and written together cost a fraction of the time. A line is due within
-// 20 ms, most of which is left for the writing.
-inline constexpr Duration kAuditWriteDelay = std::chrono::milliseconds(2);
+// A change waits this long for its line. New changes are refused while a write has taken longer.
+inline constexpr Duration kAuditStallTimeout = std::chrono::seconds(2);
+inline constexpr Duration kFirstAuditRetryDelay = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxAuditRetryDelay = std::chrono::milliseconds(500);
 inline constexpr uint32_t kMaxDenialsPerSecond = 100;
 inline constexpr size_t kMaxCopiedRequestBytes = 16384;
 inline constexpr size_t kMaxAuditErrorBytes = 512;

@@ -5,7 +5,7 @@ capsule_add_library(capsule_cell_host
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica
-  SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc
+  SOURCES allocation_api.cc allocation_mirror.cc audit_file.cc audit_log.cc
           backup.cc control_server.cc
           cell_changes.cc credentials.cc default_tenant.cc home_cell_transfer.cc
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc

@@ -2,16 +2,16 @@
 
 #include <absl/time/clock.h>
 #include <google/protobuf/util/json_util.h>
-#include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
-#include <fstream>
 
 #include <asio/post.hpp>
+#include <asio/redirect_error.hpp>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "capsule/control.pb.h"
+#include "replica/audit_file.h"
 
 namespace capsule::replica {
 namespace {
@@ -43,33 +43,23 @@ std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omit
   return text;
 }
 
-// The next line would be joined to what a failed write or a crash has left.
-void RemovePartialLine(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary | std::ios::ate);
-  const std::streamoff file_size = file.tellg();
-  std::streamoff size = file_size;
-  while (size > 0 && file.seekg(size - 1).get() != '\n') --size;
-  std::error_code ignored;
-  if (file && size != file_size) std::filesystem::resize_file(path, size, ignored);
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::path& path) {
-  std::unique_ptr<AuditLog> log(new AuditLog(path));
-  RemovePartialLine(path);
-  try {
-    log->logger_.emplace("audit", std::make_shared<spdlog::sinks::rotating_file_sink_st>(
-                                      path, kMaxAuditFileBytes, kRotatedAuditFileCount));
-  } catch (const spdlog::spdlog_ex& error) {
+  if (const absl::Status status = AppendToAuditFile(path, ""); !status.ok()) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "cannot open the audit log: {}",
-                     error.what());
+                     GetMessage(status));
   }
-  log->logger_->set_pattern("%v");
-  log->logger_->set_error_handler(
-      [log = log.get()](const std::string& message) { log->write_error_ = message; });
-  asio::post(log->writer_, [] { pthread_setname_np(pthread_self(), "audit"); });
-  return log;
+  return std::unique_ptr<AuditLog>(new AuditLog(path));
+}
+
+AuditLog::~AuditLog() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  state_changed_.notify_one();
+  writer_.join();
 }
 
 std::shared_ptr<const google::protobuf::Message> AuditLog::CopyRequest(
@@ -97,35 +87,83 @@ void AuditLog::Append(AuditRecord record) {
     denial_window_end_ = Clock::now() + std::chrono::seconds(1);
     denial_count_in_window_ = 0;
   }
-  const std::lock_guard lock(mutex_);
-  if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) ||
-      queued_lines_.size() >= kMaxQueuedAuditLines) {
+  if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) || IsQueueFull()) {
     ++omitted_count_;
     return;
   }
-  if (queued_lines_.empty()) asio::post(writer_, [this] { WriteQueuedLines(); });
-  queued_lines_.push_back({std::move(record), absl::Now(), std::exchange(omitted_count_, 0)});
+  Enqueue(std::move(record), nullptr);
+}
+
+absl::Status AuditLog::CheckWritable() const {
+  const bool is_queue_full = IsQueueFull();
+  const std::scoped_lock lock(mutex_);
+  if (write_status_.ok() && !is_queue_full && Clock::now() < stall_time_) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "the allocator accepts no change until it can write its audit log: {}",
+                   write_status_.ok() ? "its disk is too slow" : GetMessage(write_status_));
+}
+
+Task<absl::Status> AuditLog::Commit(AuditRecord record) {
+  const auto executor = co_await asio::this_coro::executor;
+  const auto timer = std::make_shared<asio::steady_timer>(executor, kAuditStallTimeout);
+  Enqueue(std::move(record), [executor, weak_timer = std::weak_ptr(timer)] {
+    asio::post(executor, [weak_timer] {
+      if (const auto waiting_timer = weak_timer.lock()) waiting_timer->expires_at(TimePoint());
+    });
+  });
+  asio::error_code ignored;
+  auto token = asio::redirect_error(asio::use_awaitable, ignored);
+  co_await timer->async_wait(token);
+  if (timer->expiry() == TimePoint()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      "the allocator cannot write its audit log; repeat the call with the same request_id");
+}
+
+void AuditLog::Enqueue(AuditRecord record, std::function<void()> on_synced) {
+  {
+    const std::scoped_lock lock(mutex_);
+    queued_lines_.push_back(
+        {std::move(record), absl::Now(), std::exchange(omitted_count_, 0), std::move(on_synced)});
+  }
+  state_changed_.notify_one();
+}
+
+bool AuditLog::IsQueueFull() const {
+  const std::scoped_lock lock(mutex_);
+  return queued_lines_.size() >= kMaxQueuedAuditLines;
 }
 
 void AuditLog::WriteQueuedLines() {
-  std::this_thread::sleep_for(kAuditWriteDelay);
-  std::vector<QueuedLine> lines;
-  {
-    const std::lock_guard lock(mutex_);
-    lines.swap(queued_lines_);
+  pthread_setname_np(pthread_self(), "audit");
+  while (true) {
+    std::unique_lock lock(mutex_);
+    state_changed_.wait(lock, [this] { return is_stopping_ || !queued_lines_.empty(); });
+    if (queued_lines_.empty()) return;
+    const std::vector<QueuedLine> lines = std::exchange(queued_lines_, {});
+    stall_time_ = Clock::now() + kAuditStallTimeout;
+    lock.unlock();
+    std::string text;
+    for (const QueuedLine& line : lines) {
+      text += FormatLine(line.record, line.time, line.omitted_count) + '\n';
+    }
+    if (!WriteWithRetries(text)) return;
+    for (const QueuedLine& line : lines) {
+      if (line.on_synced) line.on_synced();
+    }
   }
-  std::string last_error;
-  for (const auto& [record, time, omitted_count] : lines) {
-    logger_->info(FormatLine(record, time, omitted_count));
-    logger_->flush();
-    if (write_error_.empty()) continue;
-    last_error = std::exchange(write_error_, {});
-    RemovePartialLine(path_);
-    const std::lock_guard lock(mutex_);
-    omitted_count_ += omitted_count + 1;
-  }
-  if (!last_error.empty() && lines.front().omitted_count == 0) {
-    spdlog::error("cannot write the audit log: {}", last_error);
+}
+
+bool AuditLog::WriteWithRetries(std::string_view text) {
+  Backoff backoff(kFirstAuditRetryDelay, kMaxAuditRetryDelay);
+  while (true) {
+    const absl::Status status = AppendToAuditFile(path_, text);
+    std::unique_lock lock(mutex_);
+    if (std::exchange(write_status_, status).ok() && !status.ok()) {
+      spdlog::error("cannot write the audit log: {}", GetMessage(status));
+    }
+    if (status.ok()) stall_time_ = TimePoint::max();
+    if (status.ok() || is_stopping_) return status.ok();
+    state_changed_.wait_for(lock, backoff.TakeDelay(), [this] { return is_stopping_; });
   }
 }
 

@@ -4,20 +4,21 @@
 
 #include <absl/time/time.h>
 #include <google/protobuf/message.h>
-#include <spdlog/logger.h>
 
-#include <asio/thread_pool.hpp>
+#include <condition_variable>
 #include <filesystem>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "base/status.h"
 #include "base/timing.h"
 #include "replica/credentials.h"
+#include "replica/task.h"
 
 namespace capsule::replica {
 
@@ -33,38 +34,53 @@ struct AuditRecord {
   uint64_t created_allocation_id = 0;
 };
 
-// A thread of its own formats and writes the lines, so a slow or full disk loses lines and delays
-// no call. Use it from one thread. Destruction writes the remaining lines.
+// A thread of its own formats the queued lines and syncs them together, and repeats a failed write.
+// Use it from one thread. Destruction makes a last attempt to write the remaining lines.
 class AuditLog {
  public:
   static absl::StatusOr<std::unique_ptr<AuditLog>> Open(const std::filesystem::path& path);
 
-  ~AuditLog() { writer_.join(); }
+  ~AuditLog();
 
   // A copy without memory contents, and without anything else when it would be very long.
   static std::shared_ptr<const google::protobuf::Message> CopyRequest(
       const google::protobuf::Message& request);
 
+  // For a call that acknowledges no change. Never waits, and omits the line if the queue is full.
   void Append(AuditRecord record);
+
+  // UNAVAILABLE while the disk fails or stalls, or the queue is full. No change may start then.
+  absl::Status CheckWritable() const;
+  // Returns once the disk has the line, or UNAVAILABLE after kAuditStallTimeout. The line stays
+  // queued in that case.
+  Task<absl::Status> Commit(AuditRecord record);
 
  private:
   struct QueuedLine {
     AuditRecord record;
     absl::Time time;
     uint64_t omitted_count = 0;
+    // Runs on the writing thread. May be null.
+    std::function<void()> on_synced;
   };
 
   explicit AuditLog(std::filesystem::path path) : path_(std::move(path)) {}
+  void Enqueue(AuditRecord record, std::function<void()> on_synced);
+  bool IsQueueFull() const;
   void WriteQueuedLines();
+  // Returns false if the log is destroyed before an attempt succeeds.
+  bool WriteWithRetries(std::string_view text);
 
   const std::filesystem::path path_;
-  std::optional<spdlog::logger> logger_;
-  // Of the line that is being written. Empty: none.
-  std::string write_error_;
-  std::mutex mutex_;
-  // Guarded by mutex_. A WriteQueuedLines() is due while it is not empty.
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  // These four are guarded by mutex_.
   std::vector<QueuedLine> queued_lines_;
-  asio::thread_pool writer_{1};
+  absl::Status write_status_;
+  // When the write in progress counts as stalled.
+  TimePoint stall_time_ = TimePoint::max();
+  bool is_stopping_ = false;
+  std::thread writer_{&AuditLog::WriteQueuedLines, this};
   // Denials are rate limited, so that a flood of them cannot rotate the other lines away.
   TimePoint denial_window_end_;
   uint32_t denial_count_in_window_ = 0;

@@ -5,8 +5,8 @@
 #include "allocator/policy_table.h"
 #include "allocator_limits/limits.h"
 #include "replica/answer_check.h"
+#include "replica/call_classes.h"
 #include "replica/call_limiter.h"
-#include "replica/call_slots.h"
 #include "replica/library_check.h"
 #include "replica/request_scan.h"
 #include "replica/request_times.h"
@@ -20,24 +20,6 @@ using CallPointer = std::shared_ptr<rpc::ServerCall>;
 
 // Pays for counting a first list that turns out to be too long.
 constexpr size_t kFailedUpdateChargeBytes = size_t{256} << 10;
-
-enum class Audit { kDenials, kAllCalls };
-
-template <typename Response>
-constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
-                             std::is_same_v<Response, proto::TenantList> ||
-                             std::is_same_v<Response, proto::AccessMemoryResult>;
-
-template <typename Response>
-const SlotLimits& GetSlotLimits() {
-  if (std::is_same_v<Response, proto::AccessMemoryResult>) return kMemorySlots;
-  return kCanBeLarge<Response> ? kListSlots : kSmallCallSlots;
-}
-
-// The holders of revoked credentials must not use up the limits of the tenant's current one.
-std::optional<uint64_t> GetLimitKey(const Identity& identity) {
-  return identity.is_operator ? std::nullopt : std::optional(identity.credential_nonce);
-}
 
 absl::Status MakeClosedStreamError() {
   return absl::CancelledError("the client closed the stream");
@@ -150,10 +132,7 @@ class ControlServer {
       call->Finish(absl::OkStatus(), std::move(message), slot);
     } else {
       if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
-        const AllocationId id = response->allocation().id();
-        AddLeaderTrailer(*call, id);
-        if (std::is_same_v<Request, proto::CreateAllocationRequest>)
-          record.created_allocation_id = id;
+        AddLeaderTrailer(*call, response->allocation().id());
       }
       call->Finish(absl::OkStatus(), rpc::EncodeMessage(*response));
       slot->ChargeBytes(request_bytes + response->GetCachedSize());
@@ -187,6 +166,9 @@ class ControlServer {
     // them.
     request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
+    const bool is_change = record.request && IsChange(request);
+    const absl::Status log_status = is_change ? parts_.audit_log.CheckWritable() : absl::OkStatus();
+    if (!log_status.ok()) co_return rpc::MarkDiscarded(log_status);
     const bool needs_every_cell = !NeedsOnlyKnownCells(caller, request, parts_.router.cell_count());
     const absl::Status cell_status = parts_.tenants.CheckCachedCellCount();
     if (needs_every_cell && !cell_status.ok()) co_return rpc::MarkDiscarded(cell_status);
@@ -198,6 +180,14 @@ class ControlServer {
     }
     CAPSULE_CO_RETURN_IF_ERROR(
         co_await CheckAnswer<Request>(parts_.tenants, caller, response, needs_every_cell));
+    if constexpr (std::is_same_v<Request, proto::CreateAllocationRequest>) {
+      if (response.ok()) record.created_allocation_id = response->allocation().id();
+    }
+    if (is_change && response.ok()) {
+      DescribeCall(call, record);
+      auto commit = parts_.audit_log.Commit(std::exchange(record, {}));
+      CAPSULE_CO_RETURN_IF_ERROR(co_await std::move(commit));
+    }
     co_return response;
   }
 
@@ -215,6 +205,11 @@ class ControlServer {
                                   std::is_same_v<Response, proto::SwitchStatus>;
     if (response.ok() || !kChangesCell) co_return response;
     co_return co_await parts_.allocation_api.ConfirmRefusal(caller, request_id, response.status());
+  }
+
+  void DescribeCall(const rpc::ServerCall& call, AuditRecord& record) const {
+    record.method = GetMethodName(call);
+    record.peer = "ipv4:" + call.peer().ToString();
   }
 
   // The result outlives `call`.
@@ -334,8 +329,7 @@ void ControlServer::AppendAuditRecord(const rpc::ServerCall& call, const absl::S
   if (!record.request && !absl::IsUnauthenticated(status) && !absl::IsPermissionDenied(status)) {
     return;
   }
-  record.method = GetMethodName(call);
-  record.peer = "ipv4:" + call.peer().ToString();
+  DescribeCall(call, record);
   record.status = status;
   parts_.audit_log.Append(std::move(record));
 }

@@ -1,0 +1,34 @@
+// Classifies control calls, for their limits and for the audit log.
+#pragma once
+
+#include "capsule/control.pb.h"
+#include "replica/call_slots.h"
+#include "replica/credentials.h"
+
+namespace capsule::replica {
+
+enum class Audit { kDenials, kAllCalls };
+
+// Requires a request of a method with Audit::kAllCalls.
+inline bool IsChange(const google::protobuf::Message& /*request*/) { return true; }
+inline bool IsChange(const proto::AccessMemoryRequest& request) {
+  return request.clear() || !request.load().empty();
+}
+
+template <typename Response>
+constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
+                             std::is_same_v<Response, proto::TenantList> ||
+                             std::is_same_v<Response, proto::AccessMemoryResult>;
+
+template <typename Response>
+const SlotLimits& GetSlotLimits() {
+  if (std::is_same_v<Response, proto::AccessMemoryResult>) return kMemorySlots;
+  return kCanBeLarge<Response> ? kListSlots : kSmallCallSlots;
+}
+
+// The holders of revoked credentials must not use up the limits of the tenant's current one.
+inline std::optional<uint64_t> GetLimitKey(const Identity& identity) {
+  return identity.is_operator ? std::nullopt : std::optional(identity.credential_nonce);
+}
+
+}  // namespace capsule::replica
