@@ -14,7 +14,7 @@ from harness import (
     start_python,
     wait_until,
 )
-from harness.memcached import FRONT_END_PORT, ORIGIN_PORT, Connection, is_listening, start_origin
+from harness.memcached import FRONT_END_PORT, ORIGIN_PORT, Connection, is_listening, start_memcached
 from harness.udp_proxy import (
     PROXY_ADDRESS,
     UdpServer,
@@ -101,7 +101,7 @@ def test_udp_proxy_serves_with_stalled_output():
 
 def test_memcached_front_end_serves_with_stalled_output():
     fleet = start_fleet(2, allocator_count=1)
-    start_origin()
+    start_memcached()
     options = ["--origin", f"127.0.0.1:{ORIGIN_PORT}", "--listen", f"127.0.0.1:{FRONT_END_PORT}"]
     process = start_with_stalled_output(
         "capsule", "memcached", "--profile", fleet.profile, *options
