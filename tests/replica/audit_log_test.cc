@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "capsule/control.pb.h"
+#include "replica/audit_file.h"
 #include "support/test_helpers.h"
 
 namespace capsule::replica {
@@ -53,18 +54,14 @@ TEST(AuditLogTest, LeavesNoPartialLineAfterACrashOrAFailedWrite) {
   const rlimit low_limit = {600, limit.rlim_max};
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &low_limit);
-  {
-    const auto log = AuditLog::Open(path).value();
-    for (const size_t peer_size : {1, 1000, 2}) {
-      log->Append({"Call", std::string(peer_size, 'x'), std::nullopt, nullptr, {}, 0});
-    }
-  }
+  EXPECT_OK(AppendToAuditFile(path, "x\n"));
+  // It exceeds the limit even after the rotation.
+  EXPECT_FALSE(AppendToAuditFile(path, std::string(1000, 'x') + '\n').ok());
+  EXPECT_EQ(ReadFile(path).value(), "");
+  EXPECT_OK(AppendToAuditFile(path, "xx\n"));
   setrlimit(RLIMIT_FSIZE, &limit);
-  const std::vector<std::string> lines =
-      absl::StrSplit(ReadFile(path).value(), '\n', absl::SkipEmpty());
-  ASSERT_EQ(lines.size(), 3);
-  EXPECT_EQ(nlohmann::json::parse(lines[1])["peer"], "x");
-  EXPECT_EQ(nlohmann::json::parse(lines[2])["peer"], "xx");
+  EXPECT_EQ(ReadFile(directory.path() / "audit.1.jsonl").value(), "{}\nx\n");
+  EXPECT_EQ(ReadFile(path).value(), "xx\n");
 }
 
 // A busy machine can delay any one line, so the shortest delay counts.
