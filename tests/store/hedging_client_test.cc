@@ -61,5 +61,26 @@ TEST_F(HedgingClientTest, CancelsTheOtherAttemptsWhenOneIsAnswered) {
   EXPECT_LT(Clock::now() + std::chrono::milliseconds(100), calls_[0]->deadline());
 }
 
+TEST_F(HedgingClientTest, ReportsARefusedCompactionButNotARepeatedOne) {
+  etcdserverpb::TxnResponse response;
+  response.mutable_header()->set_revision(7);
+  absl::Status server_status;
+  ASSERT_OK(RunTransaction([&](rpc::ServerCall& call) {
+    if (!server_status.ok()) return call.Finish(server_status);
+    call.Finish(absl::OkStatus(), rpc::EncodeMessage(response));
+  }));
+  client_->CompactHistory([](const absl::Status&) { ADD_FAILURE() << "nothing is old enough"; });
+  const auto compact_history = [&](absl::Status answer) {
+    server_status = std::move(answer);
+    std::optional<absl::Status> result;
+    client_->CompactHistory([&](absl::Status status) { result = std::move(status); });
+    while (!result) io_context_.run_one();
+    return *result;
+  };
+  EXPECT_OK(compact_history(absl::OutOfRangeError("required revision has been compacted")));
+  EXPECT_EQ(compact_history(absl::PermissionDeniedError("permission denied")),
+            absl::PermissionDeniedError("etcd refuses to compact its history: permission denied"));
+}
+
 }  // namespace
 }  // namespace capsule::store

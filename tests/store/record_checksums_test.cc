@@ -57,26 +57,5 @@ TEST(RecordChecksumsTest, APassDoesNotOverwriteThePreviousFileInPlace) {
   EXPECT_EQ(RecordChecksums(directory.path()).log_index(), 20);
 }
 
-TEST(RecordChecksumsTest, MatchOnlyTheDatabaseThatFollowsFromThePassAndTheLog) {
-  const TemporaryDirectory directory;
-  RecordChecksums checksums(directory.path());
-  checksums.AddConfirmedPage(MakePage("a", "x", 5), /*log_index=*/10);
-  EXPECT_TRUE(checksums.MatchesDatabase(MakePage("a", "x", 5), 20, {}));
-  EXPECT_FALSE(checksums.MatchesDatabase({}, 20, {}));
-
-  const LoggedWrite put{15, ComputeKeyHash("a"), ComputeWriteHash("a", "y")};
-  EXPECT_TRUE(checksums.MatchesDatabase(MakePage("a", "y", 8), 20, {put}));
-  EXPECT_FALSE(checksums.MatchesDatabase(MakePage("a", "x", 5), 20, {put}));
-  EXPECT_FALSE(checksums.MatchesDatabase({}, 20, {put}));
-  // The file has not applied the put yet.
-  EXPECT_TRUE(checksums.MatchesDatabase(MakePage("a", "x", 5), 14, {put}));
-
-  LoggedWrite deletion{16, ComputeKeyHash("a"), std::nullopt};
-  EXPECT_TRUE(checksums.MatchesDatabase({}, 20, {put, deletion}));
-  EXPECT_FALSE(checksums.MatchesDatabase(MakePage("a", "y", 8), 20, {put, deletion}));
-  deletion.is_rejected = true;
-  EXPECT_TRUE(checksums.MatchesDatabase(MakePage("a", "y", 8), 20, {put, deletion}));
-}
-
 }  // namespace
 }  // namespace capsule::store

@@ -111,29 +111,31 @@ TEST(StartPolicyTest, FindsALaggingMemberThatListsFewerVoters) {
   EXPECT_EQ(FindElectableLaggingMember(2, reports), std::nullopt);
 }
 
-TEST(SourceVerificationTest, ASourceWithoutChecksumsIsCopiedOnlyIfNoQuorumCanCompareIt) {
-  const MemberReport empty;
-  const MemberReport lagging{.position = {2, 100}};
-  const MemberReport failing{.is_failing = true, .position = {2, 9000}};
-  const MemberReport of_release_020{.is_running = true, .position = {2, 9000}};
-  MemberReport unverified = of_release_020;
-  unverified.cluster_id = 7;
-  MemberReport unverifiable = unverified;
-  unverifiable.has_unverifiable_database = true;
-  MemberReport damaged = unverifiable;
-  damaged.has_damaged_database = true;
-  const auto may_copy = [&](const MemberReport& source, const MemberReport& other,
-                            size_t member_count = 3) {
-    return CheckSourcesAreVerified(empty, member_count, {{1, source}, {2, other}, {3, empty}}).ok();
+const MemberReports kCompactedSource = {
+    {1, {.is_running = true, .position = {5, 9000}, .compacted_position = {3, 5000}}}};
+
+TEST(StartPolicyTest, AMemberNeedsACopyUnlessItCertainlyHasTheLastCompactedEntry) {
+  const auto needs_copy = [](LogPosition position, uint64_t commit_index = 0) {
+    return NeedsDatabaseCopy({.position = position, .commit_index = commit_index},
+                             kCompactedSource);
   };
-  for (const MemberReport& source : {of_release_020, unverifiable}) {
-    EXPECT_TRUE(may_copy(source, lagging));
-    EXPECT_TRUE(may_copy(source, empty));
-    EXPECT_FALSE(may_copy(source, failing));
-    EXPECT_TRUE(may_copy(source, failing, /*member_count=*/5));
+  EXPECT_TRUE(needs_copy({}));
+  EXPECT_TRUE(needs_copy({3, 4999}, 4999));
+  // The uncommitted entries of a deposed leader.
+  EXPECT_TRUE(needs_copy({2, 6000}, 4000));
+  EXPECT_FALSE(needs_copy({3, 5000}));
+  EXPECT_FALSE(needs_copy({4, 6000}, 5000));
+  EXPECT_FALSE(needs_copy({5, 8000}));
+  EXPECT_FALSE(NeedsDatabaseCopy({}, {{1, MakeReport(2, 4999, /*is_running=*/true)}}));
+}
+
+TEST(StartPolicyTest, OnlyTheOperatorAllowsACopyWithoutAQuorum) {
+  for (MemberReport own : {MemberReport(), {.position = {5, 9000}, .has_unverified_copy = true}}) {
+    EXPECT_THAT(GetMessage(CheckCopyIsAllowed(own, kCompactedSource)),
+                HasSubstr("--trust-data-directory"));
+    own.trusts_copy = true;
+    EXPECT_TRUE(CheckCopyIsAllowed(own, kCompactedSource).ok());
   }
-  EXPECT_FALSE(may_copy(unverified, lagging));
-  EXPECT_FALSE(may_copy(damaged, lagging));
 }
 
 }  // namespace

@@ -142,18 +142,6 @@ TEST_F(StoreClientTest, FailsOverAndReportsAnUnknownOutcomeWithoutAQuorum) {
   EXPECT_FALSE(Read("head").ok());
 }
 
-// Allocators of release 0.2.0 report only the position.
-TEST_F(StoreClientTest, AMemberKeepsItsLogAmongPeersThatReportNoCheckpoints) {
-  CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});
-  ASSERT_TRUE(
-      WaitUntil([&] { return std::ranges::all_of(supervisors_, &Supervisor::is_serving); }));
-  supervisors_[2].reset();
-  const MemberReport report{.is_running = true, .position = {1000, 1000}};
-  StartSupervisor(3, {{1, report}, {2, report}});
-  ASSERT_TRUE(WaitUntil([&] { return supervisors_[2]->is_serving(); }));
-  EXPECT_FALSE(std::filesystem::exists(GetDataDirectory(3) / "etcd.replaced"));
-}
-
 // The leader stays alive, so no election timeout replaces it.
 TEST_F(StoreClientTest, AReportOfTheLeadersCrashStartsAnElectionAndLosesNoWrite) {
   CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});

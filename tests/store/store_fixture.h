@@ -37,7 +37,7 @@ class StoreFixture : public testing::Test {
     return directory_.path() / std::to_string(id);
   }
 
-  void StartSupervisor(uint32_t id, const MemberReports& reports = {}) {
+  void StartSupervisor(uint32_t id) {
     SupervisorOptions options;
     options.own_id = id;
     options.allocators = fleet_.allocators;
@@ -51,7 +51,6 @@ class StoreFixture : public testing::Test {
           {2, {}},
           {3, {}}};
     };
-    if (!reports.empty()) options.collect_reports = [reports](Duration) { return reports; };
     ASSERT_OK(CreatePrivateDirectory(GetDataDirectory(id)));
     ASSERT_OK_AND_ASSIGN(supervisors_[id - 1], Supervisor::Start(options));
   }

@@ -20,10 +20,11 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_cluster_id(report.cluster_id);
   body.set_member_id(report.member_id);
   body.set_ledger_progress(report.ledger_progress);
-  body.set_snapshot_index(report.snapshot_index);
-  body.set_has_damaged_database(report.has_damaged_database);
-  body.set_has_verified_database(report.has_verified_database);
-  body.set_has_unverifiable_database(report.has_unverifiable_database);
+  body.set_commit_index(report.commit_index);
+  body.set_compacted_term(report.compacted_position.term);
+  body.set_compacted_index(report.compacted_position.index);
+  body.set_has_unverified_copy(report.has_unverified_copy);
+  body.set_trusts_copy(report.trusts_copy);
   body.set_cluster_token(report.cluster_token);
   *body.mutable_lineage() = report.lineage;
   body.mutable_voter_ids()->Assign(report.voter_ids.begin(), report.voter_ids.end());
@@ -49,10 +50,10 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .cluster_token = body.cluster_token(),
                              .lineage = body.lineage(),
                              .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()},
-                             .snapshot_index = body.snapshot_index(),
-                             .has_damaged_database = body.has_damaged_database(),
-                             .has_verified_database = body.has_verified_database(),
-                             .has_unverifiable_database = body.has_unverifiable_database()};
+                             .commit_index = body.commit_index(),
+                             .compacted_position = {body.compacted_term(), body.compacted_index()},
+                             .has_unverified_copy = body.has_unverified_copy(),
+                             .trusts_copy = body.trusts_copy()};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
     report.checkpoints.push_back({{entry.term(), entry.index()},
                                   entry.checksum(),

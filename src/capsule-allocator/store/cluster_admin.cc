@@ -81,14 +81,15 @@ absl::Status ClusterAdmin::WriteBarrier(Duration timeout_per_member) {
   return CallPeers(kDeleteRangeMethod, request, timeout_per_member).status();
 }
 
-absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin(bool removes_dead_learner) {
+absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin(bool removes_dead_learner,
+                                                           bool needs_copy) {
   CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
   etcdserverpb::MemberListResponse remaining;
   bool is_expected = false;
   for (const Member& member : list.members()) {
     const char* cause = nullptr;
     if (HasOwnPeerUrl(member)) {
-      is_expected = member.client_urls().empty();
+      is_expected = member.client_urls().empty() && (member.is_learner() || !needs_copy);
       if (!is_expected) cause = "its data is gone";
     } else if (member.name() == name_) {
       CAPSULE_RETURN_IF_ERROR(RecordReplacement(member));
@@ -160,6 +161,12 @@ absl::Status ClusterAdmin::CompareAndSwap(const std::string& key,
       CallOwnMember(kTxnMethod, MakeTxnRequest({key, expected_value, {{key, value}}, {}})));
   if (response.succeeded()) return absl::OkStatus();
   return MakeError(absl::StatusCode::kAborted, "another member has changed {}", key);
+}
+
+absl::Status ClusterAdmin::CompareDatabases(bool includes_own) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
+  const size_t quorum_size = std::ranges::count(list.members(), false, &Member::is_learner) / 2 + 1;
+  return CheckDatabasesAgree(*etcd_client_, own_endpoint_index_, quorum_size, includes_own);
 }
 
 absl::Status ClusterAdmin::CompleteJoin() {
@@ -241,8 +248,8 @@ absl::Status ClusterAdmin::ShrinkDatabase(int64_t revision, uintmax_t free_disk_
   etcdserverpb::CompactionRequest compaction;
   compaction.set_revision(revision);
   compaction.set_physical(true);
-  // It fails if another allocator has compacted as far.
-  CallOwnMember(kCompactMethod, compaction, kShrinkTimeout).IgnoreError();
+  CAPSULE_RETURN_IF_ERROR(
+      CheckCompaction(CallOwnMember(kCompactMethod, compaction, kShrinkTimeout).status()));
   CAPSULE_ASSIGN_OR_RETURN(const auto status, CallOwnMember(kStatusMethod));
   // Defragmenting stops the member while it copies the pages in use to a new file.
   const int64_t used_bytes = status.db_size_in_use();

@@ -21,10 +21,11 @@ class ClusterAdmin {
   absl::Status WriteBarrier(Duration timeout_per_member);
 
   // Makes the cluster expect the own member with an empty directory, and returns the value for
-  // --initial-cluster. A member that has run before is removed and added again as a learner, which
-  // has no vote. It can be repeated after a failure at any step. etcd allows one learner at a time.
+  // --initial-cluster. A member that has run before, or `needs_copy` of the database, is removed
+  // and added again as a learner, which has no vote. It can be repeated after a failure at any
+  // step. etcd allows one learner at a time.
   // ALREADY_EXISTS: a member that runs at another address has replaced the one at this address.
-  absl::StatusOr<std::string> PrepareEmptyJoin(bool removes_dead_learner);
+  absl::StatusOr<std::string> PrepareEmptyJoin(bool removes_dead_learner, bool needs_copy);
   std::string FormatInitialCluster(const etcdserverpb::MemberListResponse& list) const;
   // ALREADY_EXISTS if `list` has the own name at another address.
   absl::Status CheckHasNoSuccessor(const etcdserverpb::MemberListResponse& list) const;
@@ -64,9 +65,10 @@ class ClusterAdmin {
   DatabaseCheck MakeDatabaseCheck(const std::filesystem::path& member_directory) {
     return {*etcd_client_, own_endpoint_index_, member_directory};
   }
-  absl::Status CheckPeerDatabases(size_t min_member_count) {
-    return CheckPeerDatabasesAgree(*etcd_client_, own_endpoint_index_, min_member_count);
-  }
+  // Succeeds if a majority of the voters answers without the own member, and all that answer have
+  // the same records. With `includes_own` the own member must have them too. DATA_LOSS if two
+  // members differ.
+  absl::Status CompareDatabases(bool includes_own);
 
  private:
   template <typename Request, typename Response>

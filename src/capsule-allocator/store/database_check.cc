@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "allocator_limits/limits.h"
 #include "store/page_vote.h"
@@ -22,6 +23,23 @@ RangeRequest MakePageRequest(const std::string& last_key, int64_t key_count) {
   request.set_limit(key_count);
   request.set_serializable(true);
   return request;
+}
+
+// `request` has the revision at which the other members have answered it with `expected_page`.
+absl::Status CheckOwnPage(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                          RangeRequest request, const RangeResponse& expected_page) {
+  request.set_serializable(true);
+  for (const TimePoint deadline = Clock::now() + kAdminCallTimeout;;) {
+    const auto page =
+        etcd_client.CallAndWait(own_endpoint_index, kRangeMethod, request, kAdminCallTimeout);
+    if (page.ok()) {
+      if (HaveSameEntries(*page, expected_page)) return absl::OkStatus();
+      return absl::DataLossError("its copy of the database differs from the other members");
+    }
+    // OUT_OF_RANGE: the member has not applied the revision yet.
+    if (!absl::IsOutOfRange(page.status()) || Clock::now() >= deadline) return page.status();
+    std::this_thread::sleep_for(kRevisionPollInterval);
+  }
 }
 
 }  // namespace
@@ -117,12 +135,6 @@ absl::StatusOr<bool> DatabaseCheck::ComparePage(const RangeRequest& request,
 }
 
 absl::Status DatabaseCheck::CheckNextKeys() {
-  absl::Status status = CompareNextKeys();
-  has_failed_in_pass_ |= !status.ok();
-  return status;
-}
-
-absl::Status DatabaseCheck::CompareNextKeys() {
   CAPSULE_RETURN_IF_ERROR(CheckRevision());
   const auto status =
       etcd_client_.CallAndWait(own_endpoint_index_, kStatusMethod, {}, kDatabaseCheckTimeout);
@@ -135,14 +147,13 @@ absl::Status DatabaseCheck::CompareNextKeys() {
   CAPSULE_ASSIGN_OR_RETURN(const bool is_confirmed, ComparePage(request, *page));
   if (is_confirmed) {
     checksums_.AddConfirmedPage(*page, status->raft_applied_index());
-    if (!page->more()) has_completed_pass_ = !std::exchange(has_failed_in_pass_, false);
     last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
   }
   return absl::OkStatus();
 }
 
-absl::Status CheckPeerDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
-                                     size_t min_member_count) {
+absl::Status CheckDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                                 size_t min_member_count, bool includes_own) {
   std::set<size_t> skipped_indexes = {own_endpoint_index};
   for (std::string last_key;;) {
     RangeRequest request = MakePageRequest(last_key, kPeerComparisonKeyCount);
@@ -167,6 +178,9 @@ absl::Status CheckPeerDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own
       return MakeError(absl::StatusCode::kUnavailable,
                        "it copies the store once {} members have answered with the same records",
                        min_member_count);
+    }
+    if (includes_own) {
+      CAPSULE_RETURN_IF_ERROR(CheckOwnPage(etcd_client, own_endpoint_index, request, *first_page));
     }
     if (!first_page->more()) return absl::OkStatus();
     last_key = first_page->kvs().rbegin()->key();

@@ -2,8 +2,6 @@
 // keeps no checksum of its records.
 #pragma once
 
-#include <utility>
-
 #include "store/etcd_transport.h"
 #include "store/record_checksums.h"
 
@@ -23,12 +21,8 @@ class DatabaseCheck {
   // revision. Where the record checksums or the Raft log show which side has changed, they decide
   // instead, and one other member is enough.
   absl::Status CheckNextKeys();
-  // Whether a pass has ended since the last call in which the other members have confirmed every
-  // record, and CheckNextKeys() has never failed.
-  bool TakePassCompletion() { return std::exchange(has_completed_pass_, false); }
 
  private:
-  absl::Status CompareNextKeys();
   // Whether the own member's revision lies outside those that another has before and after it.
   bool HasOtherRevision(size_t endpoint_index);
   absl::Status CheckRevision();
@@ -45,14 +39,11 @@ class DatabaseCheck {
   const std::filesystem::path member_directory_;
   // The last one that was compared. Empty: none.
   std::string last_key_;
-  bool has_completed_pass_ = false;
-  bool has_failed_in_pass_ = false;
   RecordChecksums checksums_;
 };
 
-// For a member that is about to copy the database of whichever member leads. Succeeds if
-// `min_member_count` of the others answer, and all that answer have the same records.
-absl::Status CheckPeerDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
-                                     size_t min_member_count);
+// See ClusterAdmin::CompareDatabases(). `min_member_count` of the other members must answer.
+absl::Status CheckDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                                 size_t min_member_count, bool includes_own);
 
 }  // namespace capsule::store

@@ -135,6 +135,8 @@ ProcessOptions MakeEtcdCommand(const EtcdOptions& options, int minor_version,
   // Go's scheduler and garbage collector occupy every processor that etcd may use. It needs this
   // many at 2,000 changes/s.
   command.environment = {"GOMAXPROCS=4"};
+  // Otherwise Go connects to the other members through the web proxy that the environment names.
+  command.environment.insert(command.environment.end(), {"NO_PROXY=*", "no_proxy=*"});
   // etcd takes these as flags, and exits if one repeats a flag of its command line.
   command.excluded_environment_prefix = "ETCD_";
   return command;

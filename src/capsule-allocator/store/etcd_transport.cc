@@ -37,4 +37,12 @@ absl::StatusOr<std::unique_ptr<BlockingEtcdClient>> BlockingEtcdClient::Create(
   return client;
 }
 
+absl::Status CheckCompaction(const absl::Status& status) {
+  if (status.ok() || absl::IsOutOfRange(status) || absl::IsUnavailable(status) ||
+      absl::IsDeadlineExceeded(status)) {
+    return absl::OkStatus();
+  }
+  return MakeError(status.code(), "etcd refuses to compact its history: {}", GetMessage(status));
+}
+
 }  // namespace capsule::store

@@ -93,4 +93,8 @@ class BlockingEtcdClient {
   EtcdChannels status_channels_;
 };
 
+// Takes the status of a call of kCompactMethod, and fails if etcd has refused it. Not if another
+// call has compacted as far, or if the member has not answered.
+absl::Status CheckCompaction(const absl::Status& status);
+
 }  // namespace capsule::store

@@ -173,7 +173,7 @@ void HedgingClient::RunConfirmedRead(rpc::Method<Request, Response> method, cons
       preferred_endpoint_index_ = vote->endpoint_index;
       RunConfirmedRead(method, request, outvoted_count + 1, callback);
     };
-    ConfirmRead(io_context_, channels_, other_indexes, method, request, *std::move(response),
+    ConfirmRead(io_context_, channels_, other_indexes, request, *std::move(response),
                 std::move(handle_vote));
   };
   const HedgePolicy policy =
@@ -252,13 +252,15 @@ void HedgingClient::MoveLeaderToLocalMember() {
                                               request_move);
 }
 
-void HedgingClient::CompactHistory() {
+void HedgingClient::CompactHistory(std::function<void(absl::Status)> callback) {
   etcdserverpb::CompactionRequest request;
   request.set_revision(std::exchange(next_compaction_revision_, newest_revision_));
   if (request.revision() == 0) return;
-  // A failure needs no handling: another replica has compacted further, or the next call will.
-  channels_[preferred_endpoint_index_]->StartCall(kCompactMethod, request, kPagePolicy.timeout,
-                                                  [](const auto&) {});
+  channels_[preferred_endpoint_index_]->StartCall(
+      kCompactMethod, request, kPagePolicy.timeout,
+      [callback = std::move(callback)](const auto& response) {
+        callback(CheckCompaction(response.status()));
+      });
 }
 
 }  // namespace capsule::store

@@ -43,7 +43,8 @@ class HedgingClient {
   void RepeatPendingCalls();
   void LocateLeader();
   void MoveLeaderToLocalMember();
-  void CompactHistory();
+  // `callback` gets the result of CheckCompaction(), unless there is nothing to compact yet.
+  void CompactHistory(std::function<void(absl::Status)> callback);
 
  private:
   template <typename Request, typename Response>

@@ -60,11 +60,8 @@ std::optional<std::set<uint32_t>> ListLogsOutsideHistory(const MemberReport& can
   size_t same_count = 0;
   for (const auto& [id, report] : reports) {
     if (!report.HasHadLeader()) continue;
-    // An allocator of release 0.2.0 reports no cluster ID, and starts by the positions alone.
     const HistoryMatch match =
-        &report == &candidate || report.cluster_id == 0 || candidate.cluster_id == 0
-            ? HistoryMatch::kSame
-            : CompareHistories(candidate, report);
+        &report == &candidate ? HistoryMatch::kSame : CompareHistories(candidate, report);
     if (match == HistoryMatch::kSame) {
       ++same_count;
     } else if (match == HistoryMatch::kUnknown && report.position > candidate.position) {

@@ -32,25 +32,33 @@ void PinRevision(TxnRequest& request, int64_t revision) {
   }
 }
 
-bool HaveSameResult(const RangeResponse& left, const RangeResponse& right) {
-  return HaveSameEntries(left, right);
-}
-
 bool HaveSameResult(const TxnResponse& left, const TxnResponse& right) {
   const auto get_range = &etcdserverpb::ResponseOp::response_range;
   return std::ranges::equal(left.responses(), right.responses(), HaveSameEntries, get_range,
                             get_range);
 }
 
-template <typename Request, typename Response>
-class Vote : public std::enable_shared_from_this<Vote<Request, Response>> {
+// A learner may have an unverified copy of the database. It answers a RangeRequest, but refuses a
+// transaction.
+TxnRequest ToTransaction(RangeRequest request) {
+  TxnRequest transaction;
+  *transaction.add_success()->mutable_request_range() = std::move(request);
+  return transaction;
+}
+
+TxnResponse ToTransaction(RangeResponse response) {
+  TxnResponse transaction;
+  *transaction.mutable_header() = response.header();
+  *transaction.add_responses()->mutable_response_range() = std::move(response);
+  return transaction;
+}
+
+class Vote : public std::enable_shared_from_this<Vote> {
  public:
-  Vote(asio::io_context& io_context, const EtcdChannels& channels,
-       rpc::Method<Request, Response> method, Request request, Response response,
-       std::function<void(absl::StatusOr<VoteResult>)> callback)
+  Vote(asio::io_context& io_context, const EtcdChannels& channels, TxnRequest request,
+       TxnResponse response, std::function<void(absl::StatusOr<VoteResult>)> callback)
       : io_context_(io_context),
         channels_(channels),
-        method_(method),
         request_(std::move(request)),
         revision_(response.header().revision()),
         callback_(std::move(callback)) {
@@ -76,8 +84,8 @@ class Vote : public std::enable_shared_from_this<Vote<Request, Response>> {
 
   void StartCall(size_t endpoint_index) {
     calls_.push_back(channels_[endpoint_index]->StartCall(
-        method_, request_, std::max(deadline_ - Clock::now(), Duration::zero()),
-        [self = this->shared_from_this(), endpoint_index](absl::StatusOr<Response> response) {
+        kTxnMethod, request_, std::max(deadline_ - Clock::now(), Duration::zero()),
+        [self = this->shared_from_this(), endpoint_index](absl::StatusOr<TxnResponse> response) {
           if (!self->callback_) return;
           if (!response.ok()) return self->HandleError(endpoint_index, response.status());
           self->CountResponse(endpoint_index, *std::move(response));
@@ -92,9 +100,9 @@ class Vote : public std::enable_shared_from_this<Vote<Request, Response>> {
     ScheduleCall(endpoint_index, lacks_revision ? kRevisionPollInterval : kAttemptRetryDelay);
   }
 
-  void CountResponse(size_t endpoint_index, Response response) {
+  void CountResponse(size_t endpoint_index, TxnResponse response) {
     const etcdserverpb::ResponseHeader& first_header = responses_.front().header();
-    const auto is_from_same_member = [&response](const Response& other) {
+    const auto is_from_same_member = [&response](const TxnResponse& other) {
       return other.header().member_id() == response.header().member_id();
     };
     if (response.header().cluster_id() != first_header.cluster_id() ||
@@ -127,12 +135,11 @@ class Vote : public std::enable_shared_from_this<Vote<Request, Response>> {
 
   asio::io_context& io_context_;
   const EtcdChannels& channels_;
-  const rpc::Method<Request, Response> method_;
-  Request request_;
+  TxnRequest request_;
   const int64_t revision_;
   const TimePoint deadline_ = Clock::now() + kPageConfirmationTimeout;
   // One for each member that has answered.
-  std::vector<Response> responses_;
+  std::vector<TxnResponse> responses_;
   size_t pending_count_ = 0;
   // A member lacked the revision. A damaged record changes which transactions succeed on its
   // member.
@@ -151,21 +158,19 @@ bool HaveSameEntries(const RangeResponse& left, const RangeResponse& right) {
          });
 }
 
-template <typename Request, typename Response>
 void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
-                 const std::vector<size_t>& endpoint_indexes, rpc::Method<Request, Response> method,
-                 Request request, Response response,
-                 std::function<void(absl::StatusOr<VoteResult>)> callback) {
-  std::make_shared<Vote<Request, Response>>(io_context, channels, method, std::move(request),
-                                            std::move(response), std::move(callback))
+                 const std::vector<size_t>& endpoint_indexes, TxnRequest request,
+                 TxnResponse response, std::function<void(absl::StatusOr<VoteResult>)> callback) {
+  std::make_shared<Vote>(io_context, channels, std::move(request), std::move(response),
+                         std::move(callback))
       ->Start(endpoint_indexes);
 }
 
-template void ConfirmRead(asio::io_context&, const EtcdChannels&, const std::vector<size_t>&,
-                          rpc::Method<RangeRequest, RangeResponse>, RangeRequest, RangeResponse,
-                          std::function<void(absl::StatusOr<VoteResult>)>);
-template void ConfirmRead(asio::io_context&, const EtcdChannels&, const std::vector<size_t>&,
-                          rpc::Method<TxnRequest, TxnResponse>, TxnRequest, TxnResponse,
-                          std::function<void(absl::StatusOr<VoteResult>)>);
+void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
+                 const std::vector<size_t>& endpoint_indexes, RangeRequest request,
+                 RangeResponse response, std::function<void(absl::StatusOr<VoteResult>)> callback) {
+  ConfirmRead(io_context, channels, endpoint_indexes, ToTransaction(std::move(request)),
+              ToTransaction(std::move(response)), std::move(callback));
+}
 
 }  // namespace capsule::store

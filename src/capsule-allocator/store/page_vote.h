@@ -23,11 +23,14 @@ struct VoteResult {
 // Repeats `request`, which another member has answered with `response`, at the same revision on
 // `endpoint_indexes`, until two members agree. The first of them is asked at once, and the rest if
 // that has not decided it soon. DATA_LOSS if several answer and all differ, or lack the revision.
-// UNAVAILABLE if none answers. `request` is a RangeRequest, or a TxnRequest that only reads.
-template <typename Request, typename Response>
+// UNAVAILABLE if no voter answers. `request` must only read.
 void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
-                 const std::vector<size_t>& endpoint_indexes, rpc::Method<Request, Response> method,
-                 Request request, Response response,
+                 const std::vector<size_t>& endpoint_indexes, etcdserverpb::TxnRequest request,
+                 etcdserverpb::TxnResponse response,
+                 std::function<void(absl::StatusOr<VoteResult>)> callback);
+void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
+                 const std::vector<size_t>& endpoint_indexes, etcdserverpb::RangeRequest request,
+                 etcdserverpb::RangeResponse response,
                  std::function<void(absl::StatusOr<VoteResult>)> callback);
 
 }  // namespace capsule::store

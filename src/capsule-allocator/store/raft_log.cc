@@ -8,7 +8,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "allocator_limits/limits.h"
@@ -223,60 +222,15 @@ uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
   return progress;
 }
 
-// Collects the writes of Raft entries, which arrive in the order of the log's files.
-class WriteCollector {
- public:
-  void AddEntry(const etcdserverpb::RaftEntry& entry) {
-    // A later leader has replaced these.
-    while (!writes_.empty() && writes_.back().log_index >= entry.index()) writes_.pop_back();
-    if (entry.index() <= log_index_) {
-      std::erase_if(used_conditions_, [&](const auto& use) { return use.second >= entry.index(); });
-    }
-    log_index_ = entry.index();
-    if (!request_.ParseFromString(entry.data())) return;
-    if (request_.has_put()) AddPut(request_.put(), /*is_rejected=*/false);
-    AddTransaction(request_.txn(), /*is_rejected=*/false);
-  }
-
-  std::vector<LoggedWrite> TakeWrites() { return std::move(writes_); }
-
- private:
-  void AddPut(const etcdserverpb::PutRequest& put, bool is_rejected) {
-    writes_.push_back({log_index_, ComputeKeyHash(put.key()),
-                       ComputeWriteHash(put.key(), put.value()), is_rejected});
-  }
-
-  void AddOperation(const etcdserverpb::RequestOp& operation, bool is_rejected) {
-    if (operation.has_request_put()) AddPut(operation.request_put(), is_rejected);
-    if (operation.has_request_txn()) AddTransaction(operation.request_txn(), is_rejected);
-    if (operation.has_request_delete_range()) {
-      writes_.push_back({log_index_, ComputeKeyHash(operation.request_delete_range().key()),
-                         std::nullopt, is_rejected});
+void AddWriteHashes(const etcdserverpb::TxnRequest& transaction, WriteHashes& hashes) {
+  for (const auto* branch : {&transaction.success(), &transaction.failure()}) {
+    for (const etcdserverpb::RequestOp& operation : *branch) {
+      const etcdserverpb::PutRequest& put = operation.request_put();
+      if (operation.has_request_put()) hashes.insert(ComputeWriteHash(put.key(), put.value()));
+      if (operation.has_request_txn()) AddWriteHashes(operation.request_txn(), hashes);
     }
   }
-
-  void AddTransaction(const etcdserverpb::TxnRequest& transaction, bool is_rejected) {
-    if (!transaction.compare().empty()) {
-      std::string conditions;
-      for (const auto& compare : transaction.compare()) compare.AppendToString(&conditions);
-      const size_t hash = std::hash<std::string>()(conditions);
-      is_rejected |= used_conditions_.contains(hash);
-      for (const etcdserverpb::RequestOp& operation : transaction.success()) {
-        if (operation.request_put().key() == transaction.compare(0).key()) {
-          used_conditions_.emplace(hash, log_index_);
-        }
-      }
-    }
-    for (const auto& operation : transaction.success()) AddOperation(operation, is_rejected);
-    for (const auto& operation : transaction.failure()) AddOperation(operation, true);
-  }
-
-  std::vector<LoggedWrite> writes_;
-  // By the hash of a transaction's conditions, the first entry that has made them false.
-  std::unordered_map<size_t, uint64_t> used_conditions_;
-  uint64_t log_index_ = 0;
-  etcdserverpb::RaftRequest request_;
-};
+}
 
 // Oldest first, because a name consists of numbers in fixed-width hexadecimal.
 std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view extension) {
@@ -348,9 +302,8 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
   }
   const std::vector<LogEvent> entries = ReplayEvents(segments, summary.position);
   summary.checkpoints = SelectCheckpoints(entries);
-  const auto snapshot = ReadSnapshotMetadata(member_directory);
-  summary.voter_ids = ListVoters(snapshot, entries);
-  summary.snapshot_index = snapshot.index();
+  summary.voter_ids = ListVoters(ReadSnapshotMetadata(member_directory), entries);
+  if (!entries.empty()) summary.commit_index = entries.back().position.index;
   if (!parse_progress) return summary;
   etcdserverpb::RaftRequest request;
   for (const Segment& segment : segments) {
@@ -363,39 +316,19 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
   return summary;
 }
 
-size_t ComputeKeyHash(const std::string& key) { return std::hash<std::string>()("key " + key); }
+LogPosition ReadSnapshotPosition(const fs::path& member_directory) {
+  const auto snapshot = ReadSnapshotMetadata(member_directory);
+  return {snapshot.term(), snapshot.index()};
+}
 
 size_t ComputeWriteHash(const std::string& key, const std::string& value) {
   return std::hash<std::string>()(fmt::format("{} {}{}", key.size(), key, value));
 }
 
-uint64_t FindContiguousLogStart(const fs::path& member_directory) {
-  uint64_t start_index = 1;
-  uint64_t next_index = 1;
-  uint64_t commit_index = 0;
-  for (const fs::path& path : ListSegments(member_directory)) {
-    // etcd may have purged it.
-    const absl::StatusOr<Segment> segment = ReadSegment(path);
-    if (!segment.ok()) continue;
-    for (const LogEvent& event : segment->events) {
-      const uint64_t index = event.position.index;
-      if (event.type == WalRecord::TYPE_STATE) {
-        commit_index = index;
-      } else if (event.type == WalRecord::TYPE_ENTRY) {
-        if (index > next_index) start_index = index;
-        next_index = index + 1;
-      } else if (index > commit_index) {
-        start_index = std::max(start_index, index + 1);
-      }
-    }
-  }
-  return start_index;
-}
-
-std::optional<std::vector<LoggedWrite>> ListLoggedWrites(const fs::path& member_directory,
-                                                         uint64_t first_index, uint64_t last_index,
-                                                         uint64_t earlier_entry_count) {
-  WriteCollector collector;
+std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, uint64_t first_index,
+                                            uint64_t last_index) {
+  WriteHashes hashes;
+  etcdserverpb::RaftRequest request;
   uint64_t next_index = first_index;
   etcdserverpb::RaftEntry entry;
   etcdserverpb::RaftState state;
@@ -410,26 +343,18 @@ std::optional<std::vector<LoggedWrite>> ListLoggedWrites(const fs::path& member_
         return std::nullopt;
       }
       if (record.type() != WalRecord::TYPE_ENTRY || !entry.ParseFromString(record.data()) ||
-          entry.index() + earlier_entry_count < first_index) {
+          entry.index() < first_index) {
         continue;
       }
       if (entry.index() > next_index) return std::nullopt;
-      next_index = std::max(entry.index() + 1, first_index);
-      collector.AddEntry(entry);
+      next_index = entry.index() + 1;
+      if (!request.ParseFromString(entry.data())) continue;
+      const etcdserverpb::PutRequest& put = request.put();
+      if (request.has_put()) hashes.insert(ComputeWriteHash(put.key(), put.value()));
+      AddWriteHashes(request.txn(), hashes);
     }
   }
   if (next_index <= last_index) return std::nullopt;
-  return collector.TakeWrites();
-}
-
-std::optional<WriteHashes> ReadLoggedWrites(const fs::path& member_directory, uint64_t first_index,
-                                            uint64_t last_index) {
-  const auto writes = ListLoggedWrites(member_directory, first_index, last_index, 0);
-  if (!writes) return std::nullopt;
-  WriteHashes hashes;
-  for (const LoggedWrite& write : *writes) {
-    hashes.insert({write.key_hash, write.write_hash.value_or(write.key_hash)});
-  }
   return hashes;
 }
 

@@ -56,8 +56,8 @@ struct LogSummary {
   uint64_t ledger_progress = 0;
   // etcd's IDs of the voters, as of the last entry that this member knows to be committed.
   std::set<uint64_t> voter_ids{};
-  // As the leader, this member may send its database to one whose log ends before this entry.
-  uint64_t snapshot_index = 0;
+  // Of the last entry that this member has and knows to be committed.
+  uint64_t commit_index = 0;
 };
 
 // The files of the log, oldest first.
@@ -69,30 +69,12 @@ bool HasRaftLog(const std::filesystem::path& member_directory);
 absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory,
                                        const ParseProgress& parse_progress = nullptr);
 
-// ComputeWriteHash() of each put, and ComputeKeyHash() of each put or deletion.
+// Of the newest snapshot, or zero. After a start, etcd has only the later entries in memory.
+LogPosition ReadSnapshotPosition(const std::filesystem::path& member_directory);
+
+// ComputeWriteHash() of each put.
 using WriteHashes = std::unordered_set<size_t>;
-size_t ComputeKeyHash(const std::string& key);
 size_t ComputeWriteHash(const std::string& key, const std::string& value);
-
-struct LoggedWrite {
-  uint64_t log_index = 0;
-  size_t key_hash = 0;
-  // No value for a deletion.
-  std::optional<size_t> write_hash;
-  // An earlier transaction with the same conditions has changed their first key, or the write is in
-  // the branch for failed conditions. A transaction can also fail without that.
-  bool is_rejected = false;
-};
-
-// The index from which the log has every entry: the first after a purge or a snapshot from the
-// leader.
-uint64_t FindContiguousLogStart(const std::filesystem::path& member_directory);
-
-// The writes of the entries from `first_index` on, and of the `earlier_entry_count` entries before
-// it that the log has. No value unless the log has all entries from `first_index` to `last_index`.
-std::optional<std::vector<LoggedWrite>> ListLoggedWrites(
-    const std::filesystem::path& member_directory, uint64_t first_index, uint64_t last_index,
-    uint64_t earlier_entry_count);
 
 // Every write that the log requests, successful or not. No value unless the log has all entries
 // from `first_index` to `last_index`.

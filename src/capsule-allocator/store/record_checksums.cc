@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <unordered_map>
 
 #include "base/file.h"
 #include "security/crypto.h"
@@ -32,38 +31,6 @@ RecordChecksums::RecordChecksums(const std::filesystem::path& member_directory)
   if (digest != ComputeDigest(complete_pass_.SerializeAsString())) complete_pass_.Clear();
 }
 
-bool RecordChecksums::MatchesDatabase(const etcdserverpb::RangeResponse& records,
-                                      uint64_t applied_index,
-                                      const std::vector<LoggedWrite>& writes) const {
-  struct KeyState {
-    const etcdserverpb::KeyValue* record = nullptr;
-    const LoggedWrite* last_applied_write = nullptr;
-    bool has_pending_write = false;
-    bool is_in_pass = false;
-  };
-  std::unordered_map<size_t, KeyState> keys;
-  for (const auto& record : records.kvs()) keys[ComputeKeyHash(record.key())].record = &record;
-  for (const size_t key_hash : complete_pass_.key_hashes()) keys[key_hash].is_in_pass = true;
-  for (const LoggedWrite& write : writes) {
-    if (write.is_rejected) continue;
-    if (write.log_index > applied_index) {
-      keys[write.key_hash].has_pending_write = true;
-    } else {
-      keys[write.key_hash].last_applied_write = &write;
-    }
-  }
-  return std::ranges::all_of(keys, [this](const auto& entry) {
-    const auto& [record, write, has_pending_write, is_in_pass] = entry.second;
-    std::optional<size_t> write_hash;
-    if (record != nullptr) write_hash = ComputeWriteHash(record->key(), record->value());
-    if (write != nullptr && write->log_index > log_index()) return write->write_hash == write_hash;
-    // The pass may have seen the result of the pending write, which replaces the record anyway.
-    if (has_pending_write && (write == nullptr || write->write_hash == write_hash)) return true;
-    if (record == nullptr) return !is_in_pass;
-    return std::ranges::binary_search(complete_pass_.checksums(), ComputeChecksum(*record));
-  });
-}
-
 bool RecordChecksums::HasChangedRecord(const etcdserverpb::RangeResponse& page,
                                        const std::optional<WriteHashes>& logged_writes) const {
   return std::ranges::any_of(page.kvs(), [&](const etcdserverpb::KeyValue& record) {
@@ -83,7 +50,6 @@ void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page,
   }
   for (const auto& record : page.kvs()) {
     current_pass_.add_checksums(ComputeChecksum(record));
-    current_pass_.add_key_hashes(ComputeKeyHash(record.key()));
   }
   if (page.more()) return;
   std::ranges::sort(*current_pass_.mutable_checksums());

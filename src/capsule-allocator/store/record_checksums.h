@@ -20,12 +20,6 @@ class RecordChecksums {
   bool HasChangedRecord(const etcdserverpb::RangeResponse& page,
                         const std::optional<WriteHashes>& logged_writes = std::nullopt) const;
 
-  // Whether `records`, a whole database that has applied the entry at `applied_index`, are exactly
-  // those of the last complete pass after `writes`. `writes` must include every entry after the
-  // lower of `applied_index` and log_index().
-  bool MatchesDatabase(const etcdserverpb::RangeResponse& records, uint64_t applied_index,
-                       const std::vector<LoggedWrite>& writes) const;
-
   // The checksums cover the writes of the Raft entries up to this one.
   uint64_t log_index() const {
     return complete_pass_.revision() == 0 ? 0 : complete_pass_.log_index();

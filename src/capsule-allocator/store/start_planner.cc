@@ -13,9 +13,6 @@ namespace {
 using etcdserverpb::Member;
 using etcdserverpb::MemberListResponse;
 
-// Far below the million by which a recovery raises the progress for each second since the last.
-constexpr uint64_t kMaxEntriesSinceReport = 100'000;
-
 // A member that has never had a quorum accepts connections but does not answer, and an allocator
 // may still be starting. The timeout starts short for those cases, and grows for a slow disk.
 Duration ComputeEvidenceTimeout(Duration time_waited) {
@@ -38,17 +35,8 @@ proto::StoreLineage FindRunningLineage(uint64_t cluster_id, MemberReports report
   return reports.empty() ? proto::StoreLineage() : FindNewestReport(reports).second.lineage;
 }
 
-bool NeedsDatabase(const MemberReport& report, const MemberReports& reports) {
-  return !report.HasHadLeader() || MayCopyDatabase(report, reports);
-}
-
-// The members that run with a database, or can start with their own.
-size_t CountMembersWithDatabase(const MemberReports& reports) {
-  return std::ranges::count_if(reports, [&reports](const auto& entry) {
-    const MemberReport& report = entry.second;
-    return report.HasHadLeader() && !report.is_failing &&
-           (report.is_running || !MayCopyDatabase(report, reports));
-  });
+bool IsLogCompacted(const MemberReports& reports) {
+  return NeedsDatabaseCopy(MemberReport(), reports);
 }
 
 // Whether a member that runs has every entry of the log of `own`.
@@ -70,7 +58,7 @@ std::string ChooseBootstrapToken(const MemberReports& reports) {
 
 }  // namespace
 
-absl::StatusOr<InitialCluster> StartPlanner::PlanStart(const Attempt& attempt) {
+absl::StatusOr<StartPlanner::Plan> StartPlanner::PlanStart(const Attempt& attempt) {
   previous_observation_ = std::exchange(observation_, std::nullopt);
   const Duration timeout = ComputeEvidenceTimeout(attempt.time_waited);
   const bool has_quorum = admin_.WriteBarrier(timeout).ok();
@@ -78,40 +66,45 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStart(const Attempt& attempt) {
   reports[options_.own_id] = attempt.own_report;
   if (!has_quorum) {
     quorum_time_.reset();
-    return PlanStartWithoutQuorum(attempt, std::move(reports));
+  } else if (!quorum_time_) {
+    quorum_time_ = Clock::now();
   }
-  if (!quorum_time_) quorum_time_ = Clock::now();
-  absl::StatusOr<InitialCluster> cluster = PlanStartWithQuorum(attempt, reports);
-  if (cluster.ok()) quorum_time_.reset();
-  return cluster;
+  CAPSULE_ASSIGN_OR_RETURN(InitialCluster cluster, has_quorum
+                                                       ? PlanStartWithQuorum(attempt, reports)
+                                                       : PlanStartWithoutQuorum(attempt, reports));
+  quorum_time_.reset();
+  return Plan{std::move(cluster), has_quorum, IsLogCompacted(reports)};
 }
 
 absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& attempt,
                                                                  const MemberReports& reports) {
   CAPSULE_ASSIGN_OR_RETURN(const MemberListResponse list, admin_.ListMembers());
   std::string token = FindClusterToken(list.header().cluster_id(), reports);
-  const size_t quorum_size = std::ranges::count(list.members(), false, &Member::is_learner) / 2 + 1;
-  if (const auto directory = options_.etcd.GetMemberDirectory(); HasRaftLog(directory)) {
-    CAPSULE_ASSIGN_OR_RETURN(const std::string defect, FindDefect(attempt, reports, list));
-    if (defect.empty()) {
-      if (MayCopyDatabase(attempt.own_report, reports) ||
-          !CheckNoDamagedSource(attempt.own_report, reports).ok()) {
-        CAPSULE_RETURN_IF_ERROR(admin_.CheckPeerDatabases(quorum_size));
-      }
+  const std::filesystem::path directory = options_.etcd.GetMemberDirectory();
+  std::string defect;
+  if (HasRaftLog(directory)) {
+    CAPSULE_ASSIGN_OR_RETURN(defect, FindDefect(attempt, reports, list));
+    if (defect.empty() && !NeedsDatabaseCopy(attempt.own_report, reports)) {
       spdlog::info("store: starting the etcd member: the others have a quorum");
       return InitialCluster{false, "", std::move(token)};
     }
     if (attempt.data_error.empty()) {
       CAPSULE_RETURN_IF_ERROR(CheckLogIsDispensable(attempt.own_report));
     }
-    spdlog::warn("store: moving {0} to {0}.replaced and copying from the other members: {1}",
-                 directory.string(), defect);
-    CAPSULE_RETURN_IF_ERROR(MoveAside(directory, ".replaced"));
   }
-  CAPSULE_RETURN_IF_ERROR(admin_.CheckPeerDatabases(quorum_size));
+  // Otherwise the verification of the copy would fail.
+  CAPSULE_RETURN_IF_ERROR(admin_.CompareDatabases(/*includes_own=*/false));
+  if (HasRaftLog(directory)) {
+    // A log that is only behind must not overwrite a directory that the operator may need.
+    const char* suffix = defect.empty() ? ".unused" : ".replaced";
+    spdlog::warn("store: moving {0} to {0}{1} and copying from the other members: {2}",
+                 directory.string(), suffix,
+                 defect.empty() ? "it needs a verified copy of the database" : defect);
+    CAPSULE_RETURN_IF_ERROR(MoveAside(directory, suffix));
+  }
+  const bool removes_dead_learner = Clock::now() >= *quorum_time_ + kQuorumDelay;
   CAPSULE_ASSIGN_OR_RETURN(std::string members,
-                           admin_.PrepareEmptyJoin(/*removes_dead_learner=*/Clock::now() >=
-                                                   *quorum_time_ + kQuorumDelay));
+                           admin_.PrepareEmptyJoin(removes_dead_learner, IsLogCompacted(reports)));
   return InitialCluster{false, std::move(members), std::move(token),
                         FindRunningLineage(list.header().cluster_id(), reports)};
 }
@@ -150,23 +143,7 @@ absl::StatusOr<std::string> StartPlanner::FindDefect(const Attempt& attempt,
   if (own.position > FindNewestReport(voters).second.position) {
     return "the log is ahead of a quorum that has never had its entries";
   }
-  if (is_same) return "";
-  if (std::ranges::any_of(voters, [](const auto& entry) { return entry.second.cluster_id != 0; })) {
-    return "nothing shows that the log belongs to this store";
-  }
-  return CompareLedgerProgress(own, FindNewestReport(voters).second.position);
-}
-
-absl::StatusOr<std::string> StartPlanner::CompareLedgerProgress(const MemberReport& own,
-                                                                LogPosition newest_position) {
-  CAPSULE_ASSIGN_OR_RETURN(const LedgerState state, options_.read_ledger_state(std::bind_front(
-                                                        &ClusterAdmin::ReadFromPeers, &admin_)));
-  const uint64_t entry_count =
-      std::max(newest_position.index, own.position.index) - own.position.index;
-  const bool is_consistent =
-      own.ledger_progress <= state.progress + 1 &&
-      state.progress <= own.ledger_progress + entry_count + kMaxEntriesSinceReport;
-  return is_consistent ? "" : "the store's ledger does not follow from that in the log";
+  return is_same ? "" : "nothing shows that the log belongs to this store";
 }
 
 absl::Status StartPlanner::CheckLogIsDispensable(const MemberReport& own_report) {
@@ -222,12 +199,10 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   InitialCluster cluster{false, FormatMembers(options_.allocators),
                          FindClusterToken(cluster_id, reports),
                          FindRunningLineage(cluster_id, reports)};
-  const bool accepts_damage = options_.trust_data_directory && !attempt.has_served;
   size_t voter_count = options_.allocators.size();
-  // A member that waits for this reason must not keep one with a longer log from its next attempt.
+  // A member that waits for this reason must not keep another one from starting.
   for (auto& [id, report] : reports) {
-    report.is_failing |=
-        !accepts_damage && !CheckSourcesAreVerified(report, voter_count, reports).ok();
+    report.is_failing |= !CheckCopyIsAllowed(report, reports).ok();
   }
   const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
   const absl::Status election_status = CheckNoLaggingMajority(reports, list);
@@ -251,16 +226,13 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     CAPSULE_RETURN_IF_ERROR(MoveAside(options_.etcd.GetMemberDirectory(), ".replaced"));
     return absl::UnavailableError(attempt.data_error);
   }
-  if (!accepts_damage) {
-    CAPSULE_RETURN_IF_ERROR(CheckSourcesAreVerified(attempt.own_report, voter_count, reports));
-  }
+  CAPSULE_RETURN_IF_ERROR(CheckCopyIsAllowed(attempt.own_report, reports));
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {
     return absl::UnavailableError(decision.reason);
   }
   CAPSULE_RETURN_IF_ERROR(election_status);
-  // A lagging voter that `list` omits could form a majority with this member, and one of release
-  // 0.2.0 does not report its voters.
+  // A lagging voter that `list` omits could form a majority with this member.
   if (decision_among_all.action == StartDecision::Action::kWait) {
     CAPSULE_RETURN_IF_ERROR(CheckMembersAreStable());
   }
@@ -269,12 +241,6 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   cluster.is_new = decision.action == StartDecision::Action::kBootstrap;
   if (!cluster.is_new && running_count > voter_count / 2 && attempt.time_waited < kQuorumDelay) {
     return absl::UnavailableError("the other members run but have not committed a write yet");
-  }
-  // Their databases can be compared only once they have a quorum.
-  if (NeedsDatabase(attempt.own_report, reports) &&
-      CountMembersWithDatabase(reports) > voter_count / 2) {
-    return absl::UnavailableError(
-        "the other members can form a quorum, and it compares their records before it copies them");
   }
   if (cluster.is_new) cluster.token = ChooseBootstrapToken(reports);
   // What an interrupted creation of a store has left.

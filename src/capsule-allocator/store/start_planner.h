@@ -26,11 +26,19 @@ class StartPlanner {
     bool has_damaged_records = false;
   };
 
+  struct Plan {
+    InitialCluster cluster;
+    // The other members have one, and so can verify a copy of the database.
+    bool has_quorum = false;
+    // With an empty directory, the member gets such a copy.
+    bool is_log_compacted = false;
+  };
+
   StartPlanner(const SupervisorOptions& options, ClusterAdmin& admin)
       : options_(options), admin_(admin) {}
 
   // An error is the reason to wait. ALREADY_EXISTS: another host has replaced this allocator.
-  absl::StatusOr<InitialCluster> PlanStart(const Attempt& attempt);
+  absl::StatusOr<Plan> PlanStart(const Attempt& attempt);
 
   // Those of the allocators that were absent at a start under trust_data_directory. Their logs may
   // contradict what the others commit from now on.
@@ -52,11 +60,6 @@ class StartPlanner {
   // Why the own log cannot join the running store. Empty: it can.
   absl::StatusOr<std::string> FindDefect(const Attempt& attempt, const MemberReports& reports,
                                          const etcdserverpb::MemberListResponse& list);
-  // The same for peers of release 0.2.0, which report no checkpoints. Within one history the
-  // progress rises by at most one with each entry, whereas the recovery of a restored store makes
-  // it jump.
-  absl::StatusOr<std::string> CompareLedgerProgress(const MemberReport& own,
-                                                    LogPosition newest_position);
   // Fails while the own log may be the only one with acknowledged writes.
   absl::Status CheckLogIsDispensable(const MemberReport& own_report);
   absl::StatusOr<InitialCluster> PlanStartWithoutQuorum(const Attempt& attempt,

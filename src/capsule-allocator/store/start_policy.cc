@@ -34,24 +34,13 @@ StartDecision DecideBootstrap(uint32_t own_id, const MemberReports& reports) {
   return {Action::kBootstrap, "no member has ever had a leader"};
 }
 
-// The leader sends its database to a member that lacks more than 5,000 entries.
-constexpr uint64_t kMaxCatchUpEntryCount = 4000;
-
-// As MayCopyDatabase(), and also for a short lag: after a restart, etcd sends no entry from before
-// its last snapshot.
-bool MayCopyFrom(const MemberReport& own, const MemberReport& source) {
-  return source.is_running &&
-         (own.position.index < source.snapshot_index || MayCopyDatabase(own, {{0, source}}));
-}
-
-// Whether a majority has databases of its own, and so can compare them once its members run.
-bool CanCompareDatabases(size_t member_count, const MemberReports& reports) {
-  const size_t database_count = std::ranges::count_if(reports, [&reports](const auto& entry) {
-    const MemberReport& report = entry.second;
-    const auto is_source = [&](const auto& other) { return MayCopyFrom(report, other.second); };
-    return report.HasHadLeader() && (report.is_running || std::ranges::none_of(reports, is_source));
-  });
-  return database_count > member_count / 2;
+// Whether the log of `own` certainly has the entry at `source.compacted_position`. An uncommitted
+// entry with that index may be of a deposed leader.
+bool HasCompactedEntry(const MemberReport& own, const MemberReport& source) {
+  const auto [term, index] = source.compacted_position;
+  return own.commit_index >= index ||
+         (own.position.index >= index &&
+          (own.position.term == term || own.position.term >= source.position.term));
 }
 
 }  // namespace
@@ -110,51 +99,20 @@ std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const Member
   return std::nullopt;
 }
 
-bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports) {
-  return std::ranges::any_of(reports, [&own](const auto& entry) {
-    return entry.second.is_running &&
-           entry.second.position.index > own.position.index + kMaxCatchUpEntryCount;
-  });
+bool NeedsDatabaseCopy(const MemberReport& own, const MemberReports& reports) {
+  return own.has_unverified_copy || std::ranges::any_of(reports, [&own](const auto& entry) {
+           return entry.second.is_running && !HasCompactedEntry(own, entry.second);
+         });
 }
 
-absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports) {
-  for (const auto& [id, other] : reports) {
-    if (other.has_damaged_database && MayCopyFrom(own, other)) {
-      return MakeError(
-          absl::StatusCode::kUnavailable,
-          "allocator {0} has a damaged record that this member could copy. Start a member with a "
-          "recent log, or restart allocator {0} on an empty directory if another has the data, or "
-          "restore a backup. `--trust-data-directory` on this allocator accepts the damage",
-          id);
-    }
-  }
-  return absl::OkStatus();
-}
-
-absl::Status CheckSourcesAreVerified(const MemberReport& own, size_t member_count,
-                                     const MemberReports& reports) {
-  CAPSULE_RETURN_IF_ERROR(CheckNoDamagedSource(own, reports));
-  for (const auto& [id, other] : reports) {
-    if (other.has_verified_database || !MayCopyFrom(own, other)) continue;
-    // An allocator of release 0.2.0 reports no cluster ID, and keeps no checksums.
-    if (!other.has_unverifiable_database && other.cluster_id != 0) {
-      return MakeError(
-          absl::StatusCode::kUnavailable,
-          "allocator {} has not verified the database that this member could copy. If that lasts, "
-          "a record may be changed or missing: start a member with a recent log. "
-          "`--trust-data-directory` on this allocator accepts the database as it is",
-          id);
-    }
-    if (CanCompareDatabases(member_count, reports)) {
-      return MakeError(
-          absl::StatusCode::kUnavailable,
-          "allocator {} lacks checksums for the database that this member could copy, and the "
-          "other members can form a quorum to compare it. If that lasts, repair them, or restart "
-          "this allocator with `--trust-data-directory`, which accepts the database as it is",
-          id);
-    }
-  }
-  return absl::OkStatus();
+absl::Status CheckCopyIsAllowed(const MemberReport& own, const MemberReports& reports) {
+  if (own.trusts_copy || !NeedsDatabaseCopy(own, reports)) return absl::OkStatus();
+  return MakeError(
+      absl::StatusCode::kUnavailable,
+      "it needs a copy of the database, which only a quorum of the other members can verify. If "
+      "they cannot form one, restart this allocator with `--trust-data-directory`, which copies "
+      "the database of allocator {} unverified, or restore a backup",
+      FindNewestReport(reports).first);
 }
 
 }  // namespace capsule::store

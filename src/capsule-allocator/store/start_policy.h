@@ -31,14 +31,14 @@ struct MemberReport {
   std::string cluster_token{};
   proto::StoreLineage lineage{};
   std::set<uint64_t> voter_ids{};
-  uint64_t snapshot_index = 0;
-  // Of a member that runs: a record has failed a check.
-  bool has_damaged_database = false;
-  // Of a member that runs without a leader: see DatabaseFileState::kVerified. Release 0.2.0 never
-  // reports it.
-  bool has_verified_database = false;
-  // The same for DatabaseFileState::kUnverifiable.
-  bool has_unverifiable_database = false;
+  uint64_t commit_index = 0;
+  // As the leader, this member sends its database to one that lacks this entry. The term is 0 if it
+  // is unknown.
+  LogPosition compacted_position{};
+  // See store/database_copy.h.
+  bool has_unverified_copy = false;
+  // The operator lets this member vote with a copy that no majority can compare.
+  bool trusts_copy = false;
 
   bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };
@@ -71,16 +71,11 @@ StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberRepo
 // with.
 std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const MemberReports& reports);
 
-// Whether a member that runs is so far ahead of `own` that it would send its database.
-bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports);
+// Whether `own` may lack entries that a running member has discarded, so that it would get that
+// member's database, or has an unverified copy already.
+bool NeedsDatabaseCopy(const MemberReport& own, const MemberReports& reports);
 
-// A copy of a damaged database would confirm the reads of the original.
-absl::Status CheckNoDamagedSource(const MemberReport& own, const MemberReports& reports);
-
-// For a start without a quorum: each member whose database `own` could get must have verified it.
-// A source that lacks the data for that is accepted, unless a majority of the `member_count`
-// members can compare their databases. Otherwise no wait could show more about it.
-absl::Status CheckSourcesAreVerified(const MemberReport& own, size_t member_count,
-                                     const MemberReports& reports);
+// Without a quorum no majority can compare a copy, so only the operator can allow one.
+absl::Status CheckCopyIsAllowed(const MemberReport& own, const MemberReports& reports);
 
 }  // namespace capsule::store

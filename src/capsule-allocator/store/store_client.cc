@@ -23,10 +23,10 @@ constexpr int64_t kPageKeyCount = 4000;
 // The status of the last call of one kind. Thread-safe.
 class LastStatus {
  public:
-  void Set(const absl::Status& status) {
+  void Set(const absl::Status& status, Duration lifetime = kErrorLifetime) {
     const std::lock_guard lock(mutex_);
     status_ = status;
-    expiry_ = Clock::now() + kErrorLifetime;
+    expiry_ = Clock::now() + lifetime;
   }
 
   absl::Status Get() const {
@@ -131,6 +131,7 @@ struct StoreClient::Session {
   const asio::io_context::executor_type executor;
   HedgingClient client;
   LastStatus read_status;
+  LastStatus compaction_status;
   LastStatus write_status;
   // A batch of reads alone needs no disk write.
   OperationBatcher reads{
@@ -259,6 +260,7 @@ void StoreClient::Commit(const Transaction& transaction,
 absl::Status StoreClient::GetRecentError() const {
   absl::Status status = session_->write_status.Get();
   status.Update(session_->read_status.Get());
+  status.Update(session_->compaction_status.Get());
   return status;
 }
 
@@ -276,7 +278,12 @@ void StoreClient::MoveLeaderToLocalMember() {
 }
 
 void StoreClient::CompactHistory() {
-  asio::dispatch(session_->executor, [&client = session_->client] { client.CompactHistory(); });
+  asio::dispatch(session_->executor, [&session = *session_] {
+    session.client.CompactHistory([&session](const absl::Status& status) {
+      if (!status.ok()) spdlog::warn("store: {}", GetMessage(status));
+      session.compaction_status.Set(status, 2 * replica::kCompactionInterval);
+    });
+  });
 }
 
 }  // namespace capsule::store

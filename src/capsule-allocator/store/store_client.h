@@ -87,8 +87,8 @@ class StoreClient {
 
   void Commit(const Transaction& transaction, std::function<void(CommitResult)> callback);
 
-  // The error of the last write, or else of the last linearizable read of a key, if that failed
-  // within the last few seconds. It covers every client that shares the connections. Thread-safe.
+  // The error of the last write, linearizable read of a key or compaction, if that has failed
+  // recently. It covers every client that shares the connections. Thread-safe.
   absl::Status GetRecentError() const;
 
   // Sends each unanswered call to the local member now. etcd drops the requests that it has

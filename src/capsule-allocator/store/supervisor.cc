@@ -21,8 +21,8 @@ constexpr uintmax_t kSegmentBytes = uintmax_t{64} << 20;
 constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
 // ChildProcess::WaitForExit() adds this to a signal's number.
 constexpr int kSignalExitCodeBase = 128;
-// For the database file of a member without a leader. Longer than an election.
-constexpr Duration kFileCheckInterval = std::chrono::seconds(2);
+// After a snapshot, etcd keeps so many of the earlier entries for its followers.
+constexpr uint64_t kCatchUpEntryCount = 5000;
 
 // The largest value if it cannot be read.
 uintmax_t GetFreeBytes(const fs::path& directory) {
@@ -148,39 +148,65 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
     // The first scan may have read a record while etcd wrote it.
     CAPSULE_ASSIGN_OR_RETURN(log, ScanRaftLog(member_directory_, parse_progress));
   }
-  const DatabaseFileState file_state =
-      is_running ? file_state_.load() : DatabaseFileState::kUnverified;
-  return MemberReport{.is_running = is_running,
-                      .is_failing = start_failed_ || !CheckFreeSpace().ok(),
-                      .position = log.position,
-                      .is_damaged = log.is_damaged,
-                      .cluster_id = log.cluster_id,
-                      .member_id = log.member_id,
-                      .checkpoints = std::move(log.checkpoints),
-                      .ledger_progress = log.ledger_progress,
-                      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
-                      .lineage = LoadLineage(member_directory_),
-                      .voter_ids = std::move(log.voter_ids),
-                      .snapshot_index = log.snapshot_index,
-                      .has_damaged_database = is_running && has_damaged_database_,
-                      .has_verified_database = file_state == DatabaseFileState::kVerified,
-                      .has_unverifiable_database = file_state == DatabaseFileState::kUnverifiable};
+  return MemberReport{
+      .is_running = is_running,
+      .is_failing = start_failed_ || !CheckFreeSpace().ok(),
+      .position = log.position,
+      .is_damaged = log.is_damaged,
+      .cluster_id = log.cluster_id,
+      .member_id = log.member_id,
+      .checkpoints = std::move(log.checkpoints),
+      .ledger_progress = log.ledger_progress,
+      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
+      .lineage = LoadLineage(member_directory_),
+      .voter_ids = std::move(log.voter_ids),
+      .commit_index = log.commit_index,
+      .compacted_position = GetCompactedPosition(),
+      .has_unverified_copy = log.position.index > 0 && HasUnverifiedCopy(member_directory_),
+      .trusts_copy = TrustsCopy()};
 }
 
-void Supervisor::CheckFileOfStoppedMember() {
-  file_state_ = CheckDatabaseFile(member_directory_);
-  if (file_state_ == DatabaseFileState::kDamaged) has_damaged_database_ = true;
+LogPosition Supervisor::GetCompactedPosition() const {
+  const uint64_t snapshot_index = ReadSnapshotPosition(member_directory_).index;
+  const std::lock_guard lock(mutex_);
+  if (snapshot_index <= log_start_.index + kCatchUpEntryCount) return log_start_;
+  return {.index = snapshot_index - kCatchUpEntryCount};
+}
+
+void Supervisor::ResetLogStart() {
+  const LogPosition position = ReadSnapshotPosition(member_directory_);
+  const std::lock_guard lock(mutex_);
+  log_start_ = position;
+}
+
+absl::Status Supervisor::DetectCopy() {
+  const std::optional<ino_t> inode = FindDatabaseInode(member_directory_);
+  // Without a snapshot, etcd has just created the file.
+  if (inode != database_inode_ && ReadSnapshotPosition(member_directory_).index > 0) {
+    ResetLogStart();
+    CAPSULE_RETURN_IF_ERROR(MarkUnverifiedCopy(member_directory_));
+  }
+  database_inode_ = inode;
+  return absl::OkStatus();
+}
+
+absl::Status Supervisor::VerifyCopy() {
+  CAPSULE_RETURN_IF_ERROR(DetectCopy());
+  if (!HasUnverifiedCopy(member_directory_)) return absl::OkStatus();
+  if (has_joined_quorum_ || !TrustsCopy()) {
+    CAPSULE_RETURN_IF_ERROR(admin_.CompareDatabases(/*includes_own=*/true));
+    spdlog::info("store: a majority has verified the copy of the database");
+  }
+  return MarkVerifiedCopy(member_directory_);
 }
 
 void Supervisor::RunLoop() {
-  CheckFileOfStoppedMember();
   TimePoint wait_start = Clock::now();
   for (Duration delay{}; SleepUnlessStopping(delay);) {
     const absl::StatusOr<InitialCluster> cluster = PlanStart(Clock::now() - wait_start);
     if (absl::IsAlreadyExists(cluster.status())) return options_.on_exit(cluster.status());
     if (cluster.ok()) {
       RunMember(*cluster);
-      if (SleepUnlessStopping({})) CheckFileOfStoppedMember();
       wait_start = Clock::now();
     } else {
       SetProblem("holding back the etcd member: " + GetMessage(cluster.status()));
@@ -211,16 +237,20 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_RETURN_IF_ERROR(CheckFreeSpace());
   CAPSULE_ASSIGN_OR_RETURN(const MemberReport report, GetReport());
   CAPSULE_ASSIGN_OR_RETURN(
-      InitialCluster cluster,
+      const StartPlanner::Plan plan,
       planner_.PlanStart({report, time_waited,
                           last_failure_.is_data_unusable ? last_failure_.message : "", has_served_,
                           has_damaged_records_}));
+  const InitialCluster& cluster = plan.cluster;
+  has_joined_quorum_ = plan.has_quorum;
   if (!HasRaftLog(member_directory_)) {
     last_failure_.is_data_unusable = has_damaged_records_ = false;
-    has_damaged_database_ = false;
-    file_state_ = DatabaseFileState::kUnverified;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
+    // A learner can be promoted as soon as it has received a database, before etcd installs that.
+    CAPSULE_RETURN_IF_ERROR(plan.has_quorum && plan.is_log_compacted
+                                ? MarkUnverifiedCopy(member_directory_)
+                                : MarkVerifiedCopy(member_directory_));
   }
   CAPSULE_RETURN_IF_ERROR(SavePendingLineage(
       member_directory_, HasRaftLog(member_directory_) ? report.lineage : cluster.lineage));
@@ -240,6 +270,8 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
   }
   // etcd does not replace the socket that a killed member has left.
   fs::remove(options_.etcd.data_directory / kMemberSocketName, error);
+  database_inode_ = FindDatabaseInode(member_directory_);
+  ResetLogStart();
   const auto process = ChildProcess::Start(command);
   if (!process.ok()) return SetProblem(GetMessage(process.status()));
   is_running_ = true;
@@ -253,8 +285,12 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
     SetProblem(last_failure_.message);
     start_failed_ = !is_serving_ && *exit_code < kSignalExitCodeBase;
   } else {
-    (*process)->SendSignal(SIGTERM);
+    // etcd answers reads during its shutdown.
+    (*process)->SendSignal(HasUnverifiedCopy(member_directory_) ? SIGKILL : SIGTERM);
     (*process)->WaitForExit(kShutdownTimeout);
+  }
+  if (const absl::Status status = DetectCopy(); !status.ok()) {
+    last_failure_ = {GetMessage(status), /*is_data_unusable=*/true};
   }
   is_serving_ = false;
   is_running_ = false;
@@ -265,7 +301,8 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   const TimePoint start_time = Clock::now();
   TimePoint space_check_time;
   TimePoint supersession_check_time;
-  TimePoint file_check_time = start_time + kFileCheckInterval;
+  // It has no vote and confirms no read.
+  bool is_learner = has_joined_quorum_ && HasUnverifiedCopy(member_directory_);
   DatabaseCheck database_check = admin_.MakeDatabaseCheck(member_directory_);
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
@@ -276,16 +313,14 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
         spdlog::warn("store: leaving the election to etcd's timeout: {}", GetMessage(status));
       }
     }
-    if (IsHealthy()) {
-      file_state_ = DatabaseFileState::kUnverified;
-      file_check_time = Clock::now() + kFileCheckInterval;
-    } else if (const TimePoint now = Clock::now(); now >= file_check_time) {
-      // etcd may write the file meanwhile, so a failure does not show damage.
-      file_state_ = CheckDatabaseFile(member_directory_);
-      file_check_time = Clock::now() + std::max(kFileCheckInterval, 4 * (Clock::now() - now));
+    absl::Status status = VerifyCopy();
+    if (absl::IsDataLoss(status) || (!status.ok() && !is_learner)) {
+      spdlog::error("store: stopping the etcd member, whose database is an unverified copy: {}",
+                    GetMessage(status));
+      break;
     }
-    absl::Status status;
-    if (!is_serving_) {
+    if (status.ok() && !is_serving_) {
+      is_learner = false;
       status = CompleteJoin();
       ShortenRetransmissionTimeouts(process.pid());
     }
@@ -316,8 +351,6 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
 
 bool Supervisor::CheckData(DatabaseCheck& database_check) {
   const absl::Status status = database_check.CheckNextKeys();
-  if (database_check.TakePassCompletion()) has_damaged_database_ = false;
-  if (!status.ok()) has_damaged_database_ = true;
   // A damaged member votes until it can be replaced. No read succeeds on its answer alone.
   has_damaged_records_ = !status.ok() && CanReplaceMember();
   damage_status_ =
@@ -345,6 +378,8 @@ bool Supervisor::CanReplaceMember() {
 void Supervisor::CheckHealth() {
   absl::Status problem = CheckFreeSpace();
   const absl::Status status = admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory));
+  // A defragmentation has replaced the file, and its records are the member's own.
+  if (absl::IsResourceExhausted(status)) database_inode_ = FindDatabaseInode(member_directory_);
   has_leader_ = !absl::IsUnavailable(status);
   problem.Update(status);
   problem.Update(damage_status_);
@@ -362,6 +397,8 @@ bool Supervisor::HasLostBootstrapRace() {
 
 absl::Status Supervisor::CompleteJoin() {
   CAPSULE_RETURN_IF_ERROR(admin_.CompleteJoin());
+  // A copy may have arrived during that call, and the operator's trust ends below.
+  CAPSULE_RETURN_IF_ERROR(VerifyCopy());
   CAPSULE_RETURN_IF_ERROR(planner_.RemoveAbsentMembers());
   spdlog::info("store: the etcd member serves");
   is_serving_ = has_leader_ = has_served_ = true;

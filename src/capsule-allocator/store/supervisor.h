@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "store/database_file.h"
+#include "store/database_copy.h"
 #include "store/start_planner.h"
 
 namespace capsule::store {
@@ -54,7 +54,15 @@ class Supervisor {
   void CheckHealth();
   // Returns false if the member's data is damaged or superseded.
   bool CheckData(DatabaseCheck& database_check);
-  void CheckFileOfStoppedMember();
+  // Marks a database that etcd has received since the last call as an unverified copy.
+  absl::Status DetectCopy();
+  // Succeeds if the database is not, or no longer, an unverified copy.
+  absl::Status VerifyCopy();
+  // After a start or a copy, etcd has no entry from before its newest snapshot.
+  void ResetLogStart();
+  // See MemberReport::compacted_position. Thread-safe.
+  LogPosition GetCompactedPosition() const;
+  bool TrustsCopy() const { return options_.trust_data_directory && !has_served_; }
   // Whether the store would keep or regain its quorum without the data of the running member.
   bool CanReplaceMember();
   // Two members have each begun to create a store, and the other has gained the majority.
@@ -74,15 +82,15 @@ class Supervisor {
   std::atomic<bool> has_leader_ = false;
   // The member last ended with an error of its own before it had served a read.
   std::atomic<bool> start_failed_ = false;
-  // From a failed check of a record until the other members have confirmed all records.
-  std::atomic<bool> has_damaged_database_ = false;
-  // From the last check of the database file. kUnverified if the member has had a leader since.
-  std::atomic<DatabaseFileState> file_state_ = DatabaseFileState::kUnverified;
+  std::atomic<bool> has_served_ = false;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
   StartPlanner planner_{options_, admin_};
-  bool has_served_ = false;
+  // Whether the other members had a quorum at the member's last start.
+  bool has_joined_quorum_ = false;
+  // At the last call of DetectCopy().
+  std::optional<ino_t> database_inode_;
   // From the start of an empty member until it must have a Raft log. Doubles when it expires.
   Duration log_creation_timeout_;
   // The last comparison of the database with those of the other members has failed.
@@ -102,6 +110,8 @@ class Supervisor {
   bool is_stopping_ = false;
   std::optional<uint32_t> crashed_peer_id_;
   std::string problem_;
+  // See ResetLogStart().
+  LogPosition log_start_;
   std::thread thread_;
 };
 

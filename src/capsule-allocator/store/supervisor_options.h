@@ -35,7 +35,7 @@ struct SupervisorOptions {
   std::vector<AllocatorConfig> allocators;
   EtcdOptions etcd;
   // The operator accepts the loss of what only absent allocators have. The reports of a majority
-  // are then enough for the first start.
+  // are then enough for the first start, which may also copy a database that no quorum verifies.
   bool trust_data_directory = false;
   // Asks the other allocators for their reports.
   std::function<MemberReports(Duration timeout)> collect_reports;

@@ -199,6 +199,18 @@ def check_members_have_tenant(fleet):
         check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
 
 
+def check_member_waits(fleet, node):
+    reason = "only a quorum of the other members can verify"
+    poll_until(lambda: reason in fleet.read_log(node) or is_member_up(fleet, node), 90)
+    check_promise(not is_member_up(fleet, node), f"{node} has copied the database")
+    check_promise(reason in fleet.read_log(node), f"{node} waits without a reason")
+
+
+def restart_with_trust(fleet, node):
+    fleet.terminate(node)
+    fleet.start(node, arguments=["--trust-data-directory"])
+
+
 def test_empty_member_waits_for_the_intact_one_after_a_power_loss():
     fleet = start_with_damaged_and_empty_member()
     start_with_etcd_prelude(fleet, "a2", "sleep 12")
@@ -209,15 +221,12 @@ def test_empty_member_copies_no_damage_while_the_intact_one_cannot_start():
     fleet = start_with_damaged_and_empty_member()
     repair_marker = fleet.directory / "repaired"
     start_with_etcd_prelude(fleet, "a2", f"[ -e {repair_marker} ] || exit 1")
-    reason = "allocator 1 has a damaged record"
-    poll_until(lambda: reason in fleet.read_log("a3") or is_member_up(fleet, "a3"), 90)
-    check_promise(not is_member_up(fleet, "a3"), "the empty member has copied the damage")
-    check_promise(reason in fleet.read_log("a3"), "the empty member waits without a reason")
+    check_member_waits(fleet, "a3")
     repair_marker.touch()
     check_members_have_tenant(fleet)
 
 
-def test_empty_member_copies_an_intact_database_while_the_third_cannot_start():
+def test_trusting_member_copies_an_intact_database_while_the_third_cannot_start():
     fleet = start_fleet()
     wait_for_members(fleet)
     fleet.create_tenant("acme")
@@ -231,6 +240,7 @@ def test_empty_member_copies_an_intact_database_while_the_third_cannot_start():
     replace_disk(fleet, "a3")
     fleet.start("a1", "a3")
     start_with_etcd_prelude(fleet, "a2", "exit 1")
+    restart_with_trust(fleet, "a3")
     check_members_have_tenant(fleet)
 
 

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import (
+    Fleet,
     add_filter_rules,
     check_promise,
     poll_until,
@@ -283,3 +284,17 @@ def test_member_with_a_damaged_head_acknowledges_nothing_alone():
     replace_disk(fleet, "a1")
     fleet.start("a1")
     check_promise(poll_for_allocations(fleet, ["counter"]), "only one member had the allocation")
+
+
+def test_members_ignore_a_web_proxy(monkeypatch):
+    fleet = Fleet(1)
+    # Go uses no proxy for a loopback address.
+    fleet.ip_prefix = "10.50"
+    subprocess.run(["ip", "address", "add", "10.50.0.1/16", "dev", "lo"], check=True)
+    with socket.create_server(("127.0.0.1", 0)) as silent_proxy:
+        for name in ("https_proxy", "HTTPS_PROXY"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{silent_proxy.getsockname()[1]}")
+        for name in ("no_proxy", "NO_PROXY"):
+            monkeypatch.setenv(name, "example.com")
+        fleet.start_all()
+        wait_for_members(fleet)

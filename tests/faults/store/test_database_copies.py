@@ -1,0 +1,191 @@
+"""A copied database votes only after a majority, or the operator, has accepted it."""
+
+import mmap
+import struct
+from functools import partial
+
+import pytest
+from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness.store import (
+    ETCD_PEER_PORT,
+    append_log_entries,
+    is_member_up,
+    replace_disk,
+    wait_for_members,
+)
+from store.test_store_divergence import (
+    SNAPSHOT_ENTRY_COUNT,
+    TENANT_KEY,
+    block_store_calls,
+    check_member_waits,
+    check_members_have_tenant,
+    damage_mapped_key,
+    move_raft_leader,
+    restart_with_trust,
+    start_with_etcd_prelude,
+    wait_for_checksum_pass,
+)
+
+REJECTION = "stopping the etcd member, whose database is an unverified copy"
+
+
+def start_with_checksums():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", 10_000)
+    wait_for_checksum_pass(fleet, "a1")
+    return fleet
+
+
+def start_on_empty_disks(fleet, *nodes):
+    for node in nodes:
+        replace_disk(fleet, node)
+    fleet.start(*nodes)
+
+
+def remove_record(fleet, node, key):
+    """Removes each element with `key` from the leaf pages of a stopped member's bbolt file."""
+    path = fleet.directory / node / "etcd/member/snap/db"
+    data = bytearray(path.read_bytes())
+    removed_count = 0
+    for page in range(0, len(data), mmap.PAGESIZE):
+        page_id, flags, count = struct.unpack_from("<QHH", data, page)
+        if page_id != page // mmap.PAGESIZE or flags != 2:
+            continue
+        kept_count = 0
+        for index in range(count):
+            offset = page + 16 + 16 * index
+            flags, distance, key_bytes, value_bytes = struct.unpack_from("<4I", data, offset)
+            if data[offset + distance + key_bytes + 2 :][:value_bytes].startswith(key.encode()):
+                removed_count += 1
+                continue
+            target = page + 16 + 16 * kept_count
+            distance += offset - target
+            struct.pack_into("<4I", data, target, flags, distance, key_bytes, value_bytes)
+            kept_count += 1
+        struct.pack_into("<H", data, page + 10, kept_count)
+    assert removed_count > 0
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("trusting_node", ["a2", "a3"])
+def test_sole_database_is_copied_only_with_the_trust_option(trusting_node):
+    fleet = start_with_checksums()
+    fleet.kill("a2", "a3")
+    start_on_empty_disks(fleet, "a2", "a3")
+    check_member_waits(fleet, "a2")
+    check_member_waits(fleet, "a3")
+
+    restart_with_trust(fleet, trusting_node)
+
+    check_members_have_tenant(fleet)
+    wait_for_members(fleet)
+
+
+def change_key(fleet, node, key):
+    path = fleet.directory / node / "etcd/member/snap/db"
+    assert key.encode() in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(key.encode(), key[:-1].encode() + b"x"))
+
+
+@pytest.mark.parametrize("damage_record", [change_key, remove_record])
+def test_damage_that_neither_log_nor_checksums_show_is_not_copied(damage_record):
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    fleet.kill("a1")
+    fleet.create_tenant("acme")
+    append_log_entries(fleet, "a2", 11_000)
+    # It gets the tenant in a copy of the database.
+    fleet.start("a1")
+    wait_for_members(fleet)
+    fleet.kill("a2")
+    append_log_entries(fleet, "a1", 6000)
+    fleet.kill("a3")
+    fleet.terminate("a1")
+    (fleet.directory / "a1/etcd/record-checksums").write_bytes(b"")
+    damage_record(fleet, "a1", TENANT_KEY)
+
+    fleet.start("a1", "a2")
+    start_on_empty_disks(fleet, "a3")
+
+    check_member_waits(fleet, "a2")
+    check_member_waits(fleet, "a3")
+
+
+def check_damaged_copy_is_rejected(fleet):
+    is_rejected = poll_until(lambda: REJECTION in fleet.read_log("a3"), 40)
+    check_promise(is_rejected, "a member keeps its copy of a damaged database")
+    fleet.heal_partitions()
+    wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+
+
+def start_with_unchecked_leader():
+    """Allocator 1 cannot find damage in the database of its member, which leads."""
+    fleet = start_with_checksums()
+    move_raft_leader(fleet, "a1")
+    block_store_calls(fleet, "a1", "a2", "a3")
+    # Whichever member leads later, only that one can send its database to member 3.
+    route = f"ip saddr {fleet.get_ip('a2')} ip daddr {fleet.get_ip('a3')}"
+    add_filter_rules(f"{route} tcp dport {ETCD_PEER_PORT} drop")
+    return fleet
+
+
+def test_damage_between_the_comparison_and_the_copy_gets_no_vote():
+    fleet = start_with_unchecked_leader()
+    fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    prelude = "touch ../starting; until [ -e ../damaged ]; do sleep 0.1; done"
+    start_with_etcd_prelude(fleet, "a3", prelude.replace("..", str(fleet.directory)))
+    wait_until((fleet.directory / "starting").exists, 60)
+    damage_mapped_key(fleet, "a1", TENANT_KEY)
+    move_raft_leader(fleet, "a1")
+    (fleet.directory / "damaged").touch()
+
+    check_damaged_copy_is_rejected(fleet)
+
+    check_promise("now votes" not in fleet.read_log("a3"), "the copy has had a vote")
+
+
+def pause_past_retained_log(fleet):
+    fleet.pause("a3")
+    # Unlike the former leader, a new one queues no entries for a member that has not answered it.
+    move_raft_leader(fleet, "a2")
+    append_log_entries(fleet, "a2", 3 * SNAPSHOT_ENTRY_COUNT)
+
+
+def test_running_member_that_receives_a_damaged_database_stops():
+    fleet = start_with_unchecked_leader()
+    pause_past_retained_log(fleet)
+    damage_mapped_key(fleet, "a1", TENANT_KEY)
+    move_raft_leader(fleet, "a1")
+    fleet.resume("a3")
+
+    check_damaged_copy_is_rejected(fleet)
+
+
+def test_running_member_keeps_an_intact_copy():
+    fleet = start_with_checksums()
+    move_raft_leader(fleet, "a1")
+    pause_past_retained_log(fleet)
+    fleet.resume("a3")
+
+    wait_until(lambda: "has verified the copy" in fleet.read_log("a3"), 60)
+
+    check_members_have_tenant(fleet)
+
+
+@known_bug("B294")
+def test_lagging_member_restores_the_quorum_of_two_that_are_cut_apart():
+    fleet = start_with_checksums()
+    fleet.kill("a3")
+    append_log_entries(fleet, "a1", 3 * SNAPSHOT_ENTRY_COUNT)
+    fleet.partition(["a1"], ["a2"])
+    fleet.start("a3")
+    is_up = poll_until(partial(is_member_up, fleet, "a3"), 20)
+    if not is_up:
+        log = fleet.read_log("a3")
+        assert "has a newer log" in log or "can form a quorum" in log, log
+        fleet.heal_partitions()
+        wait_for_members(fleet)
+    check_promise(is_up, "the store stays down until the partition ends")
