@@ -6,7 +6,7 @@ started late. The first two outvoted it, and the tenant was gone.
 **Cause.** A start without a quorum let an empty member vote although the others could form a quorum by themselves, so
 nothing was compared. Nothing showed which side was right about a record newer than the last checksum pass.
 
-**Fix.** An empty or far lagging member waits while the members with a database are a majority, and then compares them.
+**First fix (up to 4acd51a).** An empty or far lagging member waits while the members with a database are a majority, and then compares them.
 When pages differ, a record newer than the checksums must be a write of the own Raft log, which has CRCs. The log counts
 only if it has every entry since the pass began. Each page is compared with all other members, because one that agrees may be a copy.
 
@@ -24,17 +24,40 @@ A member without a leader repeats the check every 2 s, because damage can arise 
 `--trust-data-directory` on the waiting allocator accepts an unverified source.
 [B325](B325-unverifiable-source-keeps-store-down.md) covers a source that lacks the data for a verification.
 
-**Open.** Damage that arises between the last check and the copy is copied. A fix needs a check of the copy before its
+**What that left open.** Damage that arises between the last check and the copy is copied. A fix needs a check of the copy before its
 member votes, but etcd receives the copy only as a voter when there is no quorum. A source of release 0.2.0 does not report its last snapshot,
 so a member that lags it by under 4,000 entries does not wait, and can still get its database. Waiting at every lag would keep a
 fleet of mixed releases down after each power loss. Damage that a source has no data to find is copied if no majority can compare it (B325). A key that only pending entries of the log write is not checked.
 
-**Test.** In `tests/faults/test_store_divergence.py`: `test_empty_member_waits_for_the_intact_one_after_a_power_loss`, the two
-after it, and `test_new_member_does_not_copy_a_damaged_database[recent_record]`.
-In `test_stale_damage_flag.py`, `test_lagging_member_does_not_copy_a_database_that_lacks_a_record` covers the lagging member, the
-missing record and the option. `test_damage_between_the_verification_and_the_copy_is_not_copied` is the expected failure.
+## The verification of a single source is gone
 
-**Cost.** After a power loss an empty member no longer stands in for a slow or disconnected one. Each check makes a status
-call and reads its page from every member. While members differ, each reads its log once a second.
-Each start of a member reads its database once and its log up to three times more, and so does a member without a leader
-every 2 s, for at most a fifth of its time. A copy from a member that has just lost its quorum starts about 3 s later.
+Each refinement above left a narrower case, and caused B288 and B325. A source has no exact evidence about itself: its log has gaps,
+and does not say which transactions have failed. 4acd51a is the last commit with the reader of bbolt files and its three report flags.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Verify the copy against the source's checksums and log | Not built: it has the same gaps |
+| Start the source from an older snapshot, so that a lagging member needs only the log | Not built: it depends on which log segments etcd has purged |
+| Wait for a majority or the operator | Chosen |
+
+Waiting is acceptable only if no fault scenario needs that copy. A member needs one only after a snapshot, which takes 5,000 entries.
+At their default load, the history scenarios with two stale disks end with 1,250 (`wiped_disk`), 1,350 (`old_disk`), 1,552 (`tenants_wiped_disk`), 1,975
+(`tenants_old_disk`) and 1,153 (`restart_wiped_disk`) entries, so they replay the log, which has CRCs. With a much higher load factor
+they can wait for the operator. The benchmark wipes one disk while the other two have a quorum.
+
+**Fix.** Without a quorum, a member that needs a copy waits for `--trust-data-directory`. With one, it joins as a learner, and the copy
+itself is compared with a majority before the promotion. Comparing only the sources missed damage that followed the comparison. Reads are confirmed by a
+transaction, because a learner answers a plain read. The option is part of the report: if each trusting member took the other for a
+waiting one, both would start and form a majority without the newest log.
+
+**A case that the first fix missed.** A member that is paused or cut off gets a database without any start. The supervisor now sees that by the file's inode,
+marks the directory, compares the copy, and kills the member if that fails.
+
+**Open.** etcd installs that copy in a running voter, and has no hook before it. It can confirm a read for a poll of 50 ms and the comparison. An allocator that is killed within
+that poll leaves no mark, and the periodic comparison is the only check.
+
+**Test.** `tests/faults/store/test_database_copies.py`, `test_store_divergence.py` and `StartPolicyTest`.
+
+**Cost.** A double fault after a snapshot waits for the operator. Each copy is read once more from every member.

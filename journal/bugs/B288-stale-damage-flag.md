@@ -14,3 +14,6 @@ the power loss that tears the file also takes the other disks, so the file has a
 **Test.** The first four tests of `tests/faults/test_stale_damage_flag.py`. All failed without the fix.
 
 **Cost.** Two additive fields in the checksum file. A file without a digest is ignored until the next pass replaces it.
+
+**Withdrawn.** 4acd51a is the last commit with this mechanism and its tests. A copy without a quorum now waits for the operator: see
+[B264](B264-empty-member-copies-damaged-database.md).

@@ -14,5 +14,8 @@ if an ID or an address is taken. That precedes the raise of the stored cell coun
 
 **Test.** `test_new_cell_takes_no_switch_of_another_cell` failed without the fix.
 
-**Cost and limits.** One read for each cell at an allocator's start. The check does not see a `switch add` to an existing cell that
-runs between it and the new cell's first leader.
+**A concurrent addition (U4).** The check missed a `switch add` to an existing cell between it and the new cell's first leader. It now also reads the claims of
+additions, and runs again after the cell count has risen. An addition reads that count after its claim, so one of the two sees the other.
+`test_new_cell_takes_no_switch_that_another_cell_is_adding` stores such a claim, and failed without the fix. No test hits the interval between the two checks.
+
+**Cost.** Two reads for each cell at an allocator's start, and one for each addition.

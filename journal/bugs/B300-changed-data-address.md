@@ -7,7 +7,7 @@ Every capsule for it timed out, and `verify` was clean. No answer was wrong, and
 
 **Cause.** The ledger keeps the registered address, and nothing compared it with the one that the switch had bound.
 
-**Fix.** Heartbeats carry the bound address, and the ledger keeps the first one after a registration. A switch that reports neither
+**First fix (up to 4acd51a).** Heartbeats carry the bound address, and the ledger keeps the first one after a registration. A switch that reports neither
 that nor the registered address gets no allocations, raises `switch_address_changed`, and makes `switch add ID` fail with both
 addresses. It stays a witness and a voter, and its restart still gives the loss notices.
 
@@ -21,8 +21,11 @@ the switch has bound the registered one, which `test_switch_that_returns_to_a_re
 **Test.** `test_no_allocation_moves_to_a_switch_that_left_its_registered_data_address` and the next test in
 `tests/faults/test_fleet_layout_changes.py` failed without the fix. The third one covers the NAT.
 
-**Still open.** A switch that has the other address from its first report on looks like one behind a NAT. Only a datagram to the registered address
+**What that left open.** A switch that has the other address from its first report on looks like one behind a NAT. Only a datagram to the registered address
 could tell them apart, and the allocators need not reach the data network. `test_switch_that_first_starts_with_another_data_address_is_a_fault`
-is the expected failure.
+showed it.
 
-**Cost.** About 20 bytes in each heartbeat and switch record.
+**Fix.** The fleet file names a NAT address in `public_data_address`, and the switch reports that instead of the bound one. Any difference from the
+registered address is a fault, so the ledger keeps no first address. A fleet with a NAT must add the key when it upgrades.
+
+**Cost.** About 20 bytes in each heartbeat.

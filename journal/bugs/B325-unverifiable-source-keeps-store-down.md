@@ -30,3 +30,6 @@ The file check of an unverifiable member reads its log twice more.
 
 The reviewer of this fix showed one more case that B264 keeps: a source with a gap in its log is copied although it lacks a record
 that its checksums cover, because the gap may have deleted it. `tests/faults/test_missing_record_with_log_gap.py` is its expected failure.
+
+**Withdrawn.** 4acd51a is the last commit with this mechanism and its tests. A copy without a quorum now waits for the operator: see
+[B264](B264-empty-member-copies-damaged-database.md).

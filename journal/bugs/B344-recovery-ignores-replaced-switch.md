@@ -1,4 +1,4 @@
-# B344: a recovery ignored a switch that was replaced after the backup (partly fixed)
+# B344: a recovery ignored a switch that was replaced after the backup
 
 **Found by** the independent tester of the operator's tools.
 
@@ -7,7 +7,7 @@ registered nor emptied.
 
 **Cause.** The recovery skipped each switch of the fleet file whose ID or address the backup had.
 
-**Fix.** A switch gets the fleet file's data address once it reports that it has changed to it.
+**First fix (up to 4acd51a).** A switch gets the fleet file's data address once it reports that it has changed to it.
 Any other replacement is registered when its predecessor is removed during the recovery. That is automatic once the predecessor's exit is known.
 
 **Rejected.** Replacing a silent switch at once: it may be cut off and still serve. The first plan covered only forced removals, but the
@@ -31,11 +31,7 @@ it may grant leases that its replacement then confirms as revoked.
 **A reused address.** The independent reviewer gave the predecessor's address to a new switch, whose answer then blocked the recovery. An address that the fleet file
 gives to another switch is no longer asked. A predecessor that still runs there is thus missed, like a silent one.
 
-**Test.** `tests/faults/test_recovery_replaced_switch.py`. Each of these cases has a test that fails without its fix.
-
-**Cost.** A recovery takes 2 s longer if one of those addresses is silent.
-
-**Open.** These need `switch remove` and `switch add`, and each has an expected failure:
+**What that left open.**
 
 - A change of the cell. Each cell recovers by itself, and an ID may be in only one.
 - A predecessor or replacement that is silent when `capsule recover` asks, while the predecessor answers later. Waiting for every silent address would block
@@ -44,4 +40,25 @@ gives to another switch is no longer asked. A predecessor that still runs there 
   whose address must stay.
 
 **Misleading message.** The library retries the refusal that names a switch to stop, and reports it only as the "last error" of
-"no allocator answered within the timeout". That is not fixed and has no test.
+"no allocator answered within the timeout".
+
+## The fleet file alone decides
+
+Every case above came from merging three sources by guesses. 4acd51a is the last commit with registration times, the file's ctime and
+addresses that heartbeats replace.
+
+**Fix.** The front end reads the fleet file again and sends its switches to every cell, which registers exactly those. The copy from the allocator's
+start was rejected: adding a switch restarts no allocator, so with an external etcd it is outdated in normal use.
+
+A registered node address that the file lacks is *retired*: the cell record lists it, and the leader sends whichever process answers there an empty
+Configure. The recovery ends once each has accepted that, reported its exit or been forced. Only waiting for the operator to stop it would be
+less code, but a removed switch that still runs is ordinary, and cannot report an exit.
+
+**Wrong guess.** The old code allowed for a node address behind a NAT, and so did the first plan. That never worked, because an allocator routes
+answers by the address that the switch has bound. Only the data address can be public: see [B300](B300-changed-data-address.md).
+
+**Refusals (U12).** The refusal that was `UNAVAILABLE`, and so retried until a timeout, is gone. The new ones are `FAILED_PRECONDITION`, and precede the revocation of credentials.
+
+**Test.** `tests/faults/store/test_recovery_replaced_switch.py`. Its three expected failures pass, and one test has a whole cell replaced while its former switches serve.
+
+**Cost.** An outdated file unregisters current switches, after emptying them. Nothing checks that the allocators have the same file.

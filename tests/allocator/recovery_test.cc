@@ -180,6 +180,22 @@ TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfACrashLoop) {
   EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), allocation.epoch());
 }
 
+TEST(RecoveryTest, ASlowWallClockReusesNoEpochOrId) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const MemoryStore backup = fleet.store;
+  RestoreAndRecover(fleet, backup);
+  const uint32_t lost_epoch = fleet.WaitUntilServing(allocation, 2).epoch();
+  const AllocationId lost_id = fleet.Create(100).id();
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id)
+    fleet.wall_clock_leads_ms[id] = -600'000;
+
+  RestoreAndRecover(fleet, backup);
+
+  EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), lost_epoch);
+  EXPECT_GT(fleet.Create(100).id(), lost_id);
+}
+
 // Switch 1 is cut off with most of its witnesses, so only the cell lease stops its lost epoch.
 class RestoreDuringPartitionTest : public PartitionTest {
  protected:

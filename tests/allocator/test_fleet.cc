@@ -80,6 +80,11 @@ bool TestFleet::RunUntil(const std::function<bool()>& predicate, Duration timeou
 }
 
 std::shared_ptr<Call> TestFleet::Submit(proto::CellRequest request) {
+  // As the front end does with its fleet file.
+  if (request.has_recover()) {
+    for (const Switch& node : switches_)
+      *request.mutable_recovery_step()->add_switches() = node.spec;
+  }
   const uint32_t cell = request.cell();
   auto call = std::make_shared<Call>(Call{std::move(request), std::nullopt});
   attempts_[++last_handle_] = {.call = call, .cell = cell};

@@ -41,6 +41,15 @@ TEST(FleetFileTest, ExpandsAHandWrittenFile) {
   EXPECT_TRUE(absl::IsNotFound(fleet.FindSwitch(3).status()));
 }
 
+TEST(FleetFileTest, KeepsThePublicAddressOfASwitchBehindANat) {
+  const std::string switches =
+      "switches = [{ id = 1, rack = 0, host = '10.0.1.1', public_data_address = '192.0.2.1:9' }]";
+  ASSERT_OK_AND_ASSIGN(const Fleet fleet, ParseFleet(kAllocator + switches, kPath));
+  EXPECT_EQ(fleet.switches[0].data_address.ToString(), "10.0.1.1:7410");
+  EXPECT_EQ(fleet.switches[0].GetPublicDataAddress().ToString(), "192.0.2.1:9");
+  EXPECT_EQ(ParseFleet(FormatFleet(fleet, kPath), kPath).value().switches, fleet.switches);
+}
+
 TEST(FleetFileTest, RefusesInconsistentFiles) {
   const std::string first = "switches = [{ id = 1, rack = 0, host = '10.0.1.1', count = 2 },\n";
   const std::pair<std::string, const char*> kCases[] = {
@@ -53,6 +62,10 @@ TEST(FleetFileTest, RefusesInconsistentFiles) {
       {first + "{ id = 3, rack = 0, host = '0.0.0.0' }]", "must be the IPv4 address"},
       {first + "{ id = 3, host = '10.0.1.2' }]", "'rack' is required"},
       {first + "{ id = 3, rack = 0, host = '10.0.1.2', count = 40000 }]", "too few ports"},
+      {first + "{ id = 3, rack = 0, host = '10.0.1.2', public_data_address = '192.0.2.1' }]",
+       "must be an IPv4 address and a port"},
+      {first + "{ id = 3, rack = 0, host = '10.0.1.2', public_data_address = '10.0.1.1:7410' }]",
+       "10.0.1.1:7410 to a second node"},
       {"default_allowed_networks = ['10.0.0.0/33']", "'default_allowed_networks' is invalid"},
       {"[external_etcd]\nendpoints = ['10.0.0.9:2379']", "'ca_certificate' is required"},
   };

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "allocator/move_protocol.h"
@@ -25,18 +24,6 @@ constexpr char kRecoveryLossReason[] = "the store was restored from a backup";
 
 bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
-}
-
-bool SharesIdOrAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
-  return left.id() == right.id() || SharesAddress(left, right);
-}
-
-bool IsSameNode(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) {
-  // The fleet file then has the bound addresses, and the ledger has the public ones.
-  const bool is_behind_nat = record.first_bound_data_address() == spec.data_address() &&
-                             record.spec().data_address() != spec.data_address();
-  return record.spec().id() == spec.id() &&
-         (record.spec().node_address() == spec.node_address() || is_behind_nat);
 }
 
 bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
@@ -94,6 +81,14 @@ void Administration::ApplyPendingAdditions() {
 
 void Administration::ApplySwitchChange(const std::string& key, const SwitchRequest& request) {
   const SwitchId switch_id = request.spec().id();
+  if (const auto retired = retired_.Find(switch_id);
+      retired && request.action() == SwitchRequest::ACTION_REMOVE && request.force()) {
+    proto::CellResponse response;
+    *response.mutable_switch_status()->mutable_spec() = *retired;
+    Mutation mutation;
+    requests_.Finish(key, std::move(response), mutation);
+    return retired_.Erase(retired->node_address(), std::move(mutation));
+  }
   const proto::SwitchRecord* current = state_.FindSwitch(switch_id);
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
   if (request.action() == SwitchRequest::ACTION_ADD) {
@@ -123,7 +118,8 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   Mutation mutation;
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == SwitchRequest::ACTION_REMOVE) {
-    RemoveSwitch(*record, std::move(mutation));
+    context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
+    state_.EraseSwitch(switch_id, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
                          switch_id, record->draining() ? "is being drained" : "was added");
@@ -156,10 +152,12 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   if (!state_.IsHalted() || HasRecoveredSince(request)) {
     return requests_.Fail(key, absl::CancelledError("another call has recovered the cell"));
   }
+  const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs();
+  if (!time_us.ok()) return requests_.Fail(key, time_us.status());
   // The steps take several transactions. A leader that finds only some of them stays halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason(kRecoveryHaltReason);
-  const uint64_t unix_us = context_.options.get_unix_time_ms() * 1000;
+  const uint64_t unix_us = *time_us;
   const uint64_t unix_s = unix_us / 1'000'000;
   detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
   cell.set_last_allocation_number(
@@ -183,77 +181,48 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   state_.StoreCell(std::move(cell), std::move(mutation));
 }
 
-void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
-  for (const auto& [switch_id, record] : state_.switches()) RecoverSwitch(record);
-  // The store may have lost the addition of these.
-  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-    bool is_registered = state_.FindSwitch(spec.id()) != nullptr;
-    for (const proto::SwitchSpec& other : request.registered_switches()) {
-      if (!SharesIdOrAddress(spec, other)) continue;
-      is_registered = true;
-      // For RegisterReplacements.
-      if (other.cell() != context_.options.cell) RecordOtherSwitch(other);
-    }
-    if (!is_registered) RegisterDuringRecovery(spec);
-  }
+absl::StatusOr<uint64_t> Administration::GetRecoveryTimeUs() const {
+  // The switches keep the steady clock, which is ahead of a wall clock that has been set back.
+  const uint64_t time_us =
+      std::max(context_.options.get_unix_time_ms(), context_.GetSteadyTimeMs()) * 1000;
+  // A sequence is at least the time of the last recovery.
+  const uint64_t min_time_us =
+      std::max({static_cast<uint64_t>(state_.cell().backup_unix_ms()) * 1000,
+                ledger_.head().sequence(), detector_.max_seen().sequence});
+  if (time_us >= min_time_us) return time_us;
+  return MakeError(
+      absl::StatusCode::kFailedPrecondition,
+      "the clock of allocator {} is {:.1f} s behind the backup or an earlier recovery, "
+      "so IDs and epochs could be reused; correct it, and run `capsule recover` again",
+      context_.options.replica_id, static_cast<double>(min_time_us - time_us) / 1e6);
 }
 
-void Administration::RecoverSwitch(proto::SwitchRecord record) {
+void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
+  retired_.RetireUnlisted(request.switches());
+  std::set<SwitchId> unlisted_ids;
+  for (const auto& [switch_id, record] : state_.switches()) unlisted_ids.insert(switch_id);
+  for (const proto::SwitchSpec& spec : request.switches()) {
+    if (spec.cell() != context_.options.cell) continue;
+    unlisted_ids.erase(spec.id());
+    RecoverSwitch(spec);
+  }
+  for (const SwitchId switch_id : unlisted_ids) state_.EraseSwitch(switch_id, {});
+}
+
+void Administration::RecoverSwitch(const proto::SwitchSpec& spec) {
+  proto::SwitchRecord record;
+  if (const proto::SwitchRecord* current = state_.FindSwitch(spec.id());
+      current != nullptr && current->spec().node_address() == spec.node_address()) {
+    record = *current;
+  } else {
+    context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
+  }
+  *record.mutable_spec() = spec;
+  record.clear_unregistered_data_address();
   // Its witnesses may have changed since the backup, so only its own confirmation fences it.
   record.clear_witness_sets();
-  record.set_is_silent_since_recovery(true);
   if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
   monitor_.DeclareDown(std::move(record));
-}
-
-bool Administration::IsReplacedBy(const proto::SwitchRecord& record,
-                                  const proto::SwitchSpec& spec) const {
-  // This allocator's fleet file may be older than the store.
-  return record.registration_unix_ms() <= context_.options.fleet_file_unix_ms &&
-         SharesIdOrAddress(record.spec(), spec) && !IsSameNode(record, spec);
-}
-
-void Administration::RegisterDuringRecovery(const proto::SwitchSpec& spec) {
-  if (!ValidateSwitchSpec(spec, context_.options.cell).ok()) return;
-  context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
-  proto::SwitchRecord record;
-  *record.mutable_spec() = spec;
-  state_.StoreSwitch(record);
-  RecoverSwitch(std::move(record));
-}
-
-void Administration::RemoveSwitch(const proto::SwitchRecord& record, Mutation mutation) {
-  context_.RecordEvent("switch_removed", "switch {} was removed", record.spec().id());
-  state_.EraseSwitch(record.spec().id(), std::move(mutation));
-  if (state_.cell().recovering()) RegisterReplacements(record);
-}
-
-void Administration::RegisterReplacements(const proto::SwitchRecord& removed) {
-  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-    const auto conflicts_here = [&](const auto& entry) {
-      return SharesIdOrAddress(spec, entry.second.spec());
-    };
-    const auto conflicts_elsewhere = [&](const proto::SwitchSpec& other) {
-      return other.cell() != spec.cell() && SharesIdOrAddress(spec, other);
-    };
-    if (IsReplacedBy(removed, spec) && std::ranges::none_of(state_.switches(), conflicts_here) &&
-        std::ranges::none_of(state_.cell().other_switches(), conflicts_elsewhere)) {
-      RegisterDuringRecovery(spec);
-    }
-  }
-}
-
-void Administration::ReplaceExitedSwitches() {
-  std::vector<proto::SwitchRecord> records;
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (monitor_.HasExited(switch_id) &&
-        std::ranges::any_of(
-            context_.options.initial_switches,
-            std::bind_front(&Administration::IsReplacedBy, this, std::cref(record)))) {
-      records.push_back(record);
-    }
-  }
-  for (const proto::SwitchRecord& record : records) RemoveSwitch(record, {});
 }
 
 void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
@@ -292,8 +261,8 @@ void Administration::Tick() {
 }
 
 void Administration::AdvanceRecovery() {
-  ReplaceExitedSwitches();
-  if (!ListUnclearedSwitches().empty()) {
+  retired_.Tick();
+  if (HasUnclearedSwitch()) {
     recovery_.cleared_time.reset();
   } else if (!recovery_.cleared_time) {
     recovery_.cleared_time = context_.now;
@@ -350,23 +319,26 @@ bool Administration::IsFenced() const {
 std::string Administration::DescribeRecoveryWait() const {
   if (!state_.cell().recovering() || context_.now < recovery_.start_time + 2 * kFenceDelay)
     return "";
-  if (const std::vector<SwitchId> ids = ListUnclearedSwitches(); !ids.empty()) {
-    std::string reason = fmt::format(
+  // These come first, as they do for a forced removal.
+  std::vector<std::string> names;
+  for (const proto::SwitchSpec& spec : retired_.specs()) {
+    names.push_back(fmt::format("the former switch {} at {}", spec.id(), spec.node_address()));
+  }
+  for (const SwitchId switch_id : ListUnclearedSwitches())
+    names.push_back(std::to_string(switch_id));
+  if (!names.empty()) {
+    return fmt::format(
         "the recovery needs these switches to confirm that they are empty: {}. Start or restart "
         "them. If one is powered off for good, run `capsule switch remove ID --force`",
-        fmt::join(ids, ", "));
-    for (const SwitchId switch_id : ids) {
-      const proto::SwitchRecord& registered = *state_.FindSwitch(switch_id);
-      for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
-        if (!IsReplacedBy(registered, spec)) continue;
-        reason += fmt::format(". Removing switch {} at {} adds the fleet file's switch {} at {}",
-                              switch_id, registered.spec().node_address(), spec.id(),
-                              spec.node_address());
-      }
-    }
-    return reason;
+        fmt::join(names, ", "));
   }
   return IsFenced() ? "the recovery needs the switches of every other cell to be empty" : "";
+}
+
+void Administration::DescribeRecovery(proto::CellResponse& response) const {
+  response.set_is_recovering(state_.cell().recovering());
+  *response.mutable_retired_switches() = retired_.specs();
+  response.set_recovery_refusal(GetMessage(GetRecoveryTimeUs().status()));
 }
 
 absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
@@ -407,9 +379,6 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
   }
   proto::SwitchRecord record;
   *record.mutable_spec() = spec;
-  // The first leader takes its switches from the fleet file.
-  if (state_.cell().bootstrapped())
-    record.set_registration_unix_ms(context_.options.get_unix_time_ms());
   return record;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "allocator/lifecycle.h"
+#include "allocator/retired_switches.h"
 #include "allocator/rollback_detector.h"
 #include "allocator/switch_monitor.h"
 #include "allocator/voter_set.h"
@@ -32,7 +33,7 @@ class Administration {
   // The ledger may lack anything that happened after the backup, so nothing on the switches can be
   // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs, revisions and
   // metadata versions jump to values derived from the wall clock, which no earlier leader can have
-  // reached by counting.
+  // reached by counting. The switches of `request` replace the registered ones.
   void Recover(const std::string& key, const proto::RecoveryStep& request);
 
   // See RecoveryStep.halt_only. Such a request has no body, so that release 0.2.0 refuses it.
@@ -47,10 +48,15 @@ class Administration {
   void HandleMessage(const proto::CellMessage& message);
   // Whether a recovery waits for a switch of this cell.
   bool HasUnclearedSwitch() const {
-    return state_.cell().recovering() && !ListUnclearedSwitches().empty();
+    return state_.cell().recovering() &&
+           (!ListUnclearedSwitches().empty() || !retired_.specs().empty());
   }
   // For the operator. Empty unless a recovery is overdue.
   std::string DescribeRecoveryWait() const;
+  // Sets the fields that accompany CellResponse.cell_status.
+  void DescribeRecovery(proto::CellResponse& response) const;
+
+  RetiredSwitches& retired_switches() { return retired_; }
 
  private:
   struct PendingAddition {
@@ -74,16 +80,9 @@ class Administration {
   void ApplyPendingAdditions();
   bool HasRecoveredSince(const proto::RecoveryStep& request) const;
   void RecoverSwitches(const proto::RecoveryStep& request);
-  void RecoverSwitch(proto::SwitchRecord record);
-  // The fleet file's `spec` is newer than `record`, and can be added only after its removal.
-  bool IsReplacedBy(const proto::SwitchRecord& record, const proto::SwitchSpec& spec) const;
-  void RegisterDuringRecovery(const proto::SwitchSpec& spec);
-  // `record` must be a copy of the stored one.
-  void RemoveSwitch(const proto::SwitchRecord& record, Mutation mutation);
-  // Registers the switches of the fleet file that had an ID or an address in common with `removed`.
-  void RegisterReplacements(const proto::SwitchRecord& removed);
-  // A replaced switch that is merely silent may still serve, so the operator has to remove it.
-  void ReplaceExitedSwitches();
+  void RecoverSwitch(const proto::SwitchSpec& spec);
+  // The time from which a recovery derives its IDs and epochs. Fails if that has passed before.
+  absl::StatusOr<uint64_t> GetRecoveryTimeUs() const;
   void RecoverAllocation(Record record, uint64_t unix_us);
   void AdvanceRecovery();
   // Those that may still hold something from before the recovery.
@@ -102,6 +101,7 @@ class Administration {
   Lifecycle& lifecycle_;
   std::vector<PendingAddition> pending_additions_;
   RecoveryProgress recovery_{context_.now};
+  RetiredSwitches retired_{context_, ledger_, state_};
 };
 
 }  // namespace capsule::allocator

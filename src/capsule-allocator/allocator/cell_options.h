@@ -28,8 +28,6 @@ struct CellOptions {
   uint32_t election_rank = 0;
   // Registered by the first leader that the cell ever has.
   std::vector<proto::SwitchSpec> initial_switches;
-  // See Fleet::change_unix_ms.
-  int64_t fleet_file_unix_ms = 0;
   // Every address of every node in the fleet file. No endpoint may be one of them.
   std::vector<Address> fleet_addresses;
   // Tokens come from this, so outside a simulation it must be cryptographically secure.

@@ -73,7 +73,9 @@ void Leader::HandleRequest(RequestHandle handle, proto::CellRequest request) {
 }
 
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
-  if (!ledger_.is_loaded()) return;
+  // An answer from before a recovery may be from a switch whose ID has another address now.
+  if (!ledger_.is_loaded() || ledger_.IsRaisePending()) return;
+  if (administration_.retired_switches().HandleMessage(message)) return;
   if (message.heartbeat().probe().sequence() != 0) {
     return barrier_.HandleHeartbeat(message.heartbeat());
   }
@@ -107,6 +109,11 @@ void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   const bool was_waiting = detector_.IsWaiting();
   detector_.HandleHeartbeat(heartbeat);
+  // Switches keep serving while the cell waits or is halted, and its status must say so.
+  if (SwitchSession* session = publisher_.FindSession(heartbeat.switch_id());
+      session != nullptr && !IsActive()) {
+    session->set_holds_lease(heartbeat.holds_lease());
+  }
   if (was_waiting) {
     ProbeSwitches();
   } else {

@@ -259,6 +259,7 @@ proto::CellResponse Leader::DescribeCell(const Request& request) {
                                (result && !IsTombstone(*result)));
     response.set_may_have_dropped_result(requests_.MayHaveDroppedResult(identity, nullptr));
   }
+  administration_.DescribeRecovery(response);
   proto::CellStatus& status = *response.mutable_cell_status();
   status.set_cell(context_.options.cell);
   status.set_leader_id(context_.options.replica_id);

@@ -59,6 +59,7 @@ class Ledger {
 
   // The next transaction raises each counter to at least that of `minimum`.
   void RaiseHead(LedgerPosition minimum) { min_position_ = minimum; }
+  bool IsRaisePending() const { return head_.term() < min_position_.term; }
 
   // For the transactions from now on.
   void SetConfirmation(proto::LedgerHead::Confirmation value) { confirmation_ = value; }

@@ -203,6 +203,8 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   const bool awaits_lease =
       record.state() == proto::SWITCH_STATE_UP && !state.HoldsLease(switch_id);
   status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
+  // The ledger of a halted cell may lack the return of the switch.
+  if (state.IsHalted() && state.HoldsLease(switch_id)) status.set_state(proto::SWITCH_STATE_UP);
   status.set_draining(record.draining());
   status.set_is_drain_only(IsDrainOnly(record));
   status.set_filling(record.filling());

@@ -54,6 +54,8 @@ class RollbackDetector {
   // reported.
   void Recover(LedgerPosition minimum);
 
+  const LedgerPosition& max_seen() const { return max_seen_; }
+
  private:
   static constexpr uint32_t kIsolationRoundCount = 14;
 

@@ -64,7 +64,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.heartbeat = heartbeat;
   if (state_.IsHalted()) return;
   if (record->state() != proto::SWITCH_STATE_UP) steady_change_count_.reset();
-  RecordDataAddress(*record, heartbeat.bound_data_address());
+  RecordDataAddress(*record, heartbeat.data_address());
 
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat);
@@ -104,33 +104,11 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void SwitchMonitor::RecordDataAddress(const proto::SwitchRecord& record,
-                                      const std::string& bound_address) {
-  // A switch that binds its registered address is behind no NAT, so its first address is obsolete.
-  const bool is_trusted =
-      record.first_bound_data_address().empty() || bound_address == record.spec().data_address();
-  const std::string& first_address = is_trusted ? bound_address : record.first_bound_data_address();
-  const std::string unregistered_address = bound_address == first_address ? "" : bound_address;
-  if (record.first_bound_data_address() == first_address &&
-      record.unregistered_data_address() == unregistered_address &&
-      !record.is_silent_since_recovery()) {
-    return;
-  }
+                                      const std::string& address) {
+  const std::string unregistered_address = address == record.spec().data_address() ? "" : address;
+  if (record.unregistered_data_address() == unregistered_address) return;
   proto::SwitchRecord next = record;
-  next.set_first_bound_data_address(first_address);
   next.set_unregistered_data_address(unregistered_address);
-  next.clear_is_silent_since_recovery();
-  const auto has_new_address = [&](const proto::SwitchSpec& spec) {
-    return spec.id() == record.spec().id() && spec.data_address() == unregistered_address;
-  };
-  // The store may have lost the registration of an address on which switch and fleet file agree.
-  if ((state_.cell().recovering() || record.is_silent_since_recovery()) &&
-      std::ranges::any_of(context_.options.initial_switches, has_new_address)) {
-    context_.RecordEvent("switch_added", "switch {} was added again with the data address {}",
-                         record.spec().id(), bound_address);
-    next.mutable_spec()->set_data_address(bound_address);
-    next.set_first_bound_data_address(bound_address);
-    next.clear_unregistered_data_address();
-  }
   state_.StoreSwitch(std::move(next));
 }
 

@@ -116,8 +116,8 @@ class SwitchMonitor {
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
   // Grants the request of the last heartbeat, if a commit has followed it.
   void GrantCellLease(Contact& contact) const;
-  // See SwitchRecord.unregistered_data_address. `bound_address` is empty from release 0.2.0.
-  void RecordDataAddress(const proto::SwitchRecord& record, const std::string& bound_address);
+  // See SwitchRecord.unregistered_data_address.
+  void RecordDataAddress(const proto::SwitchRecord& record, const std::string& address);
   void StartProbeRound();
   // For each switch that has not answered the current round.
   void ScheduleProbes();

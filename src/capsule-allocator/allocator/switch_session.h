@@ -62,6 +62,7 @@ class SwitchSession {
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   uint64_t confirmed_sequence() const { return progress_.confirmed_sequence; }
   bool holds_lease() const { return progress_.holds_lease; }
+  void set_holds_lease(bool holds_lease) { progress_.holds_lease = holds_lease; }
   // No earlier than the switch's last grant to an incarnation that its confirmed membership omits.
   TimePoint revoked_grant_time() const { return progress_.revoked_grant_time; }
 

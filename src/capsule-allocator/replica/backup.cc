@@ -45,7 +45,8 @@ absl::Status HaltCell(proto::StoreBackup& backup, uint32_t cell) {
   std::string& record_value = FindOrAddValue(backup, record_key);
   CAPSULE_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::CellRecord>(record_key, record_value));
   record.set_halt_reason(kRestoreHaltReason);
-  // The recovery registers the switches that no cell of the backup has.
+  record.set_backup_unix_ms(backup.unix_time_ms());
+  // The recovery registers the switches.
   record.set_bootstrapped(true);
   record.SerializeToString(&record_value);
 

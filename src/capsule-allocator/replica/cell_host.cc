@@ -25,11 +25,11 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
   for (const SwitchConfig& config : fleet.switches) {
     options.fleet_addresses.push_back(config.data_address);
     options.fleet_addresses.push_back(config.node_address);
+    if (config.public_data_address) options.fleet_addresses.push_back(*config.public_data_address);
     if (config.cell == cell) options.initial_switches.push_back(MakeSwitchSpec(config));
   }
   options.generate_random = GenerateRandomUint64;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
-  options.fleet_file_unix_ms = fleet.change_unix_ms;
   return options;
 }
 
@@ -40,7 +40,7 @@ proto::SwitchSpec MakeSwitchSpec(const SwitchConfig& config) {
   spec.set_id(config.id);
   spec.set_cell(config.cell);
   spec.set_rack(config.rack);
-  spec.set_data_address(config.data_address.ToString());
+  spec.set_data_address(config.GetPublicDataAddress().ToString());
   spec.set_node_address(config.node_address.ToString());
   return spec;
 }

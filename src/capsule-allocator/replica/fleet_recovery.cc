@@ -3,6 +3,7 @@
 // The cells share the store, so a halt of one concerns all. Every cell is halted before the first
 // recovers. A cell that is not halted has then recovered, which its peers rely on.
 #include "allocator/administration.h"
+#include "allocator/validation.h"
 #include "replica/credentials.h"
 #include "replica/operator_api.h"
 
@@ -35,15 +36,32 @@ Task<absl::Status> HaltEveryCell(CellRouter& router, proto::CellRequest request,
   for (const proto::CellResponse& status : statuses) {
     const proto::CellRequest step = MakeHaltStep(request, status);
     const auto response = co_await router.Call(step, deadline);
-    if (absl::IsInvalidArgument(response.status())) {
-      co_return MakeError(absl::StatusCode::kFailedPrecondition,
-                          "an allocator of an earlier release leads cell {}; upgrade every "
-                          "allocator, and run `capsule recover` again",
-                          step.cell());
-    }
     CAPSULE_CO_RETURN_IF_ERROR(response.status());
   }
   co_return absl::OkStatus();
+}
+
+// Adds the switches of `fleet` to `step`. Returns their node addresses and those of the store's
+// switches, or the reason for which a cell would refuse the recovery.
+absl::StatusOr<std::set<Address>> PrepareRecovery(const Fleet& fleet,
+                                                  const std::vector<proto::CellResponse>& statuses,
+                                                  proto::RecoveryStep& step) {
+  std::set<Address> node_addresses;
+  for (const SwitchConfig& config : fleet.switches) {
+    const proto::SwitchSpec& spec = *step.add_switches() = MakeSwitchSpec(config);
+    CAPSULE_RETURN_IF_ERROR(allocator::ValidateSwitchSpec(spec, config.cell));
+    node_addresses.insert(config.node_address);
+  }
+  for (const proto::CellResponse& status : statuses) {
+    if (!status.recovery_refusal().empty()) {
+      return absl::FailedPreconditionError(status.recovery_refusal());
+    }
+    for (const proto::SwitchStatus& entry : status.cell_status().switches()) {
+      CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Parse(entry.spec().node_address()));
+      node_addresses.insert(address);
+    }
+  }
+  return node_addresses;
 }
 
 }  // namespace
@@ -54,13 +72,8 @@ proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellRe
   return MakeRecoveryStep(std::move(recovery), status);
 }
 
-Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, std::set<Address> node_addresses,
                                                     bool keep_credentials, HaltFence& fence) {
-  std::set<Address> node_addresses;
-  for (const proto::SwitchSpec& spec : step.registered_switches()) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(spec.node_address()));
-    node_addresses.insert(address);
-  }
   TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
   uint32_t max_id = 0;
   for (const auto& [name, copy] : copies) {
@@ -118,22 +131,19 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto later_statuses,
                               co_await router_.CollectFromEveryCell(request, caller.deadline));
   request.mutable_recover()->set_request_id(recovery.request_id());
-  for (const proto::CellResponse& status : statuses) {
-    for (const proto::SwitchStatus& entry : status.cell_status().switches()) {
-      *request.mutable_recovery_step()->add_registered_switches() = entry.spec();
-    }
-  }
   const bool is_halted = std::ranges::any_of(statuses, IsHalted);
   if (is_halted) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await tenant_log_.CheckReplacedSwitches(request.recovery_step()));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const Fleet fleet, switches_.ReloadFleet());
+    CAPSULE_CO_ASSIGN_OR_RETURN(const std::set<Address> node_addresses,
+                                PrepareRecovery(fleet, statuses, *request.mutable_recovery_step()));
     if (statuses.size() > 1 && std::ranges::any_of(later_statuses, HasLostWrites)) {
       CAPSULE_CO_RETURN_IF_ERROR(
           co_await HaltEveryCell(router_, request, statuses, caller.deadline));
     }
     const proto::CellStatus& halted = std::ranges::find_if(statuses, IsHalted)->cell_status();
     HaltFence fence{halted.cell(), halted.sequence()};
-    absl::Status status = co_await ReplayTenantChanges(caller, request.recovery_step(),
-                                                       recovery.keep_credentials(), fence);
+    absl::Status status =
+        co_await ReplayTenantChanges(caller, node_addresses, recovery.keep_credentials(), fence);
     if (status.ok() && !recovery.keep_credentials()) {
       status = co_await tenants_.RevokeAllCredentials(fence, caller.deadline);
     }

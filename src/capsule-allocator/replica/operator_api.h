@@ -53,7 +53,7 @@ class OperatorApi {
   ResultTask<uint32_t> ChooseCellForSwitch(const Caller& caller,
                                            const proto::ChangeSwitchRequest& request);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
-  Task<absl::Status> ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
+  Task<absl::Status> ReplayTenantChanges(Caller caller, std::set<Address> node_addresses,
                                          bool keep_credentials, HaltFence& fence);
   Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy,
                                   bool is_id_unused, HaltFence& fence);

@@ -203,6 +203,8 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
     exit_status_ = format.status();
     if (format.ok()) first_added_cell_ = format->first_added_cell();
   }
+  // Again, because other allocators could add switches until the stored cell count rose.
+  if (exit_status_.ok()) exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
   if (!exit_status_.ok()) {
     io_context_.stop();
     co_return;
@@ -327,8 +329,8 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
     });
   } else if (message.has_tenant_log()) {
-    asio::post(io_context_, [this, sender, message = std::move(message)] {
-      tenant_log_->HandleLog(sender, message.tenant_log());
+    asio::post(io_context_, [this, message = std::move(message)] {
+      tenant_log_->HandleLog(message.tenant_log());
     });
   } else if (!message.has_heartbeat() ||
              !balancer_->HandleSwitchHeartbeat(sender, message.heartbeat())) {

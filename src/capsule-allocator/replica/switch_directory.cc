@@ -41,7 +41,11 @@ Task<bool> WriteClaims(store::StoreClient& store, const proto::SwitchClaims& cur
 
 ResultTask<std::vector<proto::SwitchSpec>> ReadStoredSwitches(store::StoreClient& store,
                                                               uint32_t cell_count) {
+  // First, because a claim ends only after its registration.
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto claims, co_await ReadRecord<proto::SwitchClaims>(
+                                                     store, kClaimsKey, TimePoint::max()));
   std::vector<proto::SwitchSpec> switches;
+  for (const Claim& claim : claims.claims()) switches.push_back(claim.spec());
   for (uint32_t cell = 0; cell < cell_count;) {
     const auto range = co_await ReadPrefixThroughLog(store, allocator::GetSwitchKeyPrefix(cell));
     if (!range.ok()) continue;
@@ -60,7 +64,7 @@ Task<absl::Status> CheckSwitchesOfNewCells(store::StoreClient& store, const Flee
   if (fleet.cell_count == 1) co_return absl::OkStatus();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto format, co_await ReadRecord<proto::StoreFormat>(
                                                      store, kFormatKey, TimePoint::max()));
-  // After a restore the recovery registers the switches, and skips those that a cell has.
+  // After a restore the recovery registers the switches.
   if (format.restoring()) co_return absl::OkStatus();
   std::optional<std::vector<proto::SwitchSpec>> registered;
   for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
@@ -79,8 +83,8 @@ Task<absl::Status> CheckSwitchesOfNewCells(store::StoreClient& store, const Flee
         if (!ConflictsAcrossCells(spec, other)) continue;
         co_return MakeInvalidArgument(
             "the fleet file puts switch {} in the new cell {}, but switch {} of cell {} has that "
-            "ID "
-            "or address; drain and remove that switch first, or change the fleet file",
+            "ID or address, or is being added with it; drain and remove that switch first, or "
+            "change the fleet file",
             spec.id(), cell, other.id(), other.cell());
       }
     }
@@ -89,8 +93,21 @@ Task<absl::Status> CheckSwitchesOfNewCells(store::StoreClient& store, const Flee
 }
 
 SwitchDirectory::SwitchDirectory(const Fleet& fleet, CellRouter& router, store::StoreClient& store)
-    : router_(router), store_(store) {
+    : fleet_path_(fleet.path), router_(router), store_(store) {
   for (const SwitchConfig& config : fleet.switches) cells_[config.id] = config.cell;
+}
+
+absl::StatusOr<Fleet> SwitchDirectory::ReloadFleet() const {
+  absl::StatusOr<Fleet> fleet = LoadFleet(fleet_path_);
+  if (!fleet.ok()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the allocator cannot read its fleet file: {}", GetMessage(fleet.status()));
+  }
+  if (fleet->cell_count == router_.cell_count()) return fleet;
+  return MakeError(
+      absl::StatusCode::kFailedPrecondition,
+      "{} has cell_count {}, but the allocator has started with {}; restart every allocator",
+      fleet_path_.string(), fleet->cell_count, router_.cell_count());
 }
 
 ResultTask<uint32_t> SwitchDirectory::FindCell(SwitchId id, TimePoint deadline) {
@@ -101,7 +118,7 @@ ResultTask<uint32_t> SwitchDirectory::FindCell(SwitchId id, TimePoint deadline) 
     request.set_cell(cells_.at(id));
     const auto response =
         co_await router_.Call(request, std::min(deadline, Clock::now() + kStatusTimeout));
-    is_current = response.ok() &&
+    is_current = response.ok() && !response->is_recovering() &&
                  std::ranges::any_of(response->cell_status().switches(),
                                      [id](const auto& entry) { return entry.spec().id() == id; });
   }
@@ -123,6 +140,10 @@ ResultTask<std::vector<proto::SwitchSpec>> SwitchDirectory::Refresh(TimePoint de
       cells_[status.spec().id()] = response.cell_status().cell();
       switches.push_back(status.spec());
     }
+  }
+  for (const proto::CellResponse& response : responses) {
+    for (const proto::SwitchSpec& spec : response.retired_switches())
+      cells_[spec.id()] = spec.cell();
   }
   co_return switches;
 }
@@ -156,8 +177,16 @@ Task<absl::Status> SwitchDirectory::ClaimSwitch(Claim claim, TimePoint deadline)
                           "switch {} of cell {} has that ID or address; remove it first",
                           other.id(), other.cell());
     }
-    if (co_await WriteClaims(store_, current, std::move(next))) co_return absl::OkStatus();
+    if (co_await WriteClaims(store_, current, std::move(next))) break;
   }
+  // An allocator that adds a cell raises the count before it reads the claims, so one of the two
+  // sees the other.
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      const auto format, co_await ReadRecord<proto::StoreFormat>(store_, kFormatKey, deadline));
+  if (format.cell_count() <= router_.cell_count()) co_return absl::OkStatus();
+  co_return MakeError(absl::StatusCode::kUnavailable,
+                      "the store has {} cells, but this allocator's fleet file only {}",
+                      format.cell_count(), router_.cell_count());
 }
 
 Task<absl::Status> SwitchDirectory::CancelClaimedRequest(Claim claim, TimePoint deadline) {

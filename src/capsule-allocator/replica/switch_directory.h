@@ -16,8 +16,8 @@ inline proto::CellRequest MakeStatusRequest() {
   return request;
 }
 
-// A new cell registers its switches of `fleet` by itself. Fails if another cell has one of them.
-// Returns once the store has answered, however long it has no quorum.
+// A new cell registers its switches of `fleet` by itself. Fails if another cell has one of them, or
+// is adding it. Returns once the store has answered, however long it has no quorum.
 Task<absl::Status> CheckSwitchesOfNewCells(store::StoreClient& store, const Fleet& fleet);
 
 // Front-end thread only.
@@ -27,7 +27,11 @@ class SwitchDirectory {
 
   // The cell in which the switch was last seen, even if it has been removed since. It asks that
   // cell, and the others if the switch has left it. NOT_FOUND for a switch that it has never seen.
+  // A retired switch precedes a registered one with its ID. See allocator/retired_switches.h.
   ResultTask<uint32_t> FindCell(SwitchId id, TimePoint deadline);
+
+  // Reads the fleet file again, because switches change without a restart of the allocators.
+  absl::StatusOr<Fleet> ReloadFleet() const;
 
   // Asks every cell for its switches.
   ResultTask<std::vector<proto::SwitchSpec>> Refresh(TimePoint deadline);
@@ -43,6 +47,7 @@ class SwitchDirectory {
   // After success the request of `claim` has run, or never will.
   Task<absl::Status> CancelClaimedRequest(proto::SwitchClaims::Claim claim, TimePoint deadline);
 
+  const std::filesystem::path fleet_path_;
   CellRouter& router_;
   store::StoreClient& store_;
   // Concurrent claims would make each other repeat their Refresh.

@@ -168,45 +168,6 @@ Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store,
 }
 
 Task<TenantChangeLog::Records> TenantChangeLog::Read(std::set<Address> node_addresses) {
-  for (const SwitchConfig& config : fleet_.switches) node_addresses.insert(config.node_address);
-  PendingRead read = co_await ReadLogs(std::move(node_addresses));
-  co_return std::move(read.records);
-}
-
-Task<absl::Status> TenantChangeLog::CheckReplacedSwitches(proto::RecoveryStep step) {
-  std::vector<std::pair<SwitchConfig, const proto::SwitchSpec*>> replacements;
-  std::set<Address> node_addresses;
-  for (const proto::SwitchSpec& spec : step.registered_switches()) {
-    const absl::StatusOr<SwitchConfig> config = fleet_.FindSwitch(spec.id());
-    CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(spec.node_address()));
-    if (!config.ok() || config->node_address == address) continue;
-    // An answer from an address that another switch has taken shows no predecessor.
-    if (config->cell == spec.cell() &&
-        std::ranges::count(fleet_.switches, address, &SwitchConfig::node_address) > 0)
-      continue;
-    replacements.emplace_back(*config, &spec);
-    node_addresses.insert(address);
-    node_addresses.insert(config->node_address);
-  }
-  // A switch behind a NAT has both addresses, but answers from one.
-  const PendingRead read = co_await ReadLogs(std::move(node_addresses));
-  for (const auto& [config, spec] : replacements) {
-    const bool is_same_cell = config.cell == spec->cell();
-    if (!read.senders.contains(config.node_address) ||
-        (is_same_cell && !read.senders.contains(*Address::Parse(spec->node_address())))) {
-      continue;
-    }
-    co_return MakeError(
-        absl::StatusCode::kUnavailable,
-        "the recovery cannot empty switch {} at {}, because cell {} has that ID at {}; {}",
-        config.id, config.node_address.ToString(), spec->cell(), spec->node_address(),
-        is_same_cell ? "both run, so stop the obsolete one"
-                     : "stop it, and remove and add it after the recovery");
-  }
-  co_return absl::OkStatus();
-}
-
-Task<TenantChangeLog::PendingRead> TenantChangeLog::ReadLogs(std::set<Address> node_addresses) {
   const uint64_t call_id = GenerateRandomUint64();
   const PendingRead& read = reads_[call_id];
   proto::NodeMessage message;
@@ -217,14 +178,13 @@ Task<TenantChangeLog::PendingRead> TenantChangeLog::ReadLogs(std::set<Address> n
     co_await SleepFor(allocator::kTickInterval);
   }
   auto node = reads_.extract(call_id);
-  co_return std::move(node.mapped());
+  co_return std::move(node.mapped().records);
 }
 
-void TenantChangeLog::HandleLog(Address sender, const proto::TenantLog& log) {
+void TenantChangeLog::HandleLog(const proto::TenantLog& log) {
   const auto read = reads_.find(log.call_id());
   if (read == reads_.end()) return;
   ++read->second.answer_count;
-  read->second.senders.insert(sender);
   for (const std::string& bytes : log.entries()) {
     const std::string mac = bytes.substr(0, kMacBytes);
     const std::string body = bytes.substr(mac.size());

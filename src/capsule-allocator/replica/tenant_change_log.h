@@ -28,31 +28,25 @@ class TenantChangeLog {
   // cells, or else by every cell that has a quorum of switches, and by at least one.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
-  // Returns the newest record of each name on the switches, at `node_addresses` or in the fleet
-  // file, that answer in time. Its `requests` has the results that follow from all copies.
+  // Returns the newest record of each name on the switches at `node_addresses` that answer in
+  // time. Its `requests` has the results that follow from all copies.
   Task<Records> Read(std::set<Address> node_addresses);
-
-  // UNAVAILABLE while a switch of the fleet file answers that a recovery would neither register nor
-  // empty: one of `step`'s switches has its ID, and answers too or is in another cell.
-  Task<absl::Status> CheckReplacedSwitches(proto::RecoveryStep step);
 
   // While this replica leads the first confirmed cell, sends the stored records to each holder that
   // is new or has restarted.
   Task<void> RefillForever(store::StoreClient& store);
 
-  void HandleLog(Address sender, const proto::TenantLog& log);
+  void HandleLog(const proto::TenantLog& log);
 
  private:
   struct PendingRead {
     Records records;
     size_t answer_count = 0;
-    std::set<Address> senders;
   };
 
   // The node address and incarnation of each switch that gets the copies.
   using Holders = std::set<std::pair<Address, uint64_t>>;
 
-  Task<PendingRead> ReadLogs(std::set<Address> node_addresses);
   // Sends `barrier` to ListConfirmingCells. FAILED_PRECONDITION if none of them has a quorum.
   Task<absl::Status> WaitForCells(proto::CellRequest barrier, TimePoint deadline);
   // Registered switches that are up, evenly spaced and so in different racks.

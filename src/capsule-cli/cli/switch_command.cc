@@ -98,7 +98,7 @@ absl::Status WaitUntilEmpty(Context& context, Client& client, std::span<SwitchIn
 }
 
 SwitchRegistration MakeRegistration(const SwitchConfig& config) {
-  return {config.id, config.cell, config.rack, config.data_address.ToString(),
+  return {config.id, config.cell, config.rack, config.GetPublicDataAddress().ToString(),
           config.node_address.ToString()};
 }
 

@@ -191,7 +191,7 @@ bool Liveness::AnswerProbes() {
       answer.set_steady_time_ms((now_ - *steady_origin_) / std::chrono::milliseconds(1));
     }
     answer.set_protocol_version(kProtocolVersion);
-    answer.set_bound_data_address(data_address_);
+    answer.set_data_address(data_address_);
     answer.set_holds_lease(now_ < GetEarlierExpiry());
     *answer.mutable_lease_request() = cell_lease_.MakeRequest(now_);
     for (const SwitchId peer_id : unanswered_requests_.ListUnreachablePeers(now_)) {

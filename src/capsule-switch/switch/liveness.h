@@ -41,7 +41,7 @@ class Liveness {
   // The answer to later probes. It lacks only the probe and what concerns leases.
   void SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations = false);
 
-  // See Heartbeat.bound_data_address.
+  // See Heartbeat.data_address.
   void SetDataAddress(Address address);
 
   // See CellBinding.

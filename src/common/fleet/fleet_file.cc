@@ -1,8 +1,6 @@
 #include "fleet/fleet_file.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/time/clock.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -23,7 +21,9 @@ constexpr uint32_t kMaxId = 1'000'000'000;
 class FleetParser {
  public:
   FleetParser(TomlReader root, const Path& path)
-      : root_(std::move(root)), directory_(std::filesystem::absolute(path).parent_path()) {}
+      : root_(std::move(root)), directory_(std::filesystem::absolute(path).parent_path()) {
+    fleet_.path = std::filesystem::absolute(path);
+  }
 
   absl::StatusOr<Fleet> Parse() {
     root_.GetInteger("version", kFormatVersion, kFormatVersion, kFormatVersion);
@@ -58,9 +58,22 @@ class FleetParser {
     return 0;
   }
 
-  void ClaimAddress(const TomlReader& entry, Address address) {
+  void ClaimAddress(const TomlReader& entry, Address address, std::string_view key = "port") {
     if (addresses_.insert(address).second) return;
-    entry.Fail("port", fmt::format("gives address {} to a second node", address.ToString()));
+    entry.Fail(key, fmt::format("gives address {} to a second node", address.ToString()));
+  }
+
+  std::optional<Address> ReadPublicDataAddress(const TomlReader& entry, Address bound_address) {
+    constexpr char kKey[] = "public_data_address";
+    const std::string text = entry.GetString(kKey);
+    if (!entry.Has(kKey)) return std::nullopt;
+    const absl::StatusOr<Address> address = Address::Parse(text);
+    if (!address.ok() || address->ip == INADDR_ANY || address->port == 0) {
+      entry.Fail(kKey, "must be an IPv4 address and a port, such as \"192.0.2.1:7410\"");
+      return std::nullopt;
+    }
+    if (*address != bound_address) ClaimAddress(entry, *address, kKey);
+    return *address;
   }
 
   void ReadAllowedNetworks() {
@@ -136,6 +149,7 @@ class FleetParser {
       config.node_address = {ip, static_cast<uint16_t>(port + 1)};
       ClaimAddress(entry, config.data_address);
       ClaimAddress(entry, config.node_address);
+      config.public_data_address = ReadPublicDataAddress(entry, config.data_address);
       fleet_.switches.push_back(config);
       if (consecutive_hosts) {
         ++ip;
@@ -179,6 +193,9 @@ std::string FormatSwitches(const SwitchConfig& first, size_t count) {
   if (first.data_address.port != kDefaultSwitchPort) {
     text += fmt::format(", port = {}", first.data_address.port);
   }
+  if (first.public_data_address) {
+    text += fmt::format(", public_data_address = \"{}\"", first.public_data_address->ToString());
+  }
   if (count > 1) text += fmt::format(", count = {}, consecutive_hosts = true", count);
   return fmt::format("  {{ {} }},\n", text);
 }
@@ -202,12 +219,7 @@ AllocatorConfig MakeAllocatorConfig(uint32_t id, Address api_address) {
 
 absl::StatusOr<Fleet> LoadFleet(const Path& path) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  CAPSULE_ASSIGN_OR_RETURN(Fleet fleet, ParseFleet(text, path));
-  // A copy can keep an old st_mtim, but not st_ctim.
-  struct stat status = {};
-  fleet.change_unix_ms = absl::ToUnixMillis(
-      stat(path.c_str(), &status) == 0 ? absl::TimeFromTimespec(status.st_ctim) : absl::Now());
-  return fleet;
+  return ParseFleet(text, path);
 }
 
 absl::StatusOr<Fleet> ParseFleet(std::string_view text, const Path& path) {

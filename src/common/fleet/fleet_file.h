@@ -46,8 +46,13 @@ struct SwitchConfig {
   SwitchId id = 0;
   uint32_t cell = 0;
   uint32_t rack = 0;
+  // The switch binds these.
   Address data_address;
   Address node_address;
+  // Behind a NAT: where clients and other switches reach `data_address`.
+  std::optional<Address> public_data_address{};
+
+  Address GetPublicDataAddress() const { return public_data_address.value_or(data_address); }
 
   bool operator==(const SwitchConfig&) const = default;
 };
@@ -69,8 +74,8 @@ struct Fleet {
   std::vector<SwitchConfig> switches;
   // Absent: each allocator supervises an etcd member.
   std::optional<ExternalEtcd> external_etcd;
-  // When the file was last changed or put on this host. 0 unless it comes from LoadFleet.
-  int64_t change_unix_ms = 0;
+  // Of the fleet file. Absolute.
+  std::filesystem::path path{};
 
   // NOT_FOUND when the fleet has no such node.
   absl::StatusOr<AllocatorConfig> FindAllocator(uint32_t id) const;

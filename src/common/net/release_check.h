@@ -17,7 +17,7 @@ inline absl::Status CheckSenderRelease(const proto::NodeMessage& message, bool i
                      message.sender(), kUpgradeDocument);
   }
   const proto::Heartbeat& heartbeat = message.heartbeat();
-  if (heartbeat.incarnation() != 0 && heartbeat.bound_data_address().empty()) {
+  if (heartbeat.incarnation() != 0 && heartbeat.data_address().empty()) {
     return MakeError(
         absl::StatusCode::kFailedPrecondition,
         "switch {} runs release 0.2.0 or earlier and is refused; upgrade the whole "

@@ -46,11 +46,7 @@ def test_concurrent_additions_of_different_switches_succeed():
     check_promise(all(result.ok for result in results), f"the additions returned {results}")
 
 
-def test_addition_cancels_that_of_an_allocator_that_crashed_after_its_claim():
-    fleet = start_fleet(4, cell_count=2)
-    api = fleet.connect_api()
-    request_id = make_request_id()
-    spec = {"id": 9, "data_address": "127.77.3.1:7410", "node_address": "127.77.3.1:7411"}
+def store_claim(fleet, spec, request_id):
     time_ms = int(request_id.replace("-", "")[:12], 16)
     fields = " ".join(f"{name}: {value!r}" for name, value in spec.items())
     text = f"version: 1 claims {{ spec {{ {fields} }} request_id: '{request_id}' "
@@ -58,6 +54,14 @@ def test_addition_cancels_that_of_an_allocator_that_crashed_after_its_claim():
     command = ["protoc", "--encode=capsule.proto.SwitchClaims", "capsule/store.proto"]
     claims = subprocess.check_output(command, input=text.encode(), cwd=PROTO_DIRECTORY)
     assert run_etcdctl(fleet, "a1", "put", "/capsule-switch-claims", input=claims)
+
+
+def test_addition_cancels_that_of_an_allocator_that_crashed_after_its_claim():
+    fleet = start_fleet(4, cell_count=2)
+    api = fleet.connect_api()
+    request_id = make_request_id()
+    spec = {"id": 9, "data_address": "127.77.3.1:7410", "node_address": "127.77.3.1:7411"}
+    store_claim(fleet, spec, request_id)
 
     assert start_addition(api, 9, 1, 2).wait_for_result().ok
     fleet.run_cli("switch", "remove", 9, "--force")
@@ -84,3 +88,16 @@ def test_new_cell_takes_no_switch_of_another_cell():
     wait_until(lambda: list_halt_reasons(fleet) == ["", ""], 60)
     fleet.wait_until_ready()
     assert list_switch_ids(fleet) == [1, 2, 3, 4, 5, 6]
+
+
+def test_new_cell_takes_no_switch_that_another_cell_is_adding():
+    fleet = start_fleet(4, cell_count=2)
+    spec = {"id": 5, "data_address": "127.77.2.5:7410", "node_address": "127.77.2.5:7411"}
+    store_claim(fleet, spec, make_request_id())
+    fleet.switches["s5"] = {"rack": 4, "cell": 2}
+    fleet.write_fleet_file()
+    fleet.terminate("a3")
+    fleet.start("a3")
+    has_exited = poll_until(lambda: fleet.processes["a3"].poll() is not None, 30)
+    check_promise(has_exited, "the new cell registers the switch too")
+    assert "is being added" in fleet.read_log("a3")

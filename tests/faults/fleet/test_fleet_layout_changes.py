@@ -2,7 +2,7 @@
 
 import threading
 
-from harness import INCREMENT, check_promise, known_bug, poll_until, run_in_background, start_fleet
+from harness import INCREMENT, check_promise, poll_until, run_in_background, start_fleet
 from harness.network import add_nft_rules
 
 import capsule
@@ -40,12 +40,10 @@ def test_switch_that_returns_to_a_replaced_data_address_is_a_fault():
     fleet.write_fleet_file()
     fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
     fleet.wait_until_ready()
-    api = fleet.connect_api()
-    allocation_id = api.create_allocation(rack=3).id
+    assert poll_until(lambda: has_address_alarm(fleet), 15)
     fleet.terminate("s4")
     fleet.start("s4")
-    assert poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 15)
-    assert poll_until(lambda: api.get_state(allocation_id) == "SERVING", 15)
+    assert poll_until(lambda: not has_address_alarm(fleet), 15)
 
     fleet.terminate("s4")
     del fleet.switches["s4"]["data_host"]
@@ -75,7 +73,6 @@ def test_switch_with_a_new_data_address_is_a_fault_until_it_is_registered_again(
     capsule.Channel().call(fleet.connect_client().open_allocation(allocation_id), INCREMENT)
 
 
-@known_bug("B300")
 def test_switch_that_first_starts_with_another_data_address_is_a_fault():
     fleet = start_fleet(4)
     fleet.run_cli("switch", "remove", 4)
@@ -94,8 +91,11 @@ def test_switch_that_is_registered_behind_a_nat_serves_after_a_restart():
     rule = f"ip daddr 127.77.3.4 dnat to {fleet.get_ip('s4')}"
     add_nft_rules("nat", "type nat hook output priority -100", [rule])
     fleet.run_cli("switch", "remove", 4)
-    options = ["--data-address", "127.77.3.4:7410", "--node-address", f"{fleet.get_ip('s4')}:7411"]
-    fleet.run_cli("switch", "add", 4, "--rack", 3, *options)
+    fleet.terminate("s4")
+    fleet.switches["s4"]["public_data_address"] = "127.77.3.4:7410"
+    fleet.write_fleet_file()
+    fleet.start("s4")
+    fleet.run_cli("switch", "add", 4, "--fleet", fleet.fleet_path)
     fleet.wait_until_ready()
     api = fleet.connect_api()
     allocation_id = api.create_allocation(rack=3).id

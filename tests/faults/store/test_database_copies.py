@@ -5,9 +5,8 @@ import struct
 from functools import partial
 
 import pytest
-from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import (
-    ETCD_PEER_PORT,
     append_log_entries,
     is_member_up,
     replace_disk,
@@ -25,8 +24,7 @@ from store.test_store_divergence import (
     start_with_etcd_prelude,
     wait_for_checksum_pass,
 )
-
-REJECTION = "stopping the etcd member, whose database is an unverified copy"
+from store.test_store_members import disconnect_members
 
 
 def start_with_checksums():
@@ -114,25 +112,24 @@ def test_damage_that_neither_log_nor_checksums_show_is_not_copied(damage_record)
 
 
 def check_damaged_copy_is_rejected(fleet):
-    is_rejected = poll_until(lambda: REJECTION in fleet.read_log("a3"), 40)
+    # The allocator has stopped its member, and holds back the next start.
+    is_rejected = poll_until(lambda: "could copy the damaged ones" in fleet.read_log("a3"), 40)
     check_promise(is_rejected, "a member keeps its copy of a damaged database")
     fleet.heal_partitions()
     wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
 
 
-def start_with_unchecked_leader():
+def make_unchecked_leader(fleet):
     """Allocator 1 cannot find damage in the database of its member, which leads."""
-    fleet = start_with_checksums()
     move_raft_leader(fleet, "a1")
     block_store_calls(fleet, "a1", "a2", "a3")
     # Whichever member leads later, only that one can send its database to member 3.
-    route = f"ip saddr {fleet.get_ip('a2')} ip daddr {fleet.get_ip('a3')}"
-    add_filter_rules(f"{route} tcp dport {ETCD_PEER_PORT} drop")
-    return fleet
+    disconnect_members(fleet, "a2", "a3")
 
 
 def test_damage_between_the_comparison_and_the_copy_gets_no_vote():
-    fleet = start_with_unchecked_leader()
+    fleet = start_with_checksums()
+    make_unchecked_leader(fleet)
     fleet.kill("a3")
     replace_disk(fleet, "a3")
     prelude = "touch ../starting; until [ -e ../damaged ]; do sleep 0.1; done"
@@ -147,16 +144,22 @@ def test_damage_between_the_comparison_and_the_copy_gets_no_vote():
     check_promise("now votes" not in fleet.read_log("a3"), "the copy has had a vote")
 
 
-def pause_past_retained_log(fleet):
+def start_with_paused_member():
+    """Member 3 lacks the tenant, and more entries than the others retain."""
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    move_raft_leader(fleet, "a1")
     fleet.pause("a3")
     # Unlike the former leader, a new one queues no entries for a member that has not answered it.
     move_raft_leader(fleet, "a2")
+    fleet.create_tenant("acme")
     append_log_entries(fleet, "a2", 3 * SNAPSHOT_ENTRY_COUNT)
+    return fleet
 
 
 def test_running_member_that_receives_a_damaged_database_stops():
-    fleet = start_with_unchecked_leader()
-    pause_past_retained_log(fleet)
+    fleet = start_with_paused_member()
+    make_unchecked_leader(fleet)
     damage_mapped_key(fleet, "a1", TENANT_KEY)
     move_raft_leader(fleet, "a1")
     fleet.resume("a3")
@@ -165,9 +168,7 @@ def test_running_member_that_receives_a_damaged_database_stops():
 
 
 def test_running_member_keeps_an_intact_copy():
-    fleet = start_with_checksums()
-    move_raft_leader(fleet, "a1")
-    pause_past_retained_log(fleet)
+    fleet = start_with_paused_member()
     fleet.resume("a3")
 
     wait_until(lambda: "has verified the copy" in fleet.read_log("a3"), 60)
@@ -185,7 +186,7 @@ def test_lagging_member_restores_the_quorum_of_two_that_are_cut_apart():
     is_up = poll_until(partial(is_member_up, fleet, "a3"), 20)
     if not is_up:
         log = fleet.read_log("a3")
-        assert "has a newer log" in log or "can form a quorum" in log, log
+        assert "needs a copy of the database" in log, log
         fleet.heal_partitions()
         wait_for_members(fleet)
     check_promise(is_up, "the store stays down until the partition ends")

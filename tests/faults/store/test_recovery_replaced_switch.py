@@ -10,14 +10,13 @@ from harness import (
     INCREMENT,
     Fleet,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
     start_process,
     wait_until,
 )
-from harness.network import add_nft_rules
+from harness.network import add_filter_rules, add_nft_rules
 from harness.store import (
     list_halt_reasons,
     restore_backup,
@@ -78,7 +77,6 @@ def test_recovery_ends_after_another_switch_has_taken_a_replaced_address():
     output = fleet.try_cli("recover")
 
     check_promise("error" not in output, f"no switch is obsolete, but the recovery got {output}")
-    fleet.run_cli("switch", "remove", 4, "--force")
     check_rack_serves(fleet, "127.77.2.44")
 
 
@@ -102,9 +100,9 @@ def test_recovery_keeps_the_address_of_a_switch_behind_a_nat():
     rule = f"ip daddr 127.77.3.4 dnat to {fleet.get_ip('s4')}"
     add_nft_rules("nat", "type nat hook output priority -100", [rule])
     fleet.run_cli("switch", "remove", 4)
-    options = ["--data-address", "127.77.3.4:7410", "--node-address", f"{fleet.get_ip('s4')}:7411"]
-    fleet.run_cli("switch", "add", 4, "--rack", RACK, *options)
-    fleet.wait_until_ready()
+    fleet.kill("s4")
+    fleet.switches["s4"]["public_data_address"] = "127.77.3.4:7410"
+    add_switch(fleet, 4)
     save_backup(fleet)
 
     restore_backup(fleet)
@@ -128,17 +126,21 @@ def test_recovery_registers_the_replacement(switch_id, ip, is_exit_reported):
     restore_backup(fleet)
     fleet.run_cli("recover")
     if is_exit_reported:
-        report_exit(fleet, old_fleet_path)
-    else:
-        wait_reason = wait_until(lambda: fleet.list_cells()[0]["wait_reason"])
+        assert report_exit(fleet, old_fleet_path).returncode == 0
+    elif ip != "127.77.2.4":
+        wait_for_former_switch(fleet)
         fleet.run_cli("switch", "remove", 4, "--force")
 
     check_rack_serves(fleet, ip)
-    assert is_exit_reported or "switch 4 at 127.77.2.4:7411" in wait_reason
+
+
+def wait_for_former_switch(fleet):
+    name = "switch 4 at 127.77.2.4:7411"
+    wait_until(lambda: any(name in cell["wait_reason"] for cell in fleet.list_cells()))
 
 
 def report_exit(fleet, fleet_path):
-    fleet.run_program("capsule-switch", "--fleet", fleet_path, "--id", 4, "--report-exit")
+    return fleet.run_program("capsule-switch", "--fleet", fleet_path, "--id", 4, "--report-exit")
 
 
 def test_recovery_registers_the_new_data_address_of_a_switch_that_starts_after_it():
@@ -156,9 +158,7 @@ def test_recovery_registers_the_new_data_address_of_a_switch_that_starts_after_i
     check_rack_serves(fleet, "127.77.3.4")
 
 
-@known_bug("B344")
-def test_recovery_registers_the_new_data_address_if_the_backup_has_no_bound_address():
-    """A backup of release 0.2.0 has none either."""
+def test_recovery_registers_the_new_data_address_if_the_backup_predates_the_first_start():
     fleet = Fleet(4)
     fleet.write_fleet_file()
     fleet.start(*fleet.allocators, "s1", "s2", "s3")
@@ -187,24 +187,41 @@ def replace_running_switch_after_backup():
     return fleet
 
 
-def check_recovery_waits(fleet, expected_advice):
-    result = fleet.connect_api().try_call("RecoverFleet")
-    check_promise(not result.ok, "the recovery ignores a running switch")
-    wait_until(lambda: expected_advice in fleet.connect_api().try_call("RecoverFleet").message)
-
-
-def test_recovery_registers_the_replacement_of_a_switch_that_still_runs_once_that_is_stopped():
+def test_recovery_registers_the_replacement_of_a_switch_that_still_runs():
     fleet = replace_running_switch_after_backup()
 
-    check_recovery_waits(fleet, "stop the obsolete one")
-    fleet.kill("predecessor")
     fleet.run_cli("recover")
-    fleet.run_cli("switch", "remove", 4, "--force")
 
     check_rack_serves(fleet, "127.77.2.44")
 
 
-@known_bug("B344")
+def test_no_epoch_serves_until_the_switches_that_the_fleet_file_lacks_are_empty():
+    fleet = start_fleet(2)
+    # Without its client, the handle learns of no loss.
+    with fleet.connect_client() as client:
+        earlier = client.create_allocation([capsule.Table(128)])
+    save_backup(fleet)
+    for node in fleet.switches:
+        fleet.processes[f"former-{node}"] = fleet.processes.pop(node)
+        fleet.ips[node] = f"127.77.4.{node[1:]}"
+    fleet.write_fleet_file()
+    fleet.start(*fleet.switches)
+    restore_backup(fleet)
+    # The former switches keep granting leases to each other.
+    add_filter_rules("ip saddr 127.77.1.0/24 ip daddr 127.77.2.0/24 drop")
+
+    fleet.run_cli("recover")
+
+    api, channel = fleet.connect_api(), capsule.Channel()
+    check_promise(not poll_until(lambda: api.get_state(earlier.id) == "SERVING", 4), "two epochs")
+    assert "former switch 2 at 127.77.2.2:7411" in fleet.list_cells()[0]["wait_reason"]
+    channel.call(earlier, INCREMENT)
+    fleet.heal_partitions()
+    wait_until(lambda: api.get_state(earlier.id) == "SERVING")
+    assert api.get_allocation(earlier.id).switch_address.startswith("127.77.4.")
+    check_promise(not channel.call_many(earlier, INCREMENT, [()])[0].ok, "the lost epoch answers")
+
+
 def test_recovery_registers_the_replacement_of_a_switch_that_returns_during_it():
     fleet = replace_running_switch_after_backup()
 
@@ -226,19 +243,16 @@ def move_switch_to_cell_0_after_backup(ip):
     return fleet
 
 
-def test_recovery_waits_while_a_replacement_in_another_cell_runs():
+def test_forced_removal_finds_the_former_switch_of_a_replacement_in_another_cell():
     fleet = move_switch_to_cell_0_after_backup("127.77.2.44")
 
-    check_recovery_waits(fleet, "remove and add it after the recovery")
-    fleet.kill("s4")
     fleet.run_cli("recover")
+    wait_for_former_switch(fleet)
     fleet.run_cli("switch", "remove", 4, "--force")
-    add_switch(fleet, 4)
 
     check_rack_serves(fleet, "127.77.2.44")
 
 
-@known_bug("B344")
 def test_recovery_registers_a_switch_in_its_new_cell():
     fleet = move_switch_to_cell_0_after_backup("127.77.2.4")
 
@@ -292,24 +306,18 @@ def test_recovery_keeps_an_address_that_is_newer_than_the_allocator(field):
     check_rack_serves(fleet, "127.77.3.4")
 
 
-def test_recovery_keeps_an_address_that_is_newer_than_the_fleet_file():
-    fleet = start_fleet(4)
-    current_path = fleet.fleet_path
-    outdated_path = shutil.copy(current_path, fleet.directory / "old.toml")
-    fleet.run_cli("switch", "remove", 4)
-    fleet.kill("s4")
-    fleet.ips["s4"] = "127.77.2.44"
-    add_switch(fleet, 4)
+def test_recovery_names_an_unreadable_fleet_file_and_changes_nothing():
+    fleet = start_fleet(1)
+    profile = fleet.create_tenant("acme")
     save_backup(fleet)
-    fleet.kill("s4")
-    fleet.fleet_path = outdated_path
     restore_backup(fleet)
     wait_for_members(fleet)
-    fleet.fleet_path = current_path
+    fleet.fleet_path.write_text("switches = [")
 
-    fleet.run_cli("recover")
-    report_exit(fleet, current_path)
-    time.sleep(0.5)
-    fleet.start("s4")
+    error = str(fleet.try_cli("recover").get("error"))
 
-    check_rack_serves(fleet, "127.77.2.44")
+    assert "cannot read its fleet file" in error
+    assert "timeout" not in error
+    fleet.write_fleet_file()
+    fleet.run_cli("recover", "--keep-credentials")
+    fleet.run_cli("alloc", "list", profile=profile)

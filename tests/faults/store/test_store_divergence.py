@@ -141,6 +141,7 @@ def test_new_member_does_not_copy_a_damaged_database(has_checksum):
     move_raft_leader(fleet, "a1")
     replace_disk(fleet, "a3")
     fleet.start("a3")
+    trust_remaining_database(fleet)
     wait_for_members(fleet, "a3")
     check_promise("kvs" in read_key(fleet, "a3", TENANT_KEY), "a majority lacks the tenant")
 
@@ -160,7 +161,7 @@ def test_lagging_member_does_not_copy_a_damaged_database():
     is_held_back = poll_until(lambda: "could copy the damaged ones" in fleet.read_log("a3"), 40)
     check_promise(is_held_back, "a member may have copied the damaged database")
     fleet.heal_partitions()
-    wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    trust_remaining_database(fleet)
     wait_for_members(fleet)
     for node in fleet.allocators:
         check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
@@ -211,9 +212,18 @@ def restart_with_trust(fleet, node):
     fleet.start(node, arguments=["--trust-data-directory"])
 
 
+def trust_remaining_database(fleet):
+    """Member 1 is damaged and member 3 needs a copy, which leaves only the database of member 2."""
+    is_replaced = poll_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    check_promise(is_replaced, "the damaged member stays in the store")
+    check_member_waits(fleet, "a3")
+    restart_with_trust(fleet, "a3")
+
+
 def test_empty_member_waits_for_the_intact_one_after_a_power_loss():
     fleet = start_with_damaged_and_empty_member()
     start_with_etcd_prelude(fleet, "a2", "sleep 12")
+    trust_remaining_database(fleet)
     check_members_have_tenant(fleet)
 
 
@@ -223,6 +233,7 @@ def test_empty_member_copies_no_damage_while_the_intact_one_cannot_start():
     start_with_etcd_prelude(fleet, "a2", f"[ -e {repair_marker} ] || exit 1")
     check_member_waits(fleet, "a3")
     repair_marker.touch()
+    trust_remaining_database(fleet)
     check_members_have_tenant(fleet)
 
 
@@ -254,8 +265,7 @@ def test_lagging_member_returns_beside_one_with_a_damaged_head():
     database = fleet.directory / "a1/etcd/member/snap/db"
     database.write_bytes(database.read_bytes().replace(HEAD_KEY.encode(), b"cells/0/heax"))
     fleet.start("a1", "a3")
-    is_replaced = poll_until((fleet.directory / "a1/etcd.replaced").exists, 60)
-    check_promise(is_replaced, "the damaged member stays in the store")
+    trust_remaining_database(fleet)
     wait_for_members(fleet)
     check_promise(poll_for_allocations(fleet, ["counter"]), "the store stays down")
 
@@ -305,7 +315,8 @@ def test_member_behind_the_retained_log_restores_the_quorum():
     append_past_retained_log(fleet)
     fleet.kill("a1", "a2")
     replace_disk(fleet, "a2")
-    fleet.start(*fleet.allocators)
+    fleet.start("a1", "a2")
+    fleet.start("a3", arguments=["--trust-data-directory"])
     check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
 
 

@@ -297,4 +297,4 @@ def test_members_ignore_a_web_proxy(monkeypatch):
         for name in ("no_proxy", "NO_PROXY"):
             monkeypatch.setenv(name, "example.com")
         fleet.start_all()
-        wait_for_members(fleet)
+        assert fleet.run_cli("alloc", "create")["state"] == "serving"

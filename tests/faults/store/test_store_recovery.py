@@ -2,9 +2,23 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import INCREMENT, check_promise, make_request_id, poll_until, start_fleet, wait_until
+from control_api.test_wall_clock_steps import (
+    STEP_S,
+    set_clock_offset,
+    start_allocators,
+)
+from harness import (
+    INCREMENT,
+    check_promise,
+    get_program_path,
+    make_request_id,
+    poll_until,
+    start_fleet,
+    wait_until,
+)
 from harness.store import (
     copy_disk,
     is_ready,
@@ -257,3 +271,39 @@ def test_refused_tenant_call_does_not_run_after_a_recovery():
     result = fleet.connect_api().try_call("DeleteTenant", **deletion)
 
     check_promise(result.code == "UNKNOWN", f"the repeat got {result}")
+
+
+def test_status_shows_the_leases_of_switches_after_a_restore():
+    fleet = start_fleet()
+    fleet.run_cli("alloc", "create")
+    save_backup(fleet)
+    restore_backup(fleet)
+
+    def list_conditions():
+        return [switch["condition"] for cell in fleet.list_cells() for switch in cell["switches"]]
+
+    check_promise(poll_until(lambda: list_conditions() == ["up"] * 4, 15), "no switch has a lease")
+
+
+def restore_with_slow_clocks(fleet):
+    move_disks_aside(fleet)
+    set_clock_offset(0)
+    start_allocators(fleet, *fleet.allocators, arguments=["--restore", "ledger.backup"])
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+
+
+def test_recovery_refuses_a_clock_that_is_behind_the_backup(monkeypatch):
+    fleet = start_fleet(1)
+    set_clock_offset(STEP_S)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(get_program_path("wall_clock")))
+        patch.setenv("WALL_CLOCK_FILE", str(Path("clock").absolute()))
+        save_backup(fleet)
+    restore_with_slow_clocks(fleet)
+
+    error = str(fleet.try_cli("recover").get("error"))
+
+    check_promise("behind the backup" in error and "timeout" not in error, f"the error is {error}")
+    set_clock_offset(STEP_S)
+    # absl::Now() follows a step only after up to 2 s.
+    wait_until(lambda: fleet.try_cli("recover").get("recovered_cells"))
