@@ -19,3 +19,5 @@ before the fix. The tester's script and its control pass.
 ## Cost
 
 The allocation may have moved home although the growth is then refused.
+
+[B237](B237-refused-growth-moves.md) has therefore replaced the move by a refusal that names the home cell.

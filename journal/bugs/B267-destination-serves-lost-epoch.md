@@ -19,5 +19,7 @@ The reviewer's script passes.
 
 **Cost.** A new message. A switch of 0.2.0 rejects it with a warning, and behaves as before.
 
-**Remaining, by reading.** A destination in another cell keeps serving if neither the source cell's leader's datagrams nor
-commands for the new epoch reach it.
+**Between cells (U5).** A destination in another cell kept serving if neither the source cell's leader's datagrams nor
+commands for the new epoch reached it. The source cell no longer declares that loss after 0.5 s, as it did up to 4acd51a. It waits for the other cell's report,
+and commits the move with its contents if the destination has activated. The loss notice is late if that cell cannot report.
+`MoveTest.ADestinationThatSendsNoReportServesNoLostEpoch` drops the datagrams.

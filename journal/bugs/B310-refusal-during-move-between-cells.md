@@ -8,10 +8,14 @@ refused an offer at once, without regard to its changes in progress.
 **Fix.** It counts as leaving. A destination cell leaves a request's offer unanswered for up to 1.5 s if that fits afterwards; after 2 s the
 source cell would abort the request. It does not wait for an unanswered offer of its own, because two cells could wait for each other.
 
-**Remaining.** A request asks one cell after another. A move that starts between two of those answers can occupy both cells in turn.
-Preventing that needs a snapshot of all cells for each refusal, which was not tried.
+**Second cause.** A request asks one cell after another. A move that starts between two of those answers can occupy both cells in turn.
+A refused create now asks every cell again. A second round alone fails after three moves, so each refusal also stores the cell's count of imports.
+If one differs between the rounds, the create gets `ABORTED`. Repeating until two rounds agree was rejected: a cancellation must know every attempt number.
+The second round is part of the stored route, so the repeat of a create that an earlier release refused does not get one.
+
+A growth asks only three cells, once each, so its refusal never proved that the fleet has no room. It is unchanged.
 
 **Test.** The first two tests in `tests/faults/test_refusals_during_moves.py` fail without the fix.
-`KnownIssueTest.ACreateFindsTheCellThatAMoveVacatesBetweenItsAttempts` is the expected failure.
+`BetweenCellsTest.ACreateFindsTheCellThatAMoveVacatesBetweenItsAttempts` was the expected failure.
 
-**Cost.** A request that needs the memory of a move to another cell can wait up to 6 s for it.
+**Cost.** A request that needs the memory of a move to another cell can wait up to 6 s for it. A refused create takes two commits in each cell.

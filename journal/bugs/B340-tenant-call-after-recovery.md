@@ -21,10 +21,9 @@ At first they shared the list of the changes, and the next reviewer evicted a ch
 its time, and an older call without a result gets `UNKNOWN`. `test_refusal_after_the_last_change_of_a_tenant_is_final[uuid]` was the expected failure.
 With a custom ID, such a refusal leaves nothing that tells its repeat from a new call. Sending refusals to the switches would let a job that repeats `tenant create` evict changes, as in B354.
 
-**Limit.** A record lists 64 digests. A custom ID from after the backup runs again if 64 more have changed the same tenant name since.
+**Final fix.** A record listed 64 digests, so a custom ID still ran again after 64 more. Three patches had each left a narrower case.
+[Custom IDs are now refused](B345-lost-request-runs-after-recovery.md), and both lists are gone. 4acd51a is the last commit that has them.
 
 **Test.** `test_tenant_call_does_not_run_again_after_a_recovery` in `tests/faults/test_store_recovery.py` failed for both kinds of ID without the fix.
 
-**Cost.** About 40 bytes in each tenant record, and up to 1 KiB more with custom IDs. One more read of the store for each tenant call.
-
-The expected failure of the remaining case is in `tests/faults/test_requests_lost_by_restore.py`.
+**Cost.** About 40 bytes in each tenant record. One more read of the store for each tenant call.

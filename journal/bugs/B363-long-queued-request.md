@@ -1,4 +1,4 @@
-# B363: a long-queued request got `UNKNOWN` (partly fixed)
+# B363: a long-queued request got `UNKNOWN`
 
 **Found by** the independent tester who checked request histories.
 
@@ -17,5 +17,8 @@ attempt straight there, so the other cells need to remember nothing.
 
 **Cost.** Two short entries every 4 s for each queued request.
 
-**Open.** A create that waits in a transferred home cell starts in another cell, so its repeat can still get `UNKNOWN`. The last test
-of that file is expected to fail. Passing that repeat on is unsafe: it may have run in the first cell, before the transfer.
+**Transferred home cell.** A create that waits there starts in another cell, so its repeat still got `UNKNOWN`. Passing that repeat on is unsafe:
+it may have run in the first cell, before the transfer. It is now passed on with `requires_earlier_copy`, so it can join the waiting copy and never starts one.
+
+That alone left narrower cases, such as a repeat after the quota was lifted. So before any create of a fleet with several cells gets `UNKNOWN`, the front end
+cancels its attempts in every cell. That costs up to four rounds, and gives `UNAVAILABLE` while a cell does not answer. The last two tests of that file fail without the two fixes.

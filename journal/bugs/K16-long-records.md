@@ -1,4 +1,4 @@
-# K16: long records made an allocator grow to 500 MiB and more (partly fixed)
+# K16: long records made an allocator grow to 500 MiB and more
 
 **Found by** the project's own measurements: one tenant with the default quota held 11,000 long records.
 
@@ -21,11 +21,15 @@ cells are checked. Updates, resizes within a cell, drains and new epochs are nev
 
 A tenant whose specs average over 1,500 bytes can hold fewer than 10,752 allocations in a cell.
 
-## Still open
+## Many tenants
 
 Many tenants together can hold as many long records, and a new leader holds them three times while it loads the ledger.
-`test_long_records_and_elections_keep_an_allocator_below_256_mib` is the expected failure. Its 40 tenants still cause a peak of
+`test_long_records_and_elections_keep_an_allocator_below_256_mib` was the expected failure. Its 40 tenants still caused a peak of
 504 MiB, so the mirror's copy was not the peak. With jemalloc returning freed pages at once it was 390 MiB. Loading page by page was not tried.
 
 Reading the store in pages of about 4 MiB instead of 4,000 keys did not help (573 MiB), and was undone. Sampled once a second, a
 follower holds 120 MiB and the first leader 288 MiB before any election, so no change to the load alone can meet the test's limit.
+
+So a cell's specs are now limited to 20 MiB. Two tenants could fill that, so 4 MiB more are reserved for tenants with up to 16 KiB.
+Updates that lengthen a spec are checked against both limits, because they can add over 2 KiB to each. Loading checks nothing, so a larger ledger opens
+(`SpecLimitsTest`). The test above now accepts the refusals, and passes with its limit of 256 MiB. An allocator holds every cell, so its bound grows with their number.

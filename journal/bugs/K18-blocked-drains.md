@@ -18,8 +18,7 @@ stopped if a deciding allocator failed. But the destination switch already decid
 move to one other as a [move group](../../docs/allocator.md#affinity-groups), which involves no node that a single move does not.
 
 The independent reviewer found that only the member that started a move group remembered an unreachable destination, so a large group
-tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`). With a busy member or
-no reachable destination, the drain's reason still names a lack of room.
+tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`).
 
 At first a lost member could start a move group too. The reviewer found that it retried an unreachable destination without a pause, and the changes
 of the healthy members timed out. That use was removed (`LostReservationTest.ALostMemberBlocksNoChangeOfTwoMembersThatCannotMove`).
@@ -28,7 +27,10 @@ of the healthy members timed out. That use was removed (`LostReservationTest.ALo
 
 A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.
 Its drain waits and says why, as does that of a group of over 64 members or with a member that is always busy. That loses nothing: the promise of a shared
-rack (A13) comes before that of a finished drain (O10). With a busy member, no reachable destination or an allocator of 0.2.0, the reason wrongly names a lack of room.
+rack (A13) comes before that of a finished drain (O10).
+
+Up to 4acd51a the reason always named a lack of room (U12). A step that fails for another cause now passes that on: a busy member, an unreachable destination,
+a group that is too large or on several switches, or a cell that does not answer. The tests are named `ABlockedDrainNames*`.
 
 ## Test
 

@@ -3,7 +3,8 @@ capsule_add_library(capsule_allocator_test_support
   DEPENDS capsule_allocator capsule_switch_test_support)
 
 capsule_add_test(allocator_test
-  SOURCES admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
+  SOURCES between_cells_test.cc spec_limits_test.cc
+          admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
           failure_test.cc partition_test.cc token_test.cc fleet_fixture.cc
           ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
           rebalancing_test.cc resize_merger_test.cc rollback_test.cc stored_format_test.cc switch_filler_test.cc

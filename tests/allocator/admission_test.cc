@@ -404,14 +404,14 @@ TEST(AdmissionTest, AResizeShrinksFirstIfBothSizesTogetherExceedTheQuota) {
   EXPECT_LE(max_word_count, kQuotaWords);
 }
 
-TEST(AdmissionTest, ACreateInACellThatHasJustFailedGoesOnToTheNext) {
+TEST(AdmissionTest, ACreateInACellThatHasJustFailedIsRefused) {
   RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
   for (SwitchId id = 1; id <= 3; ++id) fleet.KillSwitch(id);
   proto::CellRequest create = MakeCreate(100);
   create.set_has_fallback(true);
   const proto::CellResponse response = fleet.Run(create);
   EXPECT_THAT(response, FailsWith(StatusCode::kResourceExhausted, "silent"));
-  EXPECT_TRUE(response.has_fallback());
+  EXPECT_FALSE(response.has_fallback());
   for (SwitchId id = 1; id <= 3; ++id) fleet.RestartSwitch(id);
   fleet.RunFor(seconds(1));
   EXPECT_EQ(fleet.store.CountKeys("capsule/cells/0/allocations/"), 0);

@@ -1,7 +1,6 @@
 // Expected failures for the README's known issues that need a scripted fleet.
 #include <gtest/gtest-spi.h>
 
-#include "allocator/attempt_sequence.h"
 #include "allocator/fleet_fixture.h"
 #include "allocator_limits/limits.h"
 
@@ -65,22 +64,6 @@ TEST(KnownIssueTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
   fleet.Create(100);
   const uint32_t epoch = fleet.Get(allocation).epoch();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(epoch, 2), "Which is: 1");
-}
-
-// B310.
-TEST(KnownIssueTest, ACreateFindsTheCellThatAMoveVacatesBetweenItsAttempts) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  proto::CellRequest move = MakeMove(fleet.Create(40'000, kStageCount), 2);
-  move.set_destination_cell(1);
-  AttemptSequence attempts(MakeCreate(40'000, kStageCount), 2);
-  std::optional<proto::CellResponse> result =
-      attempts.HandleResponse(fleet.Run(attempts.request()));
-  ASSERT_FALSE(result);
-
-  fleet.RunChange(move);
-
-  while (!result) result = attempts.HandleResponse(fleet.Run(attempts.request()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetStatus(*result).ok()) << GetStatus(*result), "no room");
 }
 
 }  // namespace

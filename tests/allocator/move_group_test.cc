@@ -178,12 +178,25 @@ TEST(MoveGroupTest, NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain) {
   EXPECT_TRUE(fleet.IsDrained());
 }
 
-TEST(MoveGroupTest, NoneStartsWhileAnOldReplicaMayLead) {
-  GroupFleet fleet({.has_old_replica = true});
+void ExpectBlockedDrain(GroupFleet& fleet, const std::string& expected_text) {
   fleet.StartDrain();
-  fleet.RunWithChecks(seconds(2));
-  EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(),
-              testing::HasSubstr("its affinity group"));
+  std::string reason;
+  fleet.RunUntil([&] {
+    reason = fleet.GetCellStatus().switches(0).drain_blocked_reason();
+    return !reason.empty();
+  });
+  EXPECT_THAT(reason, testing::HasSubstr(expected_text));
+}
+
+TEST(MoveGroupTest, ABlockedDrainNamesAnUnreachableDestination) {
+  GroupFleet fleet({.switches_per_cell = 2});
+  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+  ExpectBlockedDrain(fleet, "failed to reach switch 2");
+}
+
+TEST(MoveGroupTest, ABlockedDrainNamesAGroupThatIsTooLarge) {
+  GroupFleet fleet({}, std::vector<SwitchId>(65, 1));
+  ExpectBlockedDrain(fleet, "over 64 members");
 }
 
 // The expected failure of the known issue K18.

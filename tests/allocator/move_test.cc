@@ -254,7 +254,7 @@ TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
   fleet.ExpectConsistent();
 }
 
-TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
+TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellKeepsItsSize) {
   RunningFleet fleet(kTwoCellFleet);
   const auto create = [&fleet] {
     proto::CellRequest request = MakeCreate(400'000);
@@ -273,13 +273,11 @@ TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellExceedsNoDefaultQuota) {
   fleet.cell_message_filter = [](const auto&) { return false; };
   fleet.KillSupervisedSwitch(allocation.switch_id());
 
-  ASSERT_OK(GetStatus(fleet.Wait(call)));
-  // The lost allocation takes no quota of the source cell.
-  create();
+  fleet.RunFor(seconds(3));
+  EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
   fleet.cell_message_filter = nullptr;
-  const proto::Allocation placed = fleet.WaitUntilServing(allocation, 2);
-  EXPECT_EQ(placed.spec().tables(0).row_count(), 700'000);
-  EXPECT_GT(placed.switch_id(), kSwitchesPerCell);
+  EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kAborted, "lost its contents"));
+  EXPECT_EQ(fleet.WaitUntilServing(allocation, 2).spec().tables(0).row_count(), 400'000);
 }
 
 TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
@@ -311,7 +309,7 @@ TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
   fleet.ExpectConsistent();
 }
 
-TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
+TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
   for (int index = 0; index < 90 && !HasFailure(); ++index) {
     SCOPED_TRACE(index);
     RunningFleet fleet(kTwoCellFleet);
@@ -323,6 +321,7 @@ TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
+      if (message.has_epoch_revocation()) return index % 3 == 0;
       return !has_transfer || message.report().statuses().empty();
     };
     const auto call = fleet.Submit(requests.at(index % 3));
@@ -330,13 +329,20 @@ TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
     fleet.KillSwitch(kSourceId);
     has_transfer = true;
     fleet.RunFor(milliseconds(1900));
-    EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), 2);
+    // Between cells, the loss waits for the destination, which may have the contents.
+    const bool is_lost = fleet.watched_allocations[allocation.id()].epoch() == 2;
+    EXPECT_TRUE(is_lost || call->request.has_destination_cell());
+    Word sum = 0;
+    for (SwitchId id = 2; id <= fleet.switch_count(); ++id)
+      sum += fleet.Increment(allocation, id).value_or(0);
+    EXPECT_TRUE(sum == 0 || (sum == 2 && !is_lost)) << sum;
     fleet.node_message_filter = nullptr;
     const bool has_grown = GetStatus(fleet.Wait(call)).ok() && call->request.has_resize();
-    const proto::Allocation current = fleet.WaitUntilServing(allocation, 2);
-    EXPECT_EQ(current.epoch(), 2);
+    const uint32_t expected_epoch = sum == 0 ? 2 : 1;
+    const proto::Allocation current = fleet.WaitUntilServing(allocation, expected_epoch);
+    EXPECT_EQ(current.epoch(), expected_epoch);
     EXPECT_EQ(current.spec().tables(0).row_count(), has_grown ? 200 : 100);
-    EXPECT_EQ(fleet.Increment(current), 1);
+    EXPECT_EQ(fleet.Increment(current), sum + 1);
     fleet.ExpectConsistent();
   }
 }

@@ -153,13 +153,5 @@ TEST(HomeCellTest, AReleasedGenerationGetsNoMemoryAfterAFailoverAndANewSwitch) {
   fleet.RunChange(MakeHomeCellCreate(2));
 }
 
-TEST(HomeCellTest, NoCellIsReleasedWhileAnOldReplicaMayLeadIt) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2, .has_old_replica = true});
-  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 1));
-
-  EXPECT_THAT(fleet.Run(MakeHomeCellCreate(0)),
-              FailsWith(StatusCode::kResourceExhausted, "upgrade and start every allocator"));
-}
-
 }  // namespace
 }  // namespace capsule::allocator

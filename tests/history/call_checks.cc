@@ -114,21 +114,11 @@ bool CanBeRegranted(const CheckContext& context, const Record& previous, const R
          (previous.state != "serving" || !context.IsServingAfter(previous, listing.completed));
 }
 
-// Whether the switch of `record` failed during the successful create `call`, which another cell
-// then granted.
-bool WasGrantedByAnotherCell(const CheckContext& context, const Record& record, const Call& call) {
-  constexpr int kCellShift = 48;
-  return record.allocation >> kCellShift != call.result.allocation >> kCellShift &&
-         (record.state == "lost" || !context.history.header.has_faults ||
-          context.GetFaultyNodes(true, call.invoked, call.completed).contains(record.switch_id));
-}
-
 // A create whose switch fails is visible until its cell refuses it, but never as installed.
 bool IsPendingRefusal(const CheckContext& context, const Record& record, const Listing& listing) {
   return !record.IsInstalled() && std::ranges::any_of(context.history.calls, [&](const Call& call) {
-    return call.kind == CallKind::kCreate && call.name == record.name &&
-           (!call.IsOk() || WasGrantedByAnotherCell(context, record, call)) && !call.is_repeat &&
-           call.completed >= listing.invoked &&
+    return call.kind == CallKind::kCreate && call.name == record.name && !call.IsOk() &&
+           !call.is_repeat && call.completed >= listing.invoked &&
            (!context.history.header.has_faults ||
             !context.GetFaultyNodes(true, call.invoked, call.completed).empty());
   });

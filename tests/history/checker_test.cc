@@ -219,7 +219,7 @@ TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
 }
 
-TEST_F(CheckerTest, AcceptsTheRecordOfACreateThatAnotherCellGrantedOnlyIfItsSwitchFailed) {
+TEST_F(CheckerTest, RejectsTheRecordOfACreateThatAnotherCellGranted) {
   Call& create = AddCall(CallKind::kCreate, 5000);
   create.name = "retried";
   create.row_counts = {kRowCount, kRowCount};
@@ -227,20 +227,8 @@ TEST_F(CheckerTest, AcceptsTheRecordOfACreateThatAnotherCellGrantedOnlyIfItsSwit
   history.faults.push_back({"kill", true, 3, 4'900'000, 4'901'000, 6'000'000, 6'100'000});
   Record& record = history.listings[0].records.emplace_back(
       Record{.allocation = kAllocation + 1, .name = "retried", .state = "installing"});
-  const auto is_rejected = Contains("idempotence");
   record.switch_id = 3;
-  EXPECT_THAT(GetFailedChecks(), Not(is_rejected));
-  record.switch_id = 2;
-  EXPECT_THAT(GetFailedChecks(), is_rejected);
-  record.switch_id = 3;
-  record.state = "serving";
-  EXPECT_THAT(GetFailedChecks(), is_rejected);
-  record.state = "installing";
-  create.result.allocation = kAllocation + 2;
-  EXPECT_THAT(GetFailedChecks(), is_rejected);
-  create.result.allocation = uint64_t{1} << 48;
-  create.completed = 4'999'000;
-  EXPECT_THAT(GetFailedChecks(), is_rejected);
+  EXPECT_THAT(GetFailedChecks(), Contains("idempotence"));
 }
 
 TEST_F(CheckerTest, RejectsARepeatWithAnotherResult) {

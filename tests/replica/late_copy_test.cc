@@ -63,9 +63,7 @@ TEST_F(LateCopyTest, ARequestIsRefusedOnceItsResultIsDropped) {
   proto::DeleteTenantRequest deletion;
   deletion.set_name("alpha");
   const std::array senders = {MakeSender(&Stub::AccessMemory, clear),
-                              MakeSender(&Stub::AccessMemory, clear, "custom clear"),
-                              MakeSender(&Stub::DeleteTenant, deletion),
-                              MakeSender(&Stub::DeleteTenant, deletion, "custom delete")};
+                              MakeSender(&Stub::DeleteTenant, deletion)};
   for (const auto& send : senders) ASSERT_EQ(send(), StatusCode::kOk);
   for (int index = 0; index < 70; ++index)
     EXPECT_EQ(client().CreateTenant("alpha").ok(), index == 0);

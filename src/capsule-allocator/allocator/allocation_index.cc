@@ -59,6 +59,8 @@ std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& 
 }
 
 RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
+  if (record && record->ownership() == Record::OWNERSHIP_IMPORTING && !moving_ids_.contains(id))
+    ++import_count_;
   RecordPointer& current = records_[id];
   RecordPointer previous = std::exchange(current, std::move(record));
   const bool keeps_ids = previous && current && HaveSameTenantAndSwitches(*previous, *current);
@@ -131,6 +133,7 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   tenant.unchecked_word_count += is_added ? unchecked_word_count : -unchecked_word_count;
   const uint64_t spec_byte_count = requested_word_count == 0 ? 0 : record.spec().ByteSizeLong();
   tenant.spec_byte_count += is_added ? spec_byte_count : -spec_byte_count;
+  spec_byte_count_ += is_added ? spec_byte_count : -spec_byte_count;
   tenant.max_export_sequence = std::max(tenant.max_export_sequence, record.export_sequence());
   if (tenant.ids.empty()) tenants_.erase(tenant_id);
 

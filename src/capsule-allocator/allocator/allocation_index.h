@@ -70,6 +70,10 @@ class AllocationIndex {
   // An upper bound on the words of the tenant's allocations that have left the cell since its
   // `max_export_sequence` was `export_sequence`, and are not in its usage again.
   uint64_t CountExportedWords(uint32_t tenant_id, uint64_t export_sequence) const;
+  // Of all tenants.
+  uint64_t spec_byte_count() const { return spec_byte_count_; }
+  // Rises when an import starts.
+  uint32_t import_count() const { return import_count_; }
   const AllocationIdSet& ids() const { return ids_; }
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
@@ -91,6 +95,8 @@ class AllocationIndex {
   absl::flat_hash_map<uint32_t, Usage> tenants_;
   placement::SwitchTable<Usage> switches_;
   std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
+  uint64_t spec_byte_count_ = 0;
+  uint32_t import_count_ = 0;
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/context.h"
+
 namespace capsule::allocator {
 namespace {
 
@@ -53,19 +55,28 @@ AttemptSequence::AttemptSequence(proto::CellRequest request, uint32_t cell_count
   route_.set_other_cell_count(request_.has_create() ? cell_count - 1
                                                     : std::min(cell_count - 1, kResizeCellCount));
   route_.set_has_queue_attempt(queue_timeout_ms_ > 0 || route_.has_queue_cell());
+  route_.set_has_second_round(request_.has_create() && !route_.has_queue_attempt());
   *request_.mutable_route() = route_;
   request_.set_has_fallback(true);
   SetQueueTimeout(request_, 0);
 }
 
 std::optional<proto::CellResponse> AttemptSequence::HandleResponse(proto::CellResponse response) {
-  if (!AllowsFallback(response.status_code(), request_.has_create()) ||
-      request_.attempt() == kQueueAttempt) {
-    return response;
+  if (response.status_code() == static_cast<int32_t>(absl::StatusCode::kUnknown) &&
+      refusal_count_ == 0 && route_.has_queue_cell()) {
+    // The first cell may have dropped its refusal of a create that still waits in the other.
+    refusal_count_ = 1;
+    PrepareNextAttempt();
+    request_.set_requires_earlier_copy(true);
+    return std::nullopt;
   }
+  const bool is_final =
+      request_.attempt() == kQueueAttempt ||
+      (!response.has_fallback() && (refusal_count_ == 0 || request_.has_fallback()));
+  if (is_final || !AllowsFallback(response.status_code(), request_.has_create())) return response;
   needs_second_round_ |= response.has_skipped_move_wait();
+  RecordImportSequence(response);
   if (refusal_count_ == 0) {
-    if (!response.has_fallback()) return response;
     if (response.has_route()) {
       route_ = response.route();
     } else if (route_.cell_count() == 0) {
@@ -78,14 +89,27 @@ std::optional<proto::CellResponse> AttemptSequence::HandleResponse(proto::CellRe
     first_refusal_ = std::move(response);
   }
   if (++refusal_count_ >= CountUnqueuedAttempts() && !route_.has_queue_attempt()) {
-    return first_refusal_;
+    if (!has_concurrent_import_) return first_refusal_;
+    return MakeResponse(absl::AbortedError(
+        "allocations moved between the cells while each refused the create; nothing changed, so "
+        "repeat it with a new request_id; the first refusal was: " +
+        first_refusal_.status_message()));
   }
   PrepareNextAttempt();
   return std::nullopt;
 }
 
 uint32_t AttemptSequence::CountUnqueuedAttempts() const {
-  return (1 + route_.other_cell_count()) * (needs_second_round_ ? 2 : 1);
+  return (1 + route_.other_cell_count()) *
+         (needs_second_round_ || route_.has_second_round() ? 2 : 1);
+}
+
+void AttemptSequence::RecordImportSequence(const proto::CellResponse& refusal) {
+  // A move into the first cell vacates one that is asked later.
+  if (!refusal.has_import_sequence() || request_.cell() == route_.first_cell()) return;
+  const auto first =
+      import_sequences_.try_emplace(request_.cell(), refusal.import_sequence()).first;
+  has_concurrent_import_ |= first->second != refusal.import_sequence();
 }
 
 void AttemptSequence::PrepareNextAttempt() {

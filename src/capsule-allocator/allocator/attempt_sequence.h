@@ -4,12 +4,15 @@
 // refuses the first attempt stores the route of the others with that refusal. Every copy of the
 // request follows the stored route, whatever its own queue timeout, quota or cell count.
 //
-// If a stored refusal of a create has `has_skipped_move_wait`, a second round asks every cell
-// again, because the move frees memory in another cell if it fails.
+// The cells do not answer at one instant, so a moving allocation can fill each in turn. A create
+// without a queue attempt therefore asks every cell twice, and ends with ABORTED if an import has
+// started between the two refusals of a cell. One with a queue attempt asks twice only after
+// `has_skipped_move_wait`.
 #pragma once
 
 #include <absl/status/status.h>
 
+#include <map>
 #include <optional>
 #include <span>
 
@@ -43,17 +46,12 @@ class AttemptSequence {
     *request_.mutable_word_count_position() = position;
   }
 
-  // For an answer with `needs_cell_word_counts`, likewise.
-  void SetCellWordCounts(std::span<const uint64_t> word_counts, bool is_upper_bound) {
-    request_.set_are_cell_word_counts_upper_bounds(is_upper_bound);
-    request_.mutable_cell_word_counts()->Assign(word_counts.begin(), word_counts.end());
-  }
-
   // Takes the answer to request(). Returns the result of the change, unless an attempt follows.
   std::optional<proto::CellResponse> HandleResponse(proto::CellResponse response);
 
  private:
   uint32_t CountUnqueuedAttempts() const;
+  void RecordImportSequence(const proto::CellResponse& refusal);
   void PrepareNextAttempt();
 
   proto::CellRequest request_;
@@ -62,6 +60,9 @@ class AttemptSequence {
   proto::CellResponse first_refusal_;
   uint32_t refusal_count_ = 0;
   bool needs_second_round_ = false;
+  // By cell, from the first round.
+  std::map<uint32_t, uint64_t> import_sequences_;
+  bool has_concurrent_import_ = false;
 };
 
 // A request ID does not say where the request is, so each attempt is cancelled in every cell.

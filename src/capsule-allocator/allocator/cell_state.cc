@@ -339,7 +339,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());
     if (entry == allocation_traffic_.end()) continue;
-    auto& [primary_generation, is_moving, suspends_ttl, traffic] = entry->second;
+    auto& [primary_generation, is_moving, suspends_ttl, traffic, move_error] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
     traffic.AddAllocationSample(context_.now, generation, sample);

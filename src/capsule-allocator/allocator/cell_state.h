@@ -116,6 +116,11 @@ class CellState {
   void RecordActivity(AllocationId id) {
     allocation_traffic_[id].traffic.activity_time = context_.now;
   }
+  // Why the last failed move of an existing allocation has failed. OK if none has in this term.
+  void RecordMoveError(AllocationId id, absl::Status error) {
+    allocation_traffic_[id].move_error = std::move(error);
+  }
+  absl::Status GetMoveError(AllocationId id) { return allocation_traffic_[id].move_error; }
   // That of the allocation's switch. Null if it has no live one.
   IdleEstimator* FindIdleEstimator(AllocationId id);
   const Traffic& GetAllocationTraffic(AllocationId id) const;
@@ -140,6 +145,7 @@ class CellState {
     // A request is in progress, or the tenant is suspended. The idle time restarts afterwards.
     bool suspends_ttl = false;
     Traffic traffic;
+    absl::Status move_error;
   };
 
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,

@@ -6,6 +6,7 @@
 #include "allocator/lifecycle.h"
 #include "allocator/managed_allocation.h"
 #include "allocator/queries.h"
+#include "allocator/spec_limits.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/forwarding_lease.h"
@@ -28,10 +29,9 @@ bool HoldsTwoCopies(const Record& record) {
 }
 
 // Whether `request` tries the other cells before it waits long for a move. It then returns in a
-// second round, which a front end of release 0.2.0 would omit.
-bool SkipsMoveWait(const Context& context, const Request& request) {
-  return request.has_create() && request.has_fallback() && request.attempt() == 0 &&
-         context.options.allows_two_step_resize();
+// second round.
+bool SkipsMoveWait(const Request& request) {
+  return request.has_create() && request.has_fallback() && request.attempt() == 0;
 }
 
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
@@ -152,7 +152,7 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   if (auto result = RequestWordCount(change.request, record)) return *std::move(result);
   absl::StatusOr<Tables> checked = CheckResize(change.request, record);
   if (absl::IsResourceExhausted(checked.status()) && IsOutsideHomeCell(change.request, record))
-    return MoveHome(change);
+    return RefuseGrowthOutsideHomeCell(change.request);
   CAPSULE_ASSIGN_OR_RETURN(Tables tables, std::move(checked));
   const Tables& current = record.spec().tables();
   *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
@@ -187,12 +187,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
         state_, record.tenant(), GetWordsInOtherCells(change.request, record), current, tables);
     plan = quota_status.ok() ? plan_resize(state_.memory()) : quota_status;
   }
-  const bool needs_two_steps = !plan.ok() && HasMoreRows(current, target);
-  if (needs_two_steps && !context_.options.allows_two_step_resize()) {
-    plan = MakeError(plan.status().code(),
-                     "{}; until every allocator is upgraded, shrink and grow in separate requests",
-                     GetMessage(plan.status()));
-  } else if (needs_two_steps) {
+  if (!plan.ok() && HasMoreRows(current, target)) {
     if (StartResizeInTwoSteps(state_, record, target)) return {};
     if (!change.has_moved_first &&
         MoveForResizeInTwoSteps(state_, *state_.allocations().Find(record.id()), demand.racks,
@@ -266,11 +261,12 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
     spec.set_metadata_version(spec.metadata_version() + 1);
   }
   if (update.has_metadata()) spec.set_metadata(update.metadata());
-  if (IsLedgerOnlyUpdate(update, record)) return FinishInLedger(std::move(record));
   if (update.has_endpoints()) {
     *spec.mutable_endpoints() = update.endpoints().addresses();
     CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
   }
+  CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
+  if (IsLedgerOnlyUpdate(update, record)) return FinishInLedger(std::move(record));
   if (update.rotate_token()) {
     CAPSULE_RETURN_IF_ERROR(
         RotateToken(record, context_.GenerateToken(), update.previous_token_ttl_ms()));
@@ -301,7 +297,11 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   };
   const auto plan = plan_create(state_.memory());
   if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
-  if (record.id() == 0) record.set_id(state_.IssueAllocationId());
+  if (record.id() == 0) {
+    record.set_id(state_.IssueAllocationId());
+    // Lists show this ID from now on, so no other cell may grant the create under another.
+    requests_.ClearFallback(change.identity.key);
+  }
   AssignPrimary(state_, record, *plan);
   state_.StoreAllocation(std::move(record));
   return {};
@@ -364,7 +364,7 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
   const bool needs_move_wait =
       is_reserved ||
       (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)));
-  if (needs_move_wait && SkipsMoveWait(context_, change.request)) {
+  if (needs_move_wait && SkipsMoveWait(change.request)) {
     change.skips_move_wait = true;
   } else if (is_reserved) {
     // A reservation hides free blocks, so it must not cause a refusal however long it lasts.

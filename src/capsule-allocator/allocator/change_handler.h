@@ -23,11 +23,9 @@ struct PendingChange {
   bool has_waited_for_move = false;
   // It has not been extended, because the request tries the other cells first.
   bool skips_move_wait = false;
-  // The home cell has not taken the allocation of a growth. If that is queued, it tries again then.
-  std::optional<TimePoint> next_offer_time = std::nullopt;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
-  // A resize has already tried a move at the current size, to a switch or cell where it can run.
+  // A resize has already tried a move at the current size, to a switch where it can run.
   bool has_moved_first = false;
   // Until then an update of an unplaced allocation waits for the leases of its former switches.
   std::optional<TimePoint> forwarding_deadline = std::nullopt;
@@ -107,7 +105,7 @@ class ChangeHandler {
                                                    const Record& record);
   // The tenant has a quota that another cell enforces.
   bool IsOutsideHomeCell(const proto::CellRequest& request, const Record& record) const;
-  AttemptResult MoveHome(PendingChange& change);
+  AttemptResult RefuseGrowthOutsideHomeCell(const proto::CellRequest& request) const;
   uint64_t GetWordsInOtherCells(const proto::CellRequest& request, const Record& record) const;
   absl::Status CheckNotRecovering() const;
   absl::Status CheckEndpoints(const Record& record) const;

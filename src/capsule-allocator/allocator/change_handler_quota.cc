@@ -1,6 +1,5 @@
 // The part of ChangeHandler that enforces a quota across cells.
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "allocator/change_handler.h"
@@ -11,18 +10,6 @@ namespace capsule::allocator {
 namespace {
 
 using Request = proto::CellRequest;
-
-// A queued growth learns of freed memory in the home cell only by offering its allocation again.
-constexpr Duration kHomeOfferInterval = std::chrono::milliseconds(500);
-
-// `cell` has `own_word_count` now. What it has gained since the count came from the other cells.
-uint64_t CountWordsOutsideCell(const Request& request, uint32_t cell, uint64_t own_word_count) {
-  const auto& word_counts = request.cell_word_counts();
-  if (std::cmp_greater_equal(cell, word_counts.size())) return 0;
-  const uint64_t total = std::reduce(word_counts.begin(), word_counts.end());
-  if (request.are_cell_word_counts_upper_bounds()) return total - std::min(own_word_count, total);
-  return total - std::clamp(own_word_count, word_counts[static_cast<int>(cell)], total);
-}
 
 // Whether the create or resize `request` of `record` passes every check of the quota even if no
 // allocation that has left the home cell since `word_count_position` is in `words_in_other_cells`.
@@ -39,14 +26,6 @@ bool FitsWithUpperBound(const CellState& state, const Request& request, const Re
   if (row_counts.size() != tables.size()) return true;
   const Tables target = TakeLargerRowCounts(ReplaceRowCounts(tables, row_counts), tables);
   return CheckQuota(state, record.tenant(), other_word_count, tables, target).ok();
-}
-
-AttemptResult RequestCellWordCounts(bool needs_exact_count) {
-  AttemptResult result;
-  result.word_count_request = MakeResponse(absl::AbortedError("the quota must be checked first"));
-  result.word_count_request->set_needs_cell_word_counts(true);
-  result.word_count_request->set_needs_exact_word_count(needs_exact_count);
-  return result;
 }
 
 }  // namespace
@@ -92,41 +71,18 @@ bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& reco
          request.home_cell() != context_.options.cell;
 }
 
-AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
-  const Request& request = change.request;
-  if (request.cell_word_counts().empty()) return RequestCellWordCounts(false);
-  Record record = *state_.allocations().Find(change.identity.allocation_id);
-  state_.ApplyNewestPolicy(record);
-  const Tables tables = record.spec().tables();
-  const Tables target = ReplaceRowCounts(tables, request.resize().row_counts());
-  const uint64_t other_word_count = CountWordsOutsideCell(
-      request, context_.options.cell,
-      state_.allocations().GetTenantUsage(record.tenant().id()).CountQuotaWords());
-  const absl::Status status = CheckQuota(state_, record.tenant(), other_word_count, tables, target);
-  if (!status.ok() && request.are_cell_word_counts_upper_bounds())
-    return RequestCellWordCounts(true);
-  CAPSULE_RETURN_IF_ERROR(status);
-  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
-  if (!record.has_primary()) CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  if (std::exchange(change.has_moved_first, true) && !change.next_offer_time) {
-    change.next_offer_time = context_.now + kHomeOfferInterval;
-  }
-  if (change.next_offer_time && context_.now < *change.next_offer_time) {
+AttemptResult ChangeHandler::RefuseGrowthOutsideHomeCell(const Request& request) const {
+  if (!request.has_word_count_position()) {
+    // A count makes a home cell without switches release its role, perhaps to this cell.
     AttemptResult result;
-    result.status = MakeError(absl::StatusCode::kResourceExhausted,
-                              "a tenant with a quota grows only in its home cell {}, which has no "
-                              "room for allocation {:016x} or cannot receive it now",
-                              request.home_cell(), record.id());
-    result.is_out_of_memory = true;
-    result.retry_time = change.next_offer_time;
+    result.word_count_request = MakeResponse(absl::AbortedError("the home cell must be checked"));
+    result.word_count_request->mutable_word_count_position();
     return result;
   }
-  change.next_offer_time.reset();
-  proto::MoveRecord& move = BeginExport(record, request.home_cell(), tables);
-  // A growth that may queue needs its position in the queue of the home cell.
-  if (!MayQueue(request)) *move.mutable_growth_tables() = target;
-  state_.StoreAllocation(std::move(record));
-  return WaitFor(change.identity.allocation_id);
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "allocation {:016x} is in cell {}, and a tenant with a quota grows only in its "
+                   "home cell {}; move the allocation to a switch of that cell first",
+                   request.resize().allocation_id(), context_.options.cell, request.home_cell());
 }
 
 uint64_t ChangeHandler::GetWordsInOtherCells(const Request& request, const Record& record) const {

@@ -92,28 +92,31 @@ bool HasBusyMember(const std::vector<Member>& members) {
   });
 }
 
-// Release 0.2.0 lacks both.
-bool SupportsMoveGroups(const CellState& state, SwitchId switch_id) {
-  return state.switches().at(switch_id).supports_cell_lease();
+absl::Status MakeNoRoomError() {
+  return absl::ResourceExhaustedError("no switch has room for the affinity group");
 }
 
 // The rack that the members with a switch can leave as a proto::MoveGroup.
-std::optional<uint32_t> FindSourceRack(const CellState& state, const std::vector<Member>& members) {
+absl::StatusOr<uint32_t> FindSourceRack(const CellState& state,
+                                        const std::vector<Member>& members) {
   const proto::Residency* source = nullptr;
   size_t move_count = 0;
   size_t byte_count = 0;
   for (const Member& member : members) {
     if (!member.record->has_primary()) continue;
     const proto::Residency& primary = member.record->primary();
-    if (source != nullptr && source->generation() != primary.generation()) return std::nullopt;
+    if (source != nullptr && source->generation() != primary.generation())
+      return absl::FailedPreconditionError("its affinity group is on several switches");
     source = &primary;
     byte_count += member.record->ByteSizeLong();
     ++move_count;
-    if (byte_count > kMaxMoveGroupBytes) return std::nullopt;
   }
-  if (move_count < 2 || !state.IsLive(*source) ||
-      !SupportsMoveGroups(state, source->host().switch_id()))
-    return std::nullopt;
+  if (byte_count > kMaxMoveGroupBytes) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the records of its affinity group have over {} bytes", kMaxMoveGroupBytes);
+  }
+  if (move_count < 2) return MakeNoRoomError();
+  if (!state.IsLive(*source)) return absl::FailedPreconditionError("its switch has failed");
   return source->rack();
 }
 
@@ -194,26 +197,34 @@ bool MoveAffinityGroup(CellState& state, const Record& record) {
          MoveToOneRack(state, record, std::nullopt);
 }
 
-std::optional<SwitchId> StartMoveGroup(CellState& state, const Record& record,
-                                       const std::set<SwitchId>& excluded_ids) {
-  if (GetAffinityGroup(state, record).size() > kMaxMoveGroupSize) return std::nullopt;
+absl::StatusOr<SwitchId> StartMoveGroup(CellState& state, const Record& record,
+                                        const std::set<SwitchId>& excluded_ids) {
+  if (GetAffinityGroup(state, record).size() > kMaxMoveGroupSize) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "its affinity group has over {} members", kMaxMoveGroupSize);
+  }
   std::vector<Member> members = ListMembers(state, record);
-  const std::optional<uint32_t> source_rack = FindSourceRack(state, members);
-  if (!source_rack || state.cell().recovering()) return std::nullopt;
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t source_rack, FindSourceRack(state, members));
+  if (state.cell().recovering()) return absl::FailedPreconditionError("a recovery is in progress");
+  absl::Status error = MakeNoRoomError();
   for (const auto& [switch_id, host] : state.memory().switches()) {
-    if (!host.accepts_placements || host.rack == *source_rack || excluded_ids.contains(switch_id) ||
-        !SupportsMoveGroups(state, switch_id)) {
-      continue;
-    }
+    if (!host.accepts_placements || host.rack == source_rack) continue;
     for (Member& member : members) {
       if (member.record->has_primary()) member.demand.switch_id = switch_id;
     }
     if (!PlanInRack(state.memory(), members, host.rack)) continue;
-    if (HasBusyMember(members)) return 0;
+    if (excluded_ids.contains(switch_id)) {
+      error = MakeError(
+          absl::StatusCode::kAborted,
+          "a move has failed to reach switch {}, which has room for its affinity group", switch_id);
+      continue;
+    }
+    if (HasBusyMember(members))
+      return absl::UnavailableError("a member of its affinity group has a change in progress");
     StoreMoveGroup(state, members);
     return switch_id;
   }
-  return std::nullopt;
+  return error;
 }
 
 void MoveGroupsToReservedRacks(CellState& state) {

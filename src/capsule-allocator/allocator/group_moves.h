@@ -12,9 +12,10 @@ bool MoveAffinityGroup(CellState& state, const Record& record);
 
 // If several members of the affinity group of `record` have a switch, and it is the same, moves
 // them as a proto::MoveGroup to one switch in another rack that has room for all members. Returns
-// that switch, which is not in `excluded_ids`, or 0, with nothing started, while a member is busy.
-std::optional<SwitchId> StartMoveGroup(CellState& state, const Record& record,
-                                       const std::set<SwitchId>& excluded_ids);
+// that switch, which is not in `excluded_ids`. RESOURCE_EXHAUSTED if no such move would help.
+// Any other error names what prevents the move, and is UNAVAILABLE while a member is busy.
+absl::StatusOr<SwitchId> StartMoveGroup(CellState& state, const Record& record,
+                                        const std::set<SwitchId>& excluded_ids);
 
 // Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
 // FindReservedRack of another.

@@ -6,10 +6,7 @@ namespace capsule::allocator {
 namespace {
 
 // Empty if the cell may release the tenant.
-std::string DescribeBlockedRelease(const Context& context, const CellState& state,
-                                   uint32_t tenant_id) {
-  // Release 0.2.0, which lacks that resize too, ignores the home generation.
-  if (!context.options.allows_two_step_resize()) return "upgrade and start every allocator";
+std::string DescribeBlockedRelease(const CellState& state, uint32_t tenant_id) {
   for (const AllocationId id : state.allocations().GetTenantUsage(tenant_id).ids) {
     const RecordPointer record = state.allocations().Find(id);
     // It would keep or get a switch of this cell, whatever the racks of members in another cell.
@@ -30,7 +27,7 @@ std::optional<proto::CellResponse> CheckHomeCell(const Context& context, CellSta
   if (!state.policies().HasReleasedHomeCell(request)) {
     const bool is_due = state.switches().size() == 0 || request.returns_home_cell();
     if (!request.may_release_home_cell() || !is_due ||
-        !DescribeBlockedRelease(context, state, request.tenant().id()).empty()) {
+        !DescribeBlockedRelease(state, request.tenant().id()).empty()) {
       return std::nullopt;
     }
     state.policies().ReleaseHomeCell(request);
@@ -44,7 +41,7 @@ std::optional<proto::CellResponse> CheckHomeCell(const Context& context, CellSta
 
 absl::Status DescribeEmptyHomeCell(const Context& context, const CellState& state,
                                    const proto::Tenant& tenant) {
-  const std::string action = DescribeBlockedRelease(context, state, tenant.id());
+  const std::string action = DescribeBlockedRelease(state, tenant.id());
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "the home cell {} of tenant '{}' has no switch; add one{}{}",
                    context.options.cell, tenant.name(), action.empty() ? "" : ", or ", action);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "allocator/spec_limits.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
 
@@ -114,23 +115,12 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
   demand.may_move_neighbor = false;
   if (move.has_requested_switch_id()) demand.switch_id = move.requested_switch_id();
-  if (!move.growth_tables().empty()) {
-    placement::Demand growth = demand;
-    growth.block_counts = CountArrayBlocks(move.growth_tables());
-    growth.may_move_neighbor = true;
-    const auto growth_plan = placement::PlanCreate(state_.memory(), growth);
-    if (!growth_plan.ok() && WaitsForRelease(offer, growth)) return std::nullopt;
-    CAPSULE_RETURN_IF_ERROR(growth_plan.status());
-    if (!growth_plan->neighbor_move) demand.switch_id = growth_plan->switch_id;
-    if (!placement::PlanCreate(state_.memory(), demand).ok()) demand.switch_id.reset();
-  }
   const auto plan = placement::PlanCreate(state_.memory(), demand);
   if (plan.ok()) {
     return state_.MakeResidency(plan->switch_id, move.version(),
                                 EncodeLayout(move.tables(), plan->layout));
   }
-  const bool is_requested = offered.has_operation() || !move.growth_tables().empty();
-  if (is_requested && WaitsForRelease(offer, demand)) return std::nullopt;
+  if (offered.has_operation() && WaitsForRelease(offer, demand)) return std::nullopt;
   // The deadline ends the series if the source cell has given up and sends the offer no more.
   const auto handle_again = [this, offer] {
     if (context_.now < make_room_deadline_) HandleOffer(offer);

@@ -16,12 +16,6 @@ bool IsCommittedMove(const proto::Operation& operation) {
   return operation.result().moved() && operation.row_counts().empty();
 }
 
-// A growth into another cell whose record already has the new size succeeds too.
-bool HasGrownForExport(const Record& record) {
-  return record.move().has_peer() && !record.operation().row_counts().empty() &&
-         !HasMoreRows(record.move().tables(), record.spec().tables());
-}
-
 }  // namespace
 
 void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record) {
@@ -120,7 +114,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
                            !record.operation().request_key().empty() && !record.has_move();
   ClearDeadlines(record.id());
   ClearPendingGrowth(record);
-  if ((record.has_move() && !HasGrownForExport(record)) || IsCommittedMove(record.operation())) {
+  if (record.has_move() || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
   }

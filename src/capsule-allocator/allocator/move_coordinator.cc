@@ -218,7 +218,9 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
                                       Progress& progress) {
   const bool is_source_live = state_.IsLive(record.primary());
   const Status* source = state_.FindStatus(record.id(), record.primary());
-  if (!is_source_live) {
+  // This leader can neither command nor fence a destination in another cell, so it awaits that
+  // cell.
+  if (!is_source_live && !record.move().has_peer_cell()) {
     progress.loss_deadline =
         std::min(progress.loss_deadline, context_.now + kDestinationReportTimeout);
   }
@@ -234,13 +236,7 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       Commit(record, source == nullptr ? 0 : source->move_pause_us());
     }
   } else if (destination == Message::KIND_RECEIVING && context_.now >= progress.loss_deadline) {
-    Record next = record;
-    // The new epoch may have to take the blocks that the other cell has granted.
-    if (record.move().has_peer() && HasMoreRows(record.move().tables(), record.spec().tables())) {
-      *next.mutable_spec()->mutable_tables() = record.move().tables();
-      next.set_unchecked_quota_epoch(record.epoch() + 1);
-    }
-    lifecycle_.DeclareLost(std::move(next), lifecycle_.DescribeFailure(record.primary()));
+    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {
       progress.deadline = std::min(progress.deadline, context_.now + kSealTimeout);
@@ -310,6 +306,7 @@ void MoveCoordinator::Resume(Record record, const absl::Status& status) {
     context_.RecordEvent("move_aborted", "allocation {:016x} stays on switch {}: {}", record.id(),
                          record.primary().host().switch_id(), GetMessage(status));
   }
+  state_.RecordMoveError(record.id(), status);
   RevokeDestination(record, false);
   record.clear_move();
   if (record.has_primary()) FailOperation(record, status);

@@ -4,7 +4,7 @@
 //   destination   source                 outcome
 //   activated     any                    commit
 //   receiving     down, or timed out     cancel at the destination
-//   receiving     down for 500 ms        loss
+//   receiving     down for 500 ms        loss (within a cell only)
 //   receiving     never sealed           resume (between cells, both sides are cancelled)
 //   cancelled     live / down            resume at the source / loss
 //   down          live                   cancel at the source, then:

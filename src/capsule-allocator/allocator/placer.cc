@@ -11,9 +11,6 @@ namespace {
 
 using GroupKind = AllocationIndex::GroupKind;
 
-// For a quota of up to one switch. That is over 1,500 bytes for each allocation that it allows.
-constexpr uint64_t kMaxTenantSpecBytes = uint64_t{16} << 20;
-
 bool IsChangingRack(const Record& record) {
   return record.move().has_destination() &&
          record.move().destination().rack() != record.primary().rack();
@@ -200,22 +197,6 @@ absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record) 
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "tenant '{}' has a quota of {} words in this cell, and would use {}",
                    tenant.name(), tenant.quota_words(), word_count);
-}
-
-absl::Status CheckSpecBytes(const CellState& state, const Record& record) {
-  const proto::Tenant& tenant = record.tenant();
-  if (tenant.quota_words() == 0) return absl::OkStatus();
-  const uint64_t switch_count =
-      1 + (tenant.quota_words() - 1) / (uint64_t{kStageCount} * kStageWords);
-  const uint64_t max_bytes = std::min<uint64_t>(switch_count, UINT32_MAX) * kMaxTenantSpecBytes;
-  const uint64_t byte_count = state.allocations().GetTenantUsage(tenant.id()).spec_byte_count +
-                              record.spec().ByteSizeLong();
-  if (byte_count <= max_bytes) return absl::OkStatus();
-  return MakeError(
-      absl::StatusCode::kResourceExhausted,
-      "the allocation specs of tenant '{}' would have {} bytes in one cell; the limit "
-      "is {}; use shorter specs, delete an allocation, or ask the operator for a larger quota",
-      tenant.name(), byte_count, max_bytes);
 }
 
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan) {

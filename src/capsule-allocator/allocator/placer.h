@@ -40,10 +40,6 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
 // Whether `record`, which has no switch, may get one in this cell. See `unchecked_quota_epoch`.
 absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record);
 
-// Whether the tenant of `record` may add its spec to those that it has in this cell. Every
-// allocator holds all specs in memory.
-absl::Status CheckSpecBytes(const CellState& state, const Record& record);
-
 // Gives a record without a switch the primary that `plan` names.
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan);
 

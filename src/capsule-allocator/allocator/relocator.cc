@@ -31,6 +31,26 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
          std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
 }
 
+// `refusal` is that of a move of `record` alone within its cell. See Search for `error`.
+std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
+                             const absl::Status& error, uint32_t cell_count) {
+  if (!error.ok()) {
+    return fmt::format("allocation {:016x} needs another rack or cell, but {}", record.id(),
+                       GetMessage(error));
+  }
+  std::string reason =
+      fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
+                  record.id(), GetMessage(refusal));
+  if (!record.spec().racks().affinity_group().empty())
+    reason += "; it must share the rack of its affinity group";
+  if (cell_count > 1) {
+    reason += IsInRackGroup(record.spec())
+                  ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
+                  : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
+  }
+  return reason;
+}
+
 }  // namespace
 
 void Relocator::Tick() {
@@ -179,7 +199,7 @@ void Relocator::Relocate(AllocationId id) {
   search.awaits_move_of_member = awaits_move_of_member;
   if (!IsSearchDue(search)) return;
   --step_budget_;
-  if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record)) {
+  if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record, search)) {
     RecordBlockage(*record, refusal, search);
     // No returning switch will make room for that member.
     if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);
@@ -304,6 +324,10 @@ bool Relocator::IsSearchDue(Search& search) {
     if (!is_settled && context_.now < search.pending_export->deadline) return false;
     search.pending_export.reset();
     if (!is_settled || (exported && IsOwned(*exported))) {
+      const absl::Status error = is_settled
+                                     ? state_.GetMoveError(exported->id())
+                                     : absl::AbortedError("a move to another cell has not ended");
+      if (!absl::IsResourceExhausted(error)) search.error.Update(error);
       ++search.refused_offer_count;
       step_budget_ = std::min<size_t>(step_budget_, 1);
     }
@@ -323,7 +347,7 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
     return true;
   }
   const uint32_t other_cell_count = context_.options.cell_count - 1;
-  if (other_cell_count == 0) return MoveGroupMembers(record);
+  if (other_cell_count == 0) return MoveGroupMembers(record, search);
   const auto skip_to_round = [&](Round round) {
     search.refused_offer_count =
         std::max(search.refused_offer_count, static_cast<uint32_t>(round) * other_cell_count);
@@ -339,10 +363,8 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
     eviction = placement::PlanEviction(state_.memory(), demand, true);
   }
   if (!eviction) {
-    if (IsInRackGroup(record.spec())) return MoveGroupMembers(record);
+    if (IsInRackGroup(record.spec())) return MoveGroupMembers(record, search);
     if (round > Round::kOfferDespiteQuota || !HasFleetWideQuota(record.tenant())) return false;
-    // A front end of release 0.2.0, which lacks that resize too, would not count it there.
-    if (!context_.options.allows_two_step_resize()) return false;
     skip_to_round(Round::kOfferDespiteQuota);
     StartExport(record, true, search);
     return true;
@@ -365,17 +387,18 @@ bool Relocator::MoveWholeGroup(const Record& record) {
   return false;
 }
 
-bool Relocator::MoveGroupMembers(const Record& record) {
+bool Relocator::MoveGroupMembers(const Record& record, Search& search) {
   if (MoveWholeGroup(record) || VacateRack(state_, record)) return true;
-  // Release 0.2.0, which lacks that resize too, would run the moves separately.
-  if (record.spec().racks().affinity_group().empty() || !context_.options.allows_two_step_resize())
-    return false;
+  if (record.spec().racks().affinity_group().empty()) return false;
   // Only a drain remembers the destinations that it cannot reach.
   if (!record.has_primary()) return false;
   Drain& drain = drains_[record.primary().host().switch_id()];
   const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
-  if (!destination_id) drain.failed_destination_ids.clear();
-  if (destination_id.value_or(0) == 0) return false;
+  if (const absl::Status& error = destination_id.status(); !error.ok()) {
+    if (!absl::IsUnavailable(error)) drain.failed_destination_ids.clear();
+    if (!absl::IsResourceExhausted(error)) search.error = error;
+    return false;
+  }
   // Any member may start the next attempt.
   for (const AllocationId id :
        state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
@@ -416,21 +439,8 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   search.refused_offer_count = 0;
   search.neighbor_move_count = 0;
 
-  std::string& reason = search.blocked_reason;
-  reason =
-      fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
-                  record.id(), GetMessage(refusal));
-  if (!record.spec().racks().affinity_group().empty())
-    reason += "; it must share the rack of its affinity group";
-  if (context_.options.cell_count > 1 && !IsInRackGroup(record.spec()) &&
-      HasFleetWideQuota(record.tenant()) && !context_.options.allows_two_step_resize()) {
-    reason +=
-        "; its tenant's quota keeps it in the cell until you upgrade and start every allocator";
-  } else if (context_.options.cell_count > 1) {
-    reason += IsInRackGroup(record.spec())
-                  ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
-                  : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
-  }
+  const std::string& reason = search.blocked_reason = DescribeBlockage(
+      record, refusal, std::exchange(search.error, {}), context_.options.cell_count);
   if (record.has_primary()) {
     RecordBlockageEvent("drain_blocked",
                         fmt::format("switch {}: {}", record.primary().host().switch_id(), reason));

@@ -63,6 +63,8 @@ class Relocator {
     std::optional<Export> pending_export;
     // See AwaitsMoveOfMember. The allocation keeps its reserved blocks meanwhile.
     bool awaits_move_of_member = false;
+    // Since the last delay: what has made a step fail, other than a lack of room.
+    absl::Status error;
     // Set once every step has failed.
     std::string blocked_reason;
   };
@@ -106,7 +108,7 @@ class Relocator {
   // Takes one of steps 2 to 5. Returns false when none is left.
   bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
   bool MoveWholeGroup(const Record& record);
-  bool MoveGroupMembers(const Record& record);
+  bool MoveGroupMembers(const Record& record, Search& search);
   void StartNeighborMove(const placement::Move& move, std::function<void()> on_moved);
   void StartExport(Record record, bool may_make_room, Search& search);
   void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);

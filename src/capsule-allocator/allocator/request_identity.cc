@@ -31,7 +31,7 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   identity.digest = requests::ComputeDigest(bytes);
   identity.time_ms = request.request_time_ms();
   identity.timeout_ms = request.timeout_ms();
-  identity.has_home_cell = request.has_home_cell();
+  identity.requires_earlier_copy = request.requires_earlier_copy();
   identity.has_fallback = request.has_fallback();
   if (request.has_route()) {
     identity.route = request.route();
@@ -98,7 +98,8 @@ RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
   RequestIdentity identity{operation.request_key(), operation.request_digest(), record.id(),
                            operation.request_time_ms()};
   if (IsCreate(operation)) identity.allocation_id = 0;
-  identity.has_fallback = operation.has_fallback();
+  // See ChangeHandler::Place.
+  identity.has_fallback = operation.has_fallback() && !IsCreate(operation);
   if (operation.has_route()) identity.route = operation.route();
   return identity;
 }

@@ -100,7 +100,9 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   }
   std::optional<proto::RequestResult> result = results_.Find(identity.key);
   std::optional<proto::RequestResult> tombstone;
-  if (result && IsTombstone(*result) && identity.allocation_id != 0) tombstone.swap(result);
+  if (result && IsTombstone(*result) &&
+      (identity.allocation_id != 0 || identity.requires_earlier_copy))
+    tombstone.swap(result);
   const auto running = in_progress_.find(identity.key);
   if (!result && running == in_progress_.end()) {
     const bool is_decided_here = !IsInAnotherCell(record);
@@ -122,13 +124,13 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
     ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
   } else {
     AddCopy(running->second, handle, identity.timeout_ms);
-    if (!identity.has_home_cell) running->second.handles_without_home_cell.push_back(handle);
   }
   return false;
 }
 
 bool RequestLog::MayHaveRun(const RequestIdentity& identity, const Record* record) const {
-  return MayHaveDroppedResult(identity, record) && !IsPending(identity.key, record);
+  return (identity.requires_earlier_copy || MayHaveDroppedResult(identity, record)) &&
+         !IsPending(identity.key, record);
 }
 
 bool RequestLog::IsPending(const std::string& key, const Record* record) const {
@@ -196,15 +198,7 @@ void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse r
 
 void RequestLog::Abandon(const std::string& key, const proto::CellResponse& response) {
   const InProgress request = TakeInProgress(key);
-  for (const RequestHandle handle : request.handles) {
-    // Such a front end would return the unstored ABORTED as the request's result.
-    const bool must_retry =
-        response.status_code() == static_cast<int32_t>(absl::StatusCode::kAborted) &&
-        std::ranges::count(request.handles_without_home_cell, handle) > 0;
-    ledger_.RespondAfterCommit(
-        handle,
-        must_retry ? MakeResponse(absl::UnavailableError(response.status_message())) : response);
-  }
+  for (const RequestHandle handle : request.handles) ledger_.RespondAfterCommit(handle, response);
 }
 
 void RequestLog::RespondToCopies(const std::string& key, const proto::CellResponse& response) {

@@ -33,8 +33,7 @@ struct RequestIdentity {
   int64_t time_ms = 0;
   uint64_t timeout_ms = 0;
   bool has_fallback = false;
-  // False for a front end of release 0.2.0, which never counts a tenant's words again.
-  bool has_home_cell = false;
+  bool requires_earlier_copy = false;
   std::optional<proto::RequestRoute> route = std::nullopt;
   // With `route`: the key of the request's attempt in the queue.
   std::string queue_attempt_key = {};
@@ -88,6 +87,9 @@ class RequestLog {
   // For a request whose success or failure follows from committed
   // state alone, so that a later leader would reach the same outcome.
   void FinishImmediately(const std::string& key, proto::CellResponse response, Mutation& mutation);
+
+  // Makes any refusal of the request in progress final.
+  void ClearFallback(const std::string& key) { in_progress_.at(key).identity.has_fallback = false; }
 
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::CellResponse& response);
@@ -150,8 +152,6 @@ class RequestLog {
     Handles handles;
     // The later copies, with the time at which their front ends stop waiting.
     absl::btree_map<RequestHandle, TimePoint> copy_deadlines = {};
-    // Those of them without `has_home_cell`.
-    Handles handles_without_home_cell = {};
   };
   struct MemoryChanges {
     int64_t max_time_ms = 0;

@@ -46,13 +46,9 @@ void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellReq
       entry->second.change.identity.digest != identity.digest)
     return;
   proto::CellRequest& waiting = entry->second.change.request;
-  // It continues as a request of release 0.2.0, whose only count is that of the copy.
-  if (!request.has_home_cell()) waiting.clear_home_cell();
   waiting.set_words_in_other_cells(request.words_in_other_cells());
   *waiting.mutable_word_count_position() = request.word_count_position();
-  *waiting.mutable_cell_word_counts() = request.cell_word_counts();
   waiting.set_is_other_word_count_upper_bound(request.is_other_word_count_upper_bound());
-  waiting.set_are_cell_word_counts_upper_bounds(request.are_cell_word_counts_upper_bounds());
   Attempt(identity.key);
 }
 
@@ -223,9 +219,10 @@ void Scheduler::Attempt(const std::string& key) {
     entry.shortage = GetMessage(result.status);
     Enqueue(key, entry);
     UnblockAllocation(id, key);
-  } else if (result.has_skipped_move_wait) {
+  } else if (entry.change.request.has_create() && absl::IsResourceExhausted(result.status)) {
     proto::CellResponse refusal = MakeResponse(result.status);
-    refusal.set_has_skipped_move_wait(true);
+    refusal.set_has_skipped_move_wait(result.has_skipped_move_wait);
+    refusal.set_import_sequence(state_.GetTerm() << 32 | state_.allocations().import_count());
     requests_.Fail(key, std::move(refusal));
     Remove(key, absl::OkStatus());
   } else {

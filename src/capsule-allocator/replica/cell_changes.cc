@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "allocator/context.h"
+#include "allocator_limits/limits.h"
 #include "requests/request_id.h"
 
 namespace capsule::replica {
@@ -20,6 +21,48 @@ bool HaveSameMoves(const proto::CellResponse& first, const proto::CellResponse& 
   return first.tenant_export_sequence() == second.tenant_export_sequence() &&
          first.moving_word_counts_size() == second.moving_word_counts_size() &&
          std::ranges::all_of(first.moving_word_counts(), is_in_second);
+}
+
+// Whether a cell counts the import of an allocation whose source cell no longer has that move.
+bool HasFailedImport(const std::vector<proto::CellResponse>& responses) {
+  for (const proto::CellResponse& response : responses) {
+    for (const auto& entry : response.moving_word_counts()) {
+      const auto has_move = [&entry](const proto::CellResponse& other) {
+        return other.moving_word_counts().contains(entry.first);
+      };
+      if (entry.second > 0 && std::ranges::count_if(responses, has_move) == 1 &&
+          std::ranges::count(response.exporting_allocation_ids(), entry.first) == 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// `request` has a cancel body.
+Task<Cancellation> SendCancellation(CellRouter& router, proto::CellRequest request,
+                                    TimePoint deadline) {
+  allocator::CancellationSequence sequence(std::move(request), router.cell_count());
+  std::optional<absl::Status> status;
+  while (!status) {
+    auto answers = co_await router.CallEveryCell(sequence.request(), deadline,
+                                                 allocator::CancellationSequence::IsDecisive);
+    std::vector<proto::CellResponse> responses(answers.size());
+    std::ranges::transform(answers, responses.begin(), ConvertToResponse);
+    status = sequence.HandleResponses(responses);
+  }
+  co_return Cancellation{*status, sequence.is_request_known()};
+}
+
+// For the `attempt` of a create that has got UNKNOWN. Its caller will read the state and use a new
+// ID, so no attempt may be granted later. UNAVAILABLE unless every cell has ruled that out.
+Task<absl::Status> WithdrawCreate(CellRouter& router, proto::CellRequest attempt,
+                                  TimePoint deadline) {
+  const std::string request_id = attempt.create().request_id();
+  attempt.mutable_cancel()->set_request_id(request_id);
+  attempt.clear_attempt();
+  const Cancellation cancellation = co_await SendCancellation(router, std::move(attempt), deadline);
+  co_return absl::IsUnavailable(cancellation.status) ? cancellation.status : absl::OkStatus();
 }
 
 }  // namespace
@@ -41,6 +84,12 @@ ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest c
                                 co_await router.CollectFromEveryCell(change, deadline));
     const bool is_stable = std::ranges::equal(responses, later_responses, HaveSameMoves);
     responses = std::move(later_responses);
+    if (needs_exact_count && HasFailedImport(responses)) {
+      co_await SleepFor(kMaxRoutingRetryDelay);
+      if (Clock::now() < deadline) continue;
+      co_return absl::UnavailableError(
+          "the quota cannot be checked until a cell has heard of a failed move; retry");
+    }
     if (is_stable) break;
     if (needs_exact_count) continue;
     // What a cell had between two rounds is in its second answer, or has left it since its first.
@@ -66,7 +115,7 @@ ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest c
       counted_words[id] = std::max(word_count, counted_words[id]);
     }
   }
-  co_return WordCounts{std::move(word_counts), is_upper_bound};
+  co_return WordCounts{std::move(word_counts), is_upper_bound || HasFailedImport(responses)};
 }
 
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
@@ -77,20 +126,20 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
   };
   while (get_highest_cell() < router.cell_count()) {
     auto response = ConvertToResponse(co_await router.Call(attempts.request(), deadline));
-    if (response.has_word_count_position() || response.needs_cell_word_counts()) {
+    if (response.has_word_count_position()) {
       CAPSULE_CO_ASSIGN_OR_RETURN(const WordCounts counts,
                                   co_await CountWordsByCell(router, attempts.request(), deadline,
                                                             response.needs_exact_word_count()));
-      if (response.needs_cell_word_counts()) {
-        attempts.SetCellWordCounts(counts.by_cell, counts.is_upper_bound);
-      } else {
-        attempts.SetWordsInOtherCells(counts.SumOtherCells(attempts.request().home_cell()),
-                                      counts.is_upper_bound, response.word_count_position());
-      }
+      attempts.SetWordsInOtherCells(counts.SumOtherCells(attempts.request().home_cell()),
+                                    counts.is_upper_bound, response.word_count_position());
       continue;
     }
     auto result = attempts.HandleResponse(std::move(response));
     if (!result) continue;
+    if (result->status_code() == static_cast<int32_t>(absl::StatusCode::kUnknown) &&
+        attempts.request().has_create() && router.cell_count() > 1) {
+      CAPSULE_CO_RETURN_IF_ERROR(co_await WithdrawCreate(router, attempts.request(), deadline));
+    }
     if (result->status_code() != 0) co_return MakeStoredRefusal(*result);
     co_return std::move(*result->mutable_change());
   }
@@ -120,16 +169,7 @@ Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::str
   proto::CellRequest request = MakeCellRequest(caller);
   if (!refusal.ok()) *request.mutable_refusal() = allocator::MakeResponse(refusal);
   request.mutable_cancel()->set_request_id(std::move(request_id));
-  allocator::CancellationSequence sequence(std::move(request), router.cell_count());
-  std::optional<absl::Status> status;
-  while (!status) {
-    auto answers = co_await router.CallEveryCell(sequence.request(), caller.deadline,
-                                                 allocator::CancellationSequence::IsDecisive);
-    std::vector<proto::CellResponse> responses(answers.size());
-    std::ranges::transform(answers, responses.begin(), ConvertToResponse);
-    status = sequence.HandleResponses(responses);
-  }
-  co_return Cancellation{*status, sequence.is_request_known()};
+  co_return co_await SendCancellation(router, std::move(request), caller.deadline);
 }
 
 }  // namespace capsule::replica

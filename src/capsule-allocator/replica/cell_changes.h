@@ -18,7 +18,8 @@ struct WordCounts {
 // Of the tenant of `change`, which has a `home_cell`. An allocation that is changing cells counts
 // once: in the home cell while that owns it, and otherwise outside it while another cell has it.
 // With `needs_exact_count` it reads every cell until no move begins or ends between two rounds.
-// Otherwise it returns an upper bound if one does between the first two.
+// It also waits until each cell has heard that a failed move into it is over. Otherwise it returns
+// an upper bound in those cases.
 ResultTask<WordCounts> CountWordsByCell(CellRouter& router, proto::CellRequest change,
                                         TimePoint deadline, bool needs_exact_count = false);
 

@@ -26,7 +26,8 @@ void CountChange(const absl::Status& status, ChangeKind kind, ChangeCounts& coun
                  MessageLog& warnings) {
   if (status.ok()) {
     ++counts.completed;
-  } else if (absl::IsResourceExhausted(status)) {
+  } else if (absl::IsResourceExhausted(status) ||
+             (kind == ChangeKind::kJoin && absl::IsAborted(status))) {
     ++counts.refused;
   } else {
     ++counts.failed;

@@ -1,6 +1,6 @@
 """Requests for an allocation that has left the cell that created it."""
 
-from harness import check_promise, poll_until, start_fleet, wait_until
+from harness import check_promise, start_fleet, wait_until
 
 
 def test_allocation_is_reachable_after_moving_through_every_cell():
@@ -30,54 +30,27 @@ def test_growth_beyond_an_initial_quota_does_not_move_a_drained_allocation():
 
     assert result.code == "RESOURCE_EXHAUSTED"
     check_promise(tenant.get_allocation(allocation_id).switch_id == 2, "the allocation moved")
+    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=1)
     tenant.call("ResizeAllocation", allocation_id=allocation_id, row_counts=[6000])
 
 
-def start_fleet_with_allocation_outside_home(home_row_count):
-    """The tenant has a quota, and an allocation on s2. The operator fills s1, the home cell."""
+def test_growth_outside_the_home_cell_is_refused_and_does_not_move_its_allocation():
     fleet = start_fleet(2, cell_count=2)
     tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
-    filler_id = operator.create_allocation(home_row_count, 20, rack=0).id
-    allocation_id = tenant.create_allocation(128, 20).id
-    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    operator.create_allocation(60_000, 20, rack=0)
+    fields = {"allocation_id": tenant.create_allocation(128, 20).id}
+    tenant.call("MoveAllocation", switch_id=2, **fields)
     operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
-    return fleet, tenant, allocation_id, filler_id
 
+    for row_count, timeout_ms in [(10_000, 0), (10_000, 1200), (5000, 0)]:
+        growth = {"row_counts": [row_count], "queue_timeout_ms": timeout_ms}
+        result = tenant.try_call("ResizeAllocation", **growth, **fields)
+        assert result.code == "RESOURCE_EXHAUSTED"
+        check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
 
-def test_growth_without_memory_in_the_home_cell_does_not_move_its_allocation():
-    _, tenant, allocation_id, _ = start_fleet_with_allocation_outside_home(60_000)
-
-    result = tenant.try_call("ResizeAllocation", allocation_id=allocation_id, row_counts=[10_000])
-
-    assert result.code == "RESOURCE_EXHAUSTED"
-    check_promise(tenant.get_allocation(allocation_id).switch_id == 2, "the allocation moved")
-    change = tenant.call("ResizeAllocation", allocation_id=allocation_id, row_counts=[5000])
-    assert change.allocation.switch_id == 1
-
-
-def test_queued_growth_waits_until_the_home_cell_has_room_for_its_allocation():
-    fleet, tenant, allocation_id, filler_id = start_fleet_with_allocation_outside_home(65_536)
-    growth = {"allocation_id": allocation_id, "row_counts": [10_000]}
-    expired = tenant.try_call("ResizeAllocation", queue_timeout_ms=1200, **growth)
-    check_promise("queue timeout expired" in expired.message, f"the growth got {expired}")
-
-    call = tenant.start_call("ResizeAllocation", queue_timeout_ms=20_000, **growth)
-    assert not poll_until(call.is_done, 1.2)
-    fleet.connect_api().call("DeleteAllocation", allocation_id=filler_id)
-
-    assert call.wait_for_result().value.allocation.switch_id == 1
-
-
-def test_lost_allocation_outside_the_home_cell_can_grow():
-    fleet, tenant, allocation_id, _ = start_fleet_with_allocation_outside_home(128)
-    fleet.kill("s2")
-    options = ["--fleet", fleet.fleet_path, "--id", 2, "--report-exit"]
-    assert fleet.run_program("capsule-switch", *options).returncode == 0
-
-    result = tenant.try_call("ResizeAllocation", allocation_id=allocation_id, row_counts=[10_000])
-
-    check_promise(result.ok, f"the growth got {result}")
-    assert (result.value.allocation.epoch, result.value.allocation.switch_id) == (2, 1)
+    assert "move the allocation" in result.message
+    tenant.call("MoveAllocation", switch_id=1, **fields)
+    tenant.call("ResizeAllocation", row_counts=[5000], **fields)
 
 
 def test_growth_beyond_the_default_quota_of_its_cell_moves_to_another_cell():

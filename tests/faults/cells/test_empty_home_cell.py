@@ -47,6 +47,9 @@ def test_drained_allocation_grows_up_to_the_quota():
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *QUOTA_OPTIONS))
     allocation = api.create_allocation(30_000)
     remove_switches(fleet, allocation.switch_id)
+    refusal = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[100_000])
+    check_promise("home cell 2; move" in refusal.message, f"the first growth got {refusal}")
+    api.call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
 
     result = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[100_000])
 
@@ -174,6 +177,9 @@ def test_home_cell_returns_once_its_switch_is_replaced(method):
         "ResizeAllocation": {"allocation_id": allocation_id, "row_counts": [20_000]},
         "MoveAllocation": {"allocation_id": allocation_id, "switch_id": 1},
     }
+    if method == "ResizeAllocation":
+        assert "home cell 0; move" in api.try_call(method, **fields[method]).message
+        api.call("MoveAllocation", **fields["MoveAllocation"])
 
     result = api.try_call(method, **fields[method])
 

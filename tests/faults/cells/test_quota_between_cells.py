@@ -66,11 +66,12 @@ def test_allocation_that_a_drain_takes_from_a_full_cell_counts_toward_the_quota(
     assert "quota" in growth.message
 
 
-def test_growth_outside_the_home_cell_moves_home_and_counts_once():
+def test_allocation_that_has_moved_home_counts_once():
     tenant, operator = start_two_cells()
     allocation = tenant.create_allocation(1000)
     tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
     operator.call("UpdateTenant", name="alpha", limits={"quota_words": 1500})
+    tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=1)
     growth = tenant.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1500])
     check_promise(growth.ok, f"a growth within the quota got {growth}")
     assert growth.value.allocation.switch_id <= 2
@@ -125,6 +126,30 @@ def test_quota_counts_an_allocation_that_moves_between_the_answers_of_two_cells(
 
     result = create.wait_for_result()
     check_promise(result.code == "RESOURCE_EXHAUSTED", f"a create beyond the quota got {result}")
+
+
+def test_quota_counts_a_failed_move_once():
+    fleet = start_fleet(4, cell_count=2, allocator_count=5)
+    leaders = fleet.wait_for_distinct_leaders()
+    front_end = min(set(fleet.allocators) - set(leaders))
+    tenant = fleet.connect_api(front_end, profile=fleet.create_tenant("acme"))
+    operator = fleet.connect_api(front_end)
+    allocation_id = tenant.create_allocation(51200, 10).id
+    fleet.partition(["s1", "s2"], ["s3", "s4"])
+    move = tenant.start_call("MoveAllocation", allocation_id=allocation_id, switch_id=3)
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 3)
+    # The destination cell does not hear that the move fails.
+    addresses = f"{{{','.join(map(fleet.get_ip, leaders))}}}"
+    add_filter_rules(f"ip saddr {addresses} ip daddr {addresses} tcp dport 7401 drop")
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
+    assert move.wait_for_result().code == "ABORTED"
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec())
+    poll_until(create.is_done, 1)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.ok, f"a create within the quota got {result}")
 
 
 def test_create_waits_for_the_quota_that_a_mixed_resize_holds_while_it_moves():

@@ -1,26 +1,9 @@
-"""Expected failures for the README's known issues of quotas and placement."""
+"""Expected failures for the README's known issues of placement."""
 
 import time
 
 import pytest
 from harness import check_promise, known_bug, make_spec, poll_until, start_fleet, wait_until
-
-
-@known_bug("B237")
-def test_growth_that_loses_its_quota_on_the_way_home_does_not_move_its_allocation():
-    fleet = start_fleet(2, cell_count=2)
-    tenant = fleet.connect_api(profile=fleet.create_tenant("acme"))
-    fields = {"allocation_id": tenant.create_allocation(1000).id}
-    tenant.call("MoveAllocation", switch_id=2, **fields)
-    fleet.connect_api().call("UpdateTenant", name="acme", limits={"quota_words": 10_000})
-    fleet.partition(["s1"], ["s2"])
-    growth = tenant.start_call("ResizeAllocation", row_counts=[6000], **fields)
-    wait_until(lambda: tenant.call("GetAllocation", **fields).move_destination_switch_id == 1)
-    tenant.create_allocation(6000)
-    fleet.heal_partitions()
-
-    assert growth.wait_for_result().code == "RESOURCE_EXHAUSTED"
-    check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
 
 
 def create_on_switches(api, placements):

@@ -84,5 +84,7 @@ def test_destination_without_commands_stops_serving_a_lost_epoch(cell_count, des
         is_served = False
 
     clear_filter_rules()
-    wait_until(lambda: api.get_allocation(allocation.id).epoch == 2)
-    check_promise(not is_served, "the lost epoch acknowledged a write")
+    if cell_count == 1:
+        wait_until(lambda: api.get_allocation(allocation.id).epoch == 2)
+    is_lost = api.get_allocation(allocation.id).epoch == 2
+    check_promise(not (is_served and is_lost), "the lost epoch acknowledged a write")

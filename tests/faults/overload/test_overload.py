@@ -10,6 +10,7 @@ from harness import (
     check_promise,
     get_memory_mib,
     known_bug,
+    make_spec,
     run_in_background,
     start_fleet,
     start_python,
@@ -135,7 +136,6 @@ def test_flood_without_a_dominant_sender_costs_a_neighbor_no_capsule(has_valid_t
     check_promise(executed_count == 500, f"the switch executed {executed_count} of 500 capsules")
 
 
-@known_bug("K16", is_deterministic=False)
 def test_long_records_and_elections_keep_an_allocator_below_256_mib():
     fleet = start_fleet()
     # One tenant may create as many records, but its request budget makes that take four minutes.
@@ -144,7 +144,9 @@ def test_long_records_and_elections_keep_an_allocator_below_256_mib():
 
     def create_long_records(api):
         for _ in range(250):
-            api.create_allocation(1, racks=racks, metadata=bytes(1024), name="n" * 128)
+            spec = make_spec(1, racks=racks, metadata=bytes(1024), name="n" * 128)
+            result = api.try_call("CreateAllocation", spec=spec)
+            assert result.ok or "specs of all tenants" in result.message, result
 
     for creator in [run_in_background(create_long_records, api) for api in tenants]:
         creator.result()
@@ -156,4 +158,4 @@ def test_long_records_and_elections_keep_an_allocator_below_256_mib():
         fleet.wait_until_ready()
 
     peak_mib = max(get_memory_mib(fleet.processes[node].pid, "VmHWM") for node in fleet.allocators)
-    check_promise(peak_mib < 256, f"an allocator used {peak_mib} MiB for 62 MiB of records")
+    check_promise(peak_mib < 256, f"an allocator used {peak_mib} MiB")
