@@ -13,7 +13,6 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Not;
 
 TEST_F(CheckerTest, AcceptsTheValidHistory) {
   AddSnapshot(300, 2);

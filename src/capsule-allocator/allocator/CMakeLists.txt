@@ -4,7 +4,7 @@ capsule_add_library(capsule_allocator
           encoded_layout.cc eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc
           ledger_format.cc failure_detection.cc leader_requests.cc lifecycle.cc
           maintenance.cc managed_allocation.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
-          home_cell.cc publisher.cc request_identity.cc spec_limits.cc
+          home_cell.cc publisher.cc request_identity.cc spec_limits.cc blockage_reason.cc
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           report_barrier.cc rollback_detector.cc scheduler.cc switch_filler.cc switch_monitor.cc
           switch_session.cc traffic.cc usage_meter.cc validation.cc verifier.cc voter_set.cc

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/blockage_reason.h"
 #include "allocator/group_moves.h"
 #include "allocator/lifecycle.h"
 #include "allocator_limits/limits.h"
@@ -29,26 +30,6 @@ bool IsFormerSwitchUnheard(const CellState& state, const Record& record) {
 bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
   return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
          std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
-}
-
-// `refusal` is that of a move of `record` alone within its cell. See Search for `error`.
-std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
-                             const absl::Status& error, uint32_t cell_count) {
-  if (!error.ok()) {
-    return fmt::format("allocation {:016x} needs another rack or cell, but {}", record.id(),
-                       GetMessage(error));
-  }
-  std::string reason =
-      fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
-                  record.id(), GetMessage(refusal));
-  if (!record.spec().racks().affinity_group().empty())
-    reason += "; it must share the rack of its affinity group";
-  if (cell_count > 1) {
-    reason += IsInRackGroup(record.spec())
-                  ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
-                  : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
-  }
-  return reason;
 }
 
 }  // namespace
