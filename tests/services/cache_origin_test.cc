@@ -121,6 +121,20 @@ TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
   ReadUntilHit("plain", value);
 }
 
+TEST_P(CacheTest, ForwardsCarryTheTimeoutOfTheirClient) {
+  ManualOrigin manual(GetParam(), *store_);
+  const CachePrograms& programs = CachePrograms::Get(manual.cache.GetShape());
+  for (const std::chrono::milliseconds timeout : {seconds(1), seconds(8)}) {
+    // No read is repeated.
+    const auto channel = Channel::Open({.timeout = timeout, .retry_interval = timeout}).value();
+    for (const std::string key : {"k", "12345678"}) {
+      ASSERT_OK(manual.cache.SubmitRead(*channel, key, 0));
+      EXPECT_EQ(programs.GetClientTimeout(manual.ReceiveForward(*channel)), timeout);
+    }
+    EXPECT_EQ(programs.GetClientTimeout(manual.ReceiveWrite(*channel, "v")), timeout);
+  }
+}
+
 TEST(CacheStoreTest, StoreMustImplementGetTtl) {
   struct StoreWithoutTtl : CacheStore {
     absl::StatusOr<std::optional<std::string_view>> Read(std::string_view /*key*/) override {

@@ -135,6 +135,14 @@ proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests
     return MakeResponse(requests::MakeExpiredRequestError());
   }
   if (response.has_allocation() && epoch == response.allocation().epoch()) {
+    // Such a switch would run the command although the allocation has become managed meanwhile.
+    if (const proto::SwitchRecord* host = state.FindSwitch(response.peer().switch_id());
+        response.has_peer() && host != nullptr && IsDrainOnly(*host)) {
+      return MakeResponse(MakeError(absl::StatusCode::kUnavailable,
+                                    "switch {} runs an earlier release; repeat the clear or load "
+                                    "once it has been drained",
+                                    response.peer().switch_id()));
+    }
     requests.RecordMemoryChange(identity);
     return response;
   }

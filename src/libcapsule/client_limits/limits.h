@@ -84,10 +84,6 @@ inline constexpr size_t kMaxKeptAnswerCount = 8192;
 // A CacheServer receives again after this long, so that it knows how long each request has waited.
 inline constexpr std::chrono::milliseconds kOriginReceiveInterval{2};
 inline constexpr size_t kMaxQueuedReadCount = 65'536;
-// The longest interval between a client's attempts with the default retry_interval.
-inline constexpr std::chrono::milliseconds kMaxReadAttemptWait{200};
-// For a read that gets an error when it is overdue. Below the default timeout of a client.
-inline constexpr std::chrono::milliseconds kMaxUnrepeatedReadWait{800};
 // In a new epoch, the requests to an origin without a lease wait this long for the allocator.
 inline constexpr std::chrono::milliseconds kConfirmationTimeout{500};
 // Below the default timeout of a client, which thus learns that its write was not applied.

@@ -158,9 +158,9 @@ void Cache::PrefetchRead(std::string_view key) const {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
   const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
-  return SubmitCapsule(
-      programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admission, previous_key_hash),
-      channel, allocation_, tag);
+  return SubmitCapsule(programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admission,
+                                           previous_key_hash, channel.GetTimeout()),
+                       channel, allocation_, tag);
 }
 
 absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,

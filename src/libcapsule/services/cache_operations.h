@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/timing.h"
+#include "services/cache_overload_policy.h"
 #include "services/cache_protocol.h"
 
 namespace capsule::services {
@@ -26,8 +26,7 @@ struct CacheOperation {
   std::string key_text;
   std::string value;
   std::chrono::milliseconds ttl{};
-  // The store is not called after this time.
-  TimePoint deadline;
+  RequestTiming timing;
   // Of the store write.
   absl::Status status;
   std::optional<uint32_t> next_free_index;
@@ -37,12 +36,6 @@ struct CacheOperation {
   bool has_value = false;
   bool is_read = false;
 };
-
-// Leaves a quarter of the client's timeout for the store and the network.
-inline TimePoint ComputeWriteDeadline(const Forward& write, TimePoint now) {
-  if (write.arguments.size() < 2) return TimePoint::max();
-  return now + std::chrono::milliseconds(std::min<Word>(write.arguments[1], UINT32_MAX)) * 3 / 4;
-}
 
 // Not thread-safe.
 class CacheOperations {

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "services/cache_operations.h"
+#include "services/cache_origin_options.h"
 #include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
 #include "services/cache_reader.h"
@@ -109,8 +110,7 @@ class alignas(64) CacheOrigin::Impl {
         [[unlikely]] {
       if (words.empty() && !ownership_.allocation().IsSwitchAvailable()) {
         AnswerRead(forward.target, MakeLeaseError(), endpoint);
-      } else if (const auto index =
-                     AddOperation(forward.target, *key_text, /*is_read=*/true, endpoint)) {
+      } else if (const auto index = AddOperation(forward, *key_text, endpoint)) {
         StartOperation(*index, endpoint, channel);
       }
     } else if (AnswerRead(forward.target, value, endpoint)) {
@@ -225,31 +225,30 @@ class alignas(64) CacheOrigin::Impl {
       return true;
     }
     const std::string_view key_text = forward.payload.substr(0, header.key_size);
-    if (const auto index = AddOperation(forward.target, key_text, /*is_read=*/false, endpoint)) {
+    if (const auto index = AddOperation(forward, key_text, endpoint)) {
       Operation& write = operations_[*index];
       write.value = forward.payload.substr(header.key_size);
       write.has_value = header.has_value != 0;
       write.ttl = ttl;
-      write.deadline = ComputeWriteDeadline(forward, Clock::now());
       StartOperation(*index, endpoint, channel);
     }
     return true;
   }
 
   // Returns the operation's index, or refuses it.
-  std::optional<uint32_t> AddOperation(const ReplyTarget& target, std::string_view key_text,
-                                       bool is_read, Endpoint& endpoint) {
+  std::optional<uint32_t> AddOperation(const Forward& forward, std::string_view key_text,
+                                       Endpoint& endpoint) {
     const std::optional<uint32_t> index = operations_.Add(
-        programs_.EncodeKey(key_text, target.allocation_id), CacheOwnership::kFirstTag);
+        programs_.EncodeKey(key_text, forward.target.allocation_id), CacheOwnership::kFirstTag);
     if (index) {
       Operation& operation = operations_[*index];
-      operation.target = target;
+      operation.target = forward.target;
       operation.key_text = key_text;
       operation.invalidation_count = 0;
-      operation.is_read = is_read;
-      if (is_read) operation.deadline = Clock::now() + kMaxUnrepeatedReadWait;
+      operation.is_read = !IsCacheWrite(forward);
+      operation.timing = {Clock::now(), programs_.GetClientTimeout(forward)};
     } else {
-      RefuseRequest(target, is_read,
+      RefuseRequest(forward.target, !IsCacheWrite(forward),
                     absl::ResourceExhaustedError("the origin has too many pending writes"),
                     endpoint);
     }
@@ -301,10 +300,21 @@ class alignas(64) CacheOrigin::Impl {
       return waiting_indexes_.push_front(index);
     }
     if (ownership_.has_earlier_writes()) value_digests_.Erase(operation.key);
-    const bool is_overdue = Clock::now() > operation.deadline;
-    if (!operation.is_read && !is_overdue) ApplyWrite(operation);
+    const TimePoint start_time = Clock::now();
+    if (overload_policy_.IsOverdue(operation.timing, start_time)) {
+      ownership_.ReleaseSlot(operation.slot_index);
+      return AbortOperation(index, OverloadPolicy::MakeOverdueError(), endpoint);
+    }
+    RunOperation(index, words, endpoint, channel);
+    overload_policy_.RecordService(Clock::now() - start_time);
+  }
+
+  // Calls the store. `words` answered the operation's registration.
+  void RunOperation(uint32_t index, std::span<const Word> words, Endpoint& endpoint,
+                    Channel& channel) {
+    Operation& operation = operations_[index];
+    if (!operation.is_read) ApplyWrite(operation);
     ownership_.ReleaseSlot(operation.slot_index);
-    if (is_overdue) return AbortOperation(index, MakeOriginOverloadError(), endpoint);
     const TimePoint now = Clock::now();
     Maintain(now, channel);
     if (operation.is_read) return FinishRead(index, words, endpoint, channel);
@@ -402,6 +412,7 @@ class alignas(64) CacheOrigin::Impl {
   // Operations that wait for a slot or for the channel.
   std::deque<uint32_t> waiting_indexes_;
   ValueDigests value_digests_;
+  OverloadPolicy overload_policy_;
   bool is_store_fenced_ = false;
 };
 
@@ -410,14 +421,7 @@ absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation&
                                                                uint64_t tag_prefix,
                                                                const CacheOriginOptions& options,
                                                                Address endpoint_address) {
-  if ((tag_prefix & kTagMask) != 0) {
-    return MakeInvalidArgument("tag_prefix is {:#x}, but its bits {:#x} must be zero", tag_prefix,
-                               kTagMask);
-  }
-  if (options.max_age.count() < 10 || options.max_age > kMaxCacheAge) {
-    return MakeInvalidArgument("max_age is {} ms, but must be from 10 ms to {} hours",
-                               options.max_age.count(), kMaxCacheAge.count());
-  }
+  CAPSULE_RETURN_IF_ERROR(ValidateOriginOptions(tag_prefix, options));
   const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
   if (!shape) return MakeWrongTablesError(allocation, "Cache");
   CAPSULE_ASSIGN_OR_RETURN(Takeover takeover, TakeOverCache(allocation, endpoint_address));

@@ -240,13 +240,22 @@ std::optional<std::string_view> CachePrograms::ParseKey(const Forward& forward, 
   const std::span<const Word> words = forward.arguments;
   if (words.size() < key_word_count_) return std::nullopt;
   key = {words[0], key_word_count_ == 1 ? 0 : words[1],
-         words.size() > key_word_count_ ? words.back() : kFullKeyTag};
+         words.size() > key_word_count_ ? words.back() & ~kStateCodeMask : kFullKeyTag};
   if (key.tag != kDigestKeyTag) return key.Decode(key_word_count_, buffer);
   const std::string_view text = forward.payload;
   if (text.size() > shape_.key_bytes || EncodeKey(text, forward.target.allocation_id) != key) {
     return std::nullopt;
   }
   return text;
+}
+
+std::chrono::milliseconds CachePrograms::GetClientTimeout(const Forward& forward) const {
+  const std::span<const Word> words = forward.arguments;
+  if (IsCacheWrite(forward) && words.size() > 1)
+    return std::chrono::milliseconds(std::min<Word>(words[1], UINT32_MAX));
+  const Word unit_count = words.size() > key_word_count_ ? words.back() & kStateCodeMask : 0;
+  return unit_count == 0 ? ChannelOptions().timeout
+                         : static_cast<int64_t>(unit_count) * kReadTimeoutUnit;
 }
 
 bool CachePrograms::SubmitRegistration(Channel& channel, const Allocation& allocation,

@@ -54,6 +54,15 @@ enum MissWord : uint8_t {
 };
 inline constexpr Word kMissingChunkState = 1;
 
+// A read adds its client's timeout, in these units, to the key's tag. That ends a value's lifetime
+// up to 2 ms early. The default timeout is 0, so that it needs no tag where the key has none.
+inline constexpr std::chrono::milliseconds kReadTimeoutUnit{32};
+
+constexpr Word EncodeReadTimeout(std::chrono::milliseconds timeout) {
+  if (timeout == ChannelOptions().timeout) return 0;
+  return std::clamp<Word>(timeout / kReadTimeoutUnit, 1, kStateCodeMask);
+}
+
 // The first argument of a write. The second is the client's timeout in milliseconds. The payload is
 // the key and then the value. The switch forwards the generation.
 struct WriteHeader {
@@ -84,10 +93,6 @@ inline void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode 
 inline absl::Status MakeLeaseError() {
   return absl::UnavailableError(
       "without the switch, the origin cannot tell that its value is current");
-}
-
-inline absl::Status MakeOriginOverloadError() {
-  return absl::ResourceExhaustedError("the request has waited too long for the store");
 }
 
 inline absl::Status CheckValueSize(std::string_view value) {
@@ -179,17 +184,22 @@ class CachePrograms {
   // The key of a forwarded read, and its text, which points into `buffer` or the forward.
   std::optional<std::string_view> ParseKey(const Forward& forward, CacheKey& key,
                                            CacheKey::Bytes& buffer) const;
+  // Of a forwarded read or write.
+  std::chrono::milliseconds GetClientTimeout(const Forward& forward) const;
 
   // A miss is forwarded with the MissWords.
   // Without the switch the origin gets no words. Its store is never behind the switch.
   // Admission::kByOrigin requires two key words.
   CacheCapsule MakeRead(const CacheKey& key, std::string_view key_text, ReadMode mode,
-                        Admission admission, Word previous_key_hash = 0) const {
+                        Admission admission, Word previous_key_hash = 0,
+                        std::chrono::milliseconds timeout = ChannelOptions().timeout) const {
     const bool has_sample = admission == Admission::kByOrigin;
-    const bool has_tag = key.tag != kFullKeyTag || has_sample;
+    const Word tag = key.tag + EncodeReadTimeout(timeout);
+    const bool has_tag = tag != kFullKeyTag || has_sample;
     const Word sample = previous_key_hash << 1 >> 1;
     return {read_programs_[GetReadIndex(mode, admission, has_tag)],
-            has_sample ? std::array{key.hash, key.tail, sample, key.tag} : GetKeyWords(key),
+            has_sample ? std::array{key.hash, key.tail, sample, tag}
+                       : GetKeyWords({key.hash, key.tail, tag}),
             key_word_count_ + size_t{has_tag} + size_t{has_sample},
             key.tag == kDigestKeyTag ? key_text : std::string_view(),
             /*idempotent=*/true,

@@ -10,12 +10,12 @@ namespace capsule::services {
 struct CacheReadOperation::Impl {
   enum class Step : uint8_t { kReadHead, kReadChunks, kRefetch, kEnded };
 
-  CacheCapsule MakeCapsule(uint32_t index) const {
+  CacheCapsule MakeCapsule(uint32_t index, const Channel& channel) const {
     const ReadMode mode = step == Step::kReadHead ? ReadMode::kHead : ReadMode::kRefetch;
-    CacheCapsule capsule =
-        step == Step::kReadChunks
-            ? programs.MakeLookup(assembler.GetChunkKey(index))
-            : programs.MakeRead(key, key_text, mode, admission, previous_key_hash);
+    CacheCapsule capsule = step == Step::kReadChunks
+                               ? programs.MakeLookup(assembler.GetChunkKey(index))
+                               : programs.MakeRead(key, key_text, mode, admission,
+                                                   previous_key_hash, channel.GetTimeout());
     // For a chunk, the origin's error ends the wait for a silent switch.
     capsule.bypass = has_bypassed ? Bypass::kAlways : Bypass::kIfUnavailable;
     return capsule;
@@ -75,7 +75,8 @@ absl::Status CacheReadOperation::SubmitCapsule(Channel& channel, uint32_t index,
                                                uint64_t tag) const {
   CAPSULE_CHECK(index < GetCapsuleCount(), "index is {}, but the step has {} capsules", index,
                 GetCapsuleCount());
-  if (impl_->MakeCapsule(index).Submit(channel, impl_->allocation, tag)) return absl::OkStatus();
+  if (impl_->MakeCapsule(index, channel).Submit(channel, impl_->allocation, tag))
+    return absl::OkStatus();
   return MakeChannelFullError();
 }
 
@@ -102,7 +103,7 @@ void CacheReadOperation::Run(Channel& channel) {
       }
     }
     for (; index < count; ++index) {
-      HandleCompletion(impl_->MakeCapsule(index).Call(channel, impl_->allocation));
+      HandleCompletion(impl_->MakeCapsule(index, channel).Call(channel, impl_->allocation));
     }
   }
 }

@@ -1,31 +1,34 @@
 // The reads that wait while a CacheServer's thread is in a slow store.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
 #include <deque>
-#include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
-#include "capsule/endpoint.h"
-#include "client_limits/limits.h"
+#include "services/cache_overload_policy.h"
+#include "services/cache_protocol.h"
 
 namespace capsule::services {
 
 // A Forward that owns its contents.
 class QueuedRead {
  public:
-  QueuedRead(const Forward& forward, TimePoint now)
+  QueuedRead(const Forward& forward, const RequestTiming& timing)
       : forward_(forward),
         arguments_(forward.arguments.begin(), forward.arguments.end()),
         words_(forward.words.begin(), forward.words.end()),
         payload_(forward.payload),
-        deadline_(now + (forward.bypassed ? kMaxUnrepeatedReadWait : kMaxReadAttemptWait)) {}
+        timing_(timing) {}
 
   // The views point into this object.
   Forward GetForward() const {
     return {forward_.target, forward_.tag, arguments_, words_, payload_, forward_.bypassed};
   }
-  TimePoint deadline() const { return deadline_; }
+  const RequestTiming& timing() const { return timing_; }
 
  private:
   // Its views are not used.
@@ -33,23 +36,27 @@ class QueuedRead {
   std::vector<Word> arguments_;
   std::vector<Word> words_;
   std::string payload_;
-  TimePoint deadline_;
+  RequestTiming timing_;
 };
 
-// A client that still waits executes its read anew, so an overdue read is dropped without an
-// answer. A bypass is delivered only once, and gets an error instead. Not thread-safe.
+// In the order of each read's first attempt. Not thread-safe.
 class ReadQueue {
  public:
   bool IsEmpty() const { return reads_.empty(); }
-  // Drops the oldest read if kMaxQueuedReadCount are queued.
-  void AddRead(const Forward& forward, TimePoint now, Endpoint& endpoint);
-  // The oldest read that is not overdue. Drops the older ones.
-  std::optional<QueuedRead> TakeRead(TimePoint now, Endpoint& endpoint);
+  // Ignores a further attempt of a queued read. Refuses a read if kMaxQueuedReadCount are queued.
+  void AddRead(const Forward& forward, const RequestTiming& timing, Endpoint& endpoint);
+  // Calls `answer_read` for the oldest read that is not overdue, if any, and refuses the older
+  // ones.
+  void AnswerNextRead(absl::FunctionRef<void(const Forward&)> answer_read, Endpoint& endpoint);
 
  private:
-  void DropOldestRead(Endpoint& endpoint);
+  using ReadKey = std::tuple<uint32_t, uint16_t, uint64_t, bool>;
+
+  static ReadKey MakeKey(const Forward& forward);
 
   std::deque<QueuedRead> reads_;
+  absl::flat_hash_set<ReadKey> keys_;
+  OverloadPolicy policy_;
 };
 
 }  // namespace capsule::services

@@ -16,6 +16,7 @@
 #include "client_limits/limits.h"
 #include "services/cache_protocol.h"
 #include "services/cache_read_queue.h"
+#include "services/tables.h"
 
 namespace capsule::services {
 namespace {
@@ -65,7 +66,8 @@ class CacheServer::Impl {
     const uint64_t earlier_prefix = std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix);
     if (auto node = caches_.extract(earlier_prefix))
       replaced_origins_.push_back(std::move(node.mapped().origin));
-    caches_[tag_prefix] = {std::move(store), std::move(origin)};
+    const CacheShape shape = FindCacheShape(allocation.GetInfo().spec.tables).value();
+    caches_[tag_prefix] = {std::move(store), std::move(origin), &CachePrograms::Get(shape)};
     endpoint_->Accept(allocation, tag_prefix);
     const absl::MutexLock takeover_lock(&takeover_mutex_);
     served_allocations_[allocation.GetId()] = allocation;
@@ -88,6 +90,7 @@ class CacheServer::Impl {
   struct ServedCache {
     std::shared_ptr<CacheStore> store;
     std::unique_ptr<CacheOrigin> origin;
+    const CachePrograms* programs = nullptr;
   };
 
   void BeginTakeover(AllocationId id) {
@@ -167,8 +170,9 @@ class CacheServer::Impl {
       if (IsCacheWrite(forward) ||
           (read_queue_.IsEmpty() && Clock::now() < receive_time_ + read_duration)) {
         HandleForward(forward);
-      } else {
-        read_queue_.AddRead(forward, receive_time_, *endpoint_);
+      } else if (const auto cache = caches_.find(forward.tag); cache != caches_.end()) {
+        const Duration timeout = cache->second.programs->GetClientTimeout(forward);
+        read_queue_.AddRead(forward, {receive_time_, timeout}, *endpoint_);
       }
     }
     return !forwards.empty();
@@ -185,8 +189,8 @@ class CacheServer::Impl {
 
   // Answers at least one, if any is queued.
   void AnswerQueuedReads(TimePoint deadline) {
-    while (const auto read = read_queue_.TakeRead(Clock::now(), *endpoint_)) {
-      HandleForward(read->GetForward());
+    while (!read_queue_.IsEmpty()) {
+      read_queue_.AnswerNextRead([this](const Forward& read) { HandleForward(read); }, *endpoint_);
       ReceiveForwardsIfDue();
       if (Clock::now() >= deadline) return;
     }

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from cache.test_cache_fencing import create_cache
-from harness import check_promise, start_fleet, try_call
+from harness import check_promise, run_in_background, start_fleet, try_call
 
 import capsule
 
@@ -35,8 +35,8 @@ def serve_slow_store(uses_udp):
     return server, store, allocation
 
 
-def send_requests(cache, operation, request_count):
-    keys = [b"%d" % index for index in range(request_count)]
+def send_requests(cache, operation, request_count, client_index=0):
+    keys = [b"%d:%d" % (client_index, index) for index in range(request_count)]
     if operation == "read":
         assert cache.get_many(keys) == keys
     else:
@@ -49,7 +49,12 @@ def test_origin_drops_requests_that_have_timed_out(operation, uses_udp):
     _server, store, allocation = serve_slow_store(uses_udp)
 
     # The store needs 10 s for them.
-    assert try_call(send_requests, capsule.Cache(allocation, timeout=1), operation, 500)[1]
+    calls = [
+        run_in_background(try_call, send_requests, capsule.Cache(allocation), operation, 25, index)
+        for index in range(20)
+    ]
+    errors = [call.result()[1] for call in calls]
+    assert any(errors)
 
     cache = capsule.Cache(allocation, timeout=60)
     cache.put("last", "value")

@@ -1,0 +1,41 @@
+// Decides whether a request that has waited for the store can still be answered in time.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <algorithm>
+
+#include "base/timing.h"
+
+namespace capsule::services {
+
+struct RequestTiming {
+  TimePoint receive_time;
+  // Of the client's channel.
+  Duration timeout{};
+};
+
+// Reads no clock. Not thread-safe.
+class OverloadPolicy {
+ public:
+  static absl::Status MakeOverdueError() {
+    return absl::ResourceExhaustedError("the request has waited too long for the store");
+  }
+
+  // A request has occupied the origin for `duration`.
+  void RecordService(Duration duration) {
+    service_duration_ = std::max(duration, service_duration_ * 7 / 8);
+  }
+
+  // One request's service precedes `receive_time`, and its own follows `now`.
+  bool IsOverdue(const RequestTiming& request, TimePoint now) const {
+    const Duration margin = 2 * service_duration_ + request.timeout / 32;
+    return now + std::min(margin, request.timeout / 2) > request.receive_time + request.timeout;
+  }
+
+ private:
+  // A decaying maximum.
+  Duration service_duration_{};
+};
+
+}  // namespace capsule::services
