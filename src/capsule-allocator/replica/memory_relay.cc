@@ -5,6 +5,7 @@
 #include "allocator/queries.h"
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "replica/cell_changes.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
@@ -65,6 +66,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
   lookup.set_authorizes_memory_command(true);
   CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
   CAPSULE_CO_RETURN_IF_ERROR(CheckSnapshotIsHeld(request));
+  Backoff backoff(kMemoryCommandRetryDelay, kMaxRoutingRetryDelay);
   for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
@@ -119,8 +121,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     const bool is_unknown = absl::IsUnavailable(result.status());
     if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
     do {
-      if (!is_unknown || Clock::now() + kMemoryCommandRetryDelay >= deadline) co_return result;
-      co_await SleepFor(kMemoryCommandRetryDelay);
+      const Duration delay = backoff.TakeDelay();
+      if (!is_unknown || Clock::now() + delay >= deadline) co_return result;
+      co_await SleepFor(delay);
     } while (!retry_budget_.TryWithdraw(Clock::now()));
   }
 }

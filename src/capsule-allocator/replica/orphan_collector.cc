@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -16,13 +17,14 @@ void OrphanCollector::ScheduleCheck(std::shared_ptr<const MirroredAllocation> al
 }
 
 Task<void> OrphanCollector::RunChecks() {
+  Backoff backoff(kOrphanCheckRetryDelay, 2 * kOrphanCheckRetryDelay);
   while (!unchecked_allocations_.empty()) {
     auto allocation = std::move(unchecked_allocations_.front());
     unchecked_allocations_.pop_front();
     const absl::Status status = co_await DeleteIfOrphaned(*allocation);
     if (status.ok()) continue;
     unchecked_allocations_.push_back(std::move(allocation));
-    co_await SleepFor(kOrphanCheckRetryDelay);
+    co_await SleepFor(backoff.TakeDelay());
   }
   --task_count_;
 }

@@ -10,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "base/backoff.h"
 #include "base/origin_generation.h"
 #include "base/status.h"
 #include "capsule/client.h"
@@ -106,6 +107,7 @@ class TakeoverRun {
   absl::StatusOr<AllocationSpec> RaiseGeneration(Word owner) {
     const std::string id = FormatAllocationId(allocation_.GetId());
     const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+    Backoff backoff(kCacheControlRetryDelay, client::kMaxCallRetryDelay);
     while (true) {
       AllocationSpec spec = allocation_.GetInfo().spec;
       // The switch is ahead of the record after a recovery or an origin of release 0.2.
@@ -128,7 +130,7 @@ class TakeoverRun {
       }
       // Starts a read, in case the handle's watch is behind.
       allocation_.ConfirmRecord(Clock::now());
-      std::this_thread::sleep_for(kCacheControlRetryDelay);
+      std::this_thread::sleep_for(backoff.TakeDelay());
     }
   }
 
