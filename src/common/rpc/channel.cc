@@ -276,13 +276,17 @@ void Channel::Connect() {
 }
 
 void Channel::CancelUnusedDial() {
-  if (connection_ && !connection_->is_established() && !connection_->HasCalls()) {
+  if (IsConnecting() && !connection_->HasCalls()) {
     connection_->Close("the connection attempt was cancelled");
   }
 }
 
 bool Channel::HasConnectedSince(TimePoint time) const {
   return IsConnected() && connection_->establishment_time() > time;
+}
+
+bool Channel::IsConnecting() const {
+  return connection_ && !connection_->is_established() && !connection_->is_closed();
 }
 
 bool Channel::IsConnected() const {

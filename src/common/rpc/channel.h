@@ -86,6 +86,7 @@ class Channel {
   // Starts connecting, unless the channel is connected or connecting.
   void Connect();
   bool IsConnected() const;
+  bool IsConnecting() const;
   // Whether it is connected, by a handshake that ended after `time`.
   bool HasConnectedSince(TimePoint time) const;
   // Abandons a connection attempt that no call waits for.

@@ -52,6 +52,11 @@ std::optional<size_t> ReplicaSet::FindConnectedSince(TimePoint time) const {
   return found - replicas_.begin();
 }
 
+bool ReplicaSet::IsAwaitingConnection() const {
+  return std::ranges::none_of(replicas_, &rpc::Channel::IsConnected, &Replica::channel) &&
+         std::ranges::any_of(replicas_, &rpc::Channel::IsConnecting, &Replica::channel);
+}
+
 void ReplicaSet::CancelUnusedDials() {
   for (Replica& replica : replicas_) replica.channel.CancelUnusedDial();
 }

@@ -43,6 +43,8 @@ class ReplicaSet {
 
   // A replica whose handshake ended after `time`.
   std::optional<size_t> FindConnectedSince(TimePoint time) const;
+  // Whether no replica is connected, and a connection attempt is in progress.
+  bool IsAwaitingConnection() const;
   void CancelUnusedDials();
 
   // Adds the new addresses, and removes those that only earlier lists had.

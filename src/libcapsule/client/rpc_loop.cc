@@ -141,6 +141,7 @@ void RpcLoop::StartDiscovery(Duration timeout) {
   const CallPointer call =
       MakeCall(rpc::kGetAllocators, {}, std::bind_front(&RpcLoop::FinishDiscovery, this));
   call->reports_slowness = !calls_awaiting_clock_.empty();
+  call->is_periodic = fleet_clock_origin_ && calls_awaiting_clock_.empty();
   StartCall(call, timeout);
 }
 
@@ -190,6 +191,7 @@ void RpcLoop::ScheduleAttempt(const CallPointer& call, Duration delay) {
 
 Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
   if (!call.last_replica || !call.attempts[*call.last_replica]) return {};
+  if (call.is_periodic) return call.last_attempt_time + kBusyHedgeDelay - Clock::now();
   return std::min(replicas_[*call.last_replica].success_time + kHedgeDelay,
                   call.last_attempt_time + kBusyHedgeDelay) -
          Clock::now();
@@ -234,6 +236,10 @@ void RpcLoop::StartAttempt(const CallPointer& call) {
   }
   if (const Duration delay = GetRemainingHedgeDelay(*call); delay > Duration::zero()) {
     return ScheduleAttempt(call, delay);
+  }
+  if (call->is_periodic &&
+      (replicas_.IsAwaitingConnection() || call->failure_count >= replicas_.CountMembers())) {
+    return FinishCall(call, {absl::UnavailableError("no allocator is connected")});
   }
   call->attempts.resize(replicas_.size());
   if (!call->last_replica) {

@@ -113,6 +113,8 @@ class RpcLoop {
     // A replica answers a status call even when it is cut off from the others.
     bool needs_quorum = true;
     bool is_change = false;
+    // Nothing waits for it and it is repeated soon, so it must not add to a backlog of handshakes.
+    bool is_periodic = false;
     bool reports_slowness = true;
     bool prefers_leader = false;
     // Of the allocation that the call names.

@@ -117,11 +117,15 @@ void Watcher::HandleStreamEnd(const absl::Status& status) {
 }
 
 void Watcher::CheckSilence() {
+  const rpc::Channel& channel = loop_.GetChannel(replica_);
   // Replicas with a backlog of handshakes are dialed in turn, and the first to answer is used.
-  is_replacing_ |=
-      !loop_.GetChannel(replica_).IsConnected() && loop_.SelectReplicaConnectedSince(open_time_);
-  if (is_replacing_ || Clock::now() > silence_deadline_) stream_->Cancel();
-  loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
+  is_replacing_ |= !channel.IsConnected() && loop_.SelectReplicaConnectedSince(open_time_);
+  const bool is_silent = Clock::now() > silence_deadline_ &&
+                         !channel.HasConnectedSince(Clock::now() - kStreamSilenceTimeout);
+  if (is_replacing_ || is_silent) stream_->Cancel();
+  const Duration delay = channel.IsConnected() ? silence_deadline_ - Clock::now() : Duration();
+  loop_.RunAfter(std::clamp(delay, kSilenceCheckInterval, kStreamSilenceTimeout),
+                 [this] { CheckSilence(); });
 }
 
 void Watcher::RenewTtl(const AllocationInfo& info) {
