@@ -3,6 +3,8 @@
 After a switch crash its tenants got no answer for 2.1 s, although backends and origins were up. The
 target is 250 ms. That needs a path to the endpoints, and an early decision to take it.
 
+Only the cache still does this. The balancer's bypass [was deleted](bugs/U1-switch-decides-flows.md).
+
 ## The path
 
 The channel sends the endpoint the forward that the switch would have sent. Cache and balancer share

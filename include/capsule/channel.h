@@ -56,9 +56,6 @@ enum class Bypass : uint8_t {
   // Requires `idempotent`.
   kIfUnavailable,
   kAlways,
-  // The capsule is not sent until Allocation::IsSwitchAvailable(), and bypasses the switch if its
-  // epoch is lost first. Requires that it is not `idempotent`.
-  kIfLost,
 };
 
 struct Request {
@@ -83,14 +80,6 @@ struct Request {
   uint8_t bypass_endpoint_index = 0;
   // Becomes Forward::words. Copied by Submit.
   std::span<const Word> bypass_words{};
-  // For kAlways and kIfLost, without `idempotent`: the AllocationInfo::revision from which the
-  // endpoint was chosen. The bypass then waits for Allocation::ConfirmRecord. If the switch returns
-  // first or the record has changed, the capsule is treated as kIfLost. After a loss it completes
-  // with Outcome::kLost if metadata_version has changed.
-  std::optional<uint64_t> bypass_revision{};
-  // The switch throttles the capsule once the tenant has used 20% of its burst, which leaves the
-  // packet rate to the tenant's other capsules.
-  bool is_background = false;
 };
 
 // The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.
@@ -112,8 +101,6 @@ struct Completion {
   std::span<const TraceStep> trace{};
   // The endpoint replied to a bypass, so no switch took part.
   bool bypassed = false;
-  // Private to the library: Allocation::GetHandleHash of the capsule's handle.
-  uint32_t allocation_hash = 0;
 
   bool IsOk() const { return outcome <= Outcome::kEndpointReplied; }
 };

@@ -18,7 +18,7 @@ own, and a change of the pool drops it. A scan starts 500 ms later, when no prox
 **Failed attempt.** At first a proxy waited without a limit, both for the mark and, under it, for a silent switch. That dropped flows after
 ordinary events: [B326](B326-failed-server-without-allocators.md) and [B327](B327-failed-server-in-a-silence.md).
 
-**Still open.** In a silence, a proxy can miss another's override:
+**What that left open.** In a silence, a proxy can miss another's override:
 
 - after 2.5 s of the silence;
 - if the other could not store the mark, or runs 0.2.0, or is a library sender that restores its pin after a bypass;
@@ -34,3 +34,6 @@ In its case `unseen_failure` the flows are open in a proxy whose health checks m
 
 **Cost.** For about 7 s after a server recovers, new flows wait up to 2.5 s for a silent switch. While it is down, a proxy reads the record 8 times a second.
 The first scan starts 0.5 s later.
+
+**Final fix.** [Only the switch decides](U1-switch-decides-flows.md) now. 4acd51a is the last commit with overrides and marks. The expected failure passes, as
+`test_proxy_follows_the_flows_that_another_proxy_has_moved`.

@@ -26,3 +26,6 @@ An allocator of 0.2.0 does not count. `tests/faults/test_balancer_delayed_clear.
 
 **Cost.** A scan after each clear or load, and after a shrink if there are pins of earlier pools. Until it ends, flows wait for a silent switch.
 A clear or load with several endpoints takes two store writes.
+
+**Final fix.** [Only the switch decides](U1-switch-decides-flows.md) now, and a clear starts a new epoch. 4acd51a is the last commit with the bypass,
+`memory_change_count` and the tests above. `tests/faults/balancer/test_balancer_pins.py` replaces them.

@@ -14,3 +14,6 @@ in the versions that it has not seen, and a pool word has no room for that in a 
 
 **Test.** The case `show` of `test_command_does_not_stop_a_proxy_without_allocators` in `tests/faults/test_udp_proxy_agreement.py` fails without
 the fix. The cases `serve` and `drain`, a change that the proxy misses, are the expected failures.
+
+**Since [only the switch decides](U1-switch-decides-flows.md),** the pool has a version of its own, and the case `serve` passes. A proxy that has missed a change of the
+servers still waits, because an answer names an index and not an address. A server that goes down or comes up is now such a change.

@@ -1,4 +1,4 @@
-# B388: idle flows are not pinned after a crash soon after their proxy's pause (partly open)
+# B388: idle flows are not pinned after a crash soon after their proxy's pause
 
 **Found by** the independent reviewer of the connectors. The fix of [B350](B350-returning-proxy-moves-flows-back.md) caused it.
 
@@ -38,10 +38,13 @@ reading of the clock, not one from before a pause, and a flow that never had a p
 A flow whose server kept sending thus lost its verification long after a pause. The proxy now keeps the time of the first one.
 `test_load_keeps_the_pins_that_were_verified_long_before` fails without that.
 
-**Still open.** If the proxy with the newer entry is paused for longer than half of the idle timeout and 5 s, a server that keeps sending wins the flow back.
+**What that left open.** If the proxy with the newer entry is paused for longer than half of the idle timeout and 5 s, a server that keeps sending wins the flow back.
 `test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout` is the expected failure. During those 5 s, a flow whose client has been silent for
 the idle timeout has no pin. A row has no room for a second time. The reviewer also showed it without a pause: a proxy that has missed
 a server's failure restores the pin with the time of that server's last datagram, which can be later than the client's.
 
 **Cost.** One capsule for each open flow after a clear or a load. Until the proxy with the newer entry has pinned the flow, a third proxy follows
 the older entry instead of the hash. A proxy of 0.2.0 does not compare deadlines.
+
+**Final fix.** [Only the switch decides](U1-switch-decides-flows.md) now, and no deadlines are compared. A proxy does not offer a server that has been removed or down
+since the switch named it, and pins its other flows at once. 4acd51a is the last commit with verifications. The expected failure passes.

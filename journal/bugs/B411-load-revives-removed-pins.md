@@ -16,6 +16,7 @@ that `SetBackend` reuses exactly those indexes, which aborts and restarts the sc
 **Not tried.** Dropping a reused index from the scan instead of aborting, with one scan for all indexes. Another balancer's snapshot can
 pin flows to any of the 64 indexes, which a further scan with `swap_ge` could cover.
 
-**Fix.** A balancer's allocation is [managed](../managed-allocations.md), so it refuses loads.
+**Fix.** A balancer's allocation is [managed](../managed-allocations.md), so it refuses loads. `Open` marks one of an earlier release.
+4acd51a is the last commit with the repair of loaded pools.
 
-**Test.** `tests/faults/control_api/test_managed_allocations.py`.
+**Test.** `tests/faults/control_api/test_managed_allocations.py`, and `test_load_revives_no_pin_to_a_removed_backend` in `tests/faults/balancer/test_balancer_pins.py`.

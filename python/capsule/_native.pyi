@@ -227,7 +227,7 @@ class CacheServer:
 
 class LoadBalancer:
     def __init__(
-        self, allocation: Allocation, *, idle_timeout: float = 30.0, timeout: float = 1.0
+        self, allocation: Allocation, *, idle_timeout: float | None = None, timeout: float = 1.0
     ) -> None: ...
     @staticmethod
     def make_tables(word_count: int) -> list[Table]: ...

@@ -20,15 +20,16 @@ RoutedPacket ParseForward(const OwnedForward& forward) {
   throw StatusError{MakeInvalidArgument("the forward is not a packet of a load balancer")};
 }
 
-LoadBalancer OpenBalancer(const Allocation& allocation, double idle_timeout) {
-  const services::LoadBalancerOptions options = {
-      ConvertToMilliseconds(idle_timeout, "idle_timeout")};
+LoadBalancer OpenBalancer(const Allocation& allocation, std::optional<double> idle_timeout) {
+  services::LoadBalancerOptions options;
+  if (idle_timeout) options.idle_timeout = ConvertToMilliseconds(*idle_timeout, "idle_timeout");
   return GetOrThrow(RunWithoutGil([&] { return LoadBalancer::Open(allocation, options); }));
 }
 
 class PythonLoadBalancer {
  public:
-  PythonLoadBalancer(const Allocation& allocation, double idle_timeout, double timeout)
+  PythonLoadBalancer(const Allocation& allocation, std::optional<double> idle_timeout,
+                     double timeout)
       : balancer_(OpenBalancer(allocation, idle_timeout)), channel_(timeout) {}
 
   void SetPool(const std::vector<uint32_t>& weights, const std::vector<uint32_t>& removed) const {
@@ -87,8 +88,8 @@ void Reply(LockedEndpoint& locked, const OwnedForward& forward, std::string_view
 void BindLoadBalancer(py::module_& module) {
   using Self = PythonLoadBalancer;
   py::class_<Self>(module, "LoadBalancer", "Pins each flow to a weighted backend.")
-      .def(py::init<const Allocation&, double, double>(), py::keep_alive<1, 2>(), "allocation"_a,
-           py::kw_only(), "idle_timeout"_a = 30.0, "timeout"_a = 1.0)
+      .def(py::init<const Allocation&, std::optional<double>, double>(), py::keep_alive<1, 2>(), "allocation"_a,
+           py::kw_only(), "idle_timeout"_a = py::none(), "timeout"_a = 1.0)
       .def_static(
           "make_tables",
           [](uint64_t word_count) {

@@ -16,7 +16,7 @@ constexpr uint64_t kDriverTag = 1 << 16;
 
 class BalancerDriverTest : public testing::Test {
  protected:
-  Verdict CheckReply(uint32_t key, uint32_t backend, PinState state, bool is_bypassed) {
+  Verdict CheckReply(uint32_t key, uint32_t backend, PinState state) {
     Operation operation{};
     operation.key = key;
     operation.client_index = 1;
@@ -26,8 +26,7 @@ class BalancerDriverTest : public testing::Test {
     const Completion completion = {.outcome = Outcome::kEndpointReplied,
                                    .epoch = switch_.allocation().GetEpoch(),
                                    .results = words,
-                                   .payload = {&payload, 1},
-                                   .bypassed = is_bypassed};
+                                   .payload = {&payload, 1}};
     return driver_->Check(completion, operation, 0).verdict;
   }
 
@@ -40,8 +39,8 @@ class BalancerDriverTest : public testing::Test {
         if (completion.tag != kDriverTag) continue;
         driver_->HandleOwnCompletion(completion, nullptr, *channel_);
       }
-      if (CheckReply(kUntrackedKey, backend, PinState::kPinned, false) == Verdict::kCorrect &&
-          CheckReply(kUntrackedKey, backend, PinState::kNew, false) == Verdict::kWrong) {
+      if (CheckReply(kUntrackedKey, backend, PinState::kPinned) == Verdict::kCorrect &&
+          CheckReply(kUntrackedKey, backend, PinState::kNew) == Verdict::kWrong) {
         return backend;
       }
     }
@@ -57,26 +56,27 @@ class BalancerDriverTest : public testing::Test {
           .value();
 };
 
-TEST_F(BalancerDriverTest, AcceptsABypassToAFormerBackendOnlyAsTheShownPinOfTheFlow) {
+TEST_F(BalancerDriverTest, AcceptsAFormerBackendOnlyAsAPin) {
   const uint32_t backend = WaitForFormerBackend();
-  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kWrong);
-  EXPECT_EQ(CheckReply(1, backend, PinState::kPinned, false), Verdict::kCorrect);
-  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kBypassed);
-  EXPECT_EQ(CheckReply(2, backend, PinState::kUnpinned, true), Verdict::kWrong);
-  EXPECT_EQ(CheckReply(kUntrackedKey, backend, PinState::kUnpinned, true), Verdict::kBypassed);
+  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned), Verdict::kWrong);
+  EXPECT_EQ(CheckReply(1, backend, PinState::kPinned), Verdict::kCorrect);
+  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned), Verdict::kWrong);
+  EXPECT_EQ(CheckReply(kUntrackedKey, backend, PinState::kUnpinned), Verdict::kWrong);
 }
 
-TEST_F(BalancerDriverTest, RequiresABypassToKeepAPinExactlyWithinItsEpoch) {
+TEST_F(BalancerDriverTest, RequiresAFlowToKeepItsPinExactlyWithinItsEpoch) {
   const uint32_t former_backend = WaitForFormerBackend();
   uint32_t backend = 0;
-  while (CheckReply(kUntrackedKey, backend, PinState::kNew, false) == Verdict::kWrong) ++backend;
-  EXPECT_EQ(CheckReply(1, former_backend, PinState::kPinned, false), Verdict::kCorrect);
-  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kWrong);
+  while (CheckReply(kUntrackedKey, backend, PinState::kNew) == Verdict::kWrong) ++backend;
+  for (const uint32_t key : {1, 2}) {
+    EXPECT_EQ(CheckReply(key, former_backend, PinState::kPinned), Verdict::kCorrect);
+  }
+  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned), Verdict::kWrong);
   switch_.LoseContents();
-  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kBypassed);
   driver_->HandleLoss();
   switch_.allocation().AdoptEpoch(2);
-  EXPECT_EQ(CheckReply(1, former_backend, PinState::kUnpinned, true), Verdict::kWrong);
+  EXPECT_EQ(CheckReply(2, backend, PinState::kUnpinned), Verdict::kCorrect);
+  EXPECT_EQ(CheckReply(2, former_backend, PinState::kUnpinned), Verdict::kWrong);
 }
 
 }  // namespace

@@ -123,7 +123,7 @@ TEST_F(ServicesClusterTest, AnotherClientsPoolChangesSurviveACrash) {
 
   InjectFault(FaultKind::kPowerOff, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
   ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
-  EXPECT_EQ(route_flows(), before) << "without the switch";
+  EXPECT_TRUE(absl::IsDataLoss(balancer.Route(*channel, 0).status()));
   allocation_.AdoptEpoch(allocation_.GetEpoch() + 1);
   ASSERT_TRUE(WaitUntil([&] { return balancer.IsSwitchReady(); }));
   EXPECT_EQ(route_flows(), before);

@@ -6,13 +6,11 @@
 
 #include "services/flow_workload.h"
 #include "services/hash.h"
-#include "services/known_pins.h"
 #include "services/load_balancer_layout.h"
-#include "services/pin_history.h"
-#include "services/pin_scanner.h"
 #include "services/pool_assignment.h"
 #include "services/route_program.h"
 #include "services/simulated_switch.h"
+#include "services/stored_pool.h"
 
 namespace capsule::services {
 namespace {
@@ -55,6 +53,21 @@ class LoadBalancerTest : public testing::Test {
     }
   }
 
+  Word GetGeneration() const {
+    return ParseStoredPool(switch_.allocation().GetInfo().spec).GetGeneration();
+  }
+
+  // Returns the backend. See GetPinProgram for the arguments.
+  Word PinFlow(uint64_t flow, Word generation, Word offered_word, Word removed_word = 0) {
+    const Word lifetime_us = std::chrono::microseconds(kIdleTimeout).count();
+    const std::array arguments = {HashKey(flow), generation,  offered_word,
+                                  removed_word,  lifetime_us, lifetime_us};
+    const Completion completion =
+        channel_->Call(switch_.allocation(), GetPinProgram(), {.arguments = arguments});
+    EXPECT_EQ(completion.outcome, Outcome::kReplied);
+    return completion.results[kPinBackend];
+  }
+
   // As in another process.
   LoadBalancer OpenBalancer() const {
     return LoadBalancer::Open(switch_.allocation(), {kIdleTimeout}).value();
@@ -67,80 +80,6 @@ class LoadBalancerTest : public testing::Test {
   const LoadBalancer balancer_ = OpenBalancer();
 };
 
-TEST_F(LoadBalancerTest, ScanFindsEveryPinWhileTheTablesGrow) {
-  uint32_t row_count = 300;
-  switch_.Resize(CountWords(row_count));
-  ASSERT_OK(balancer_.SetPool({{1}}));
-  size_t pin_count = 0;
-  for (uint64_t flow = 0; flow < 300; ++flow) {
-    pin_count += RouteFlow(flow).second == PinState::kNew ? 1 : 0;
-  }
-  PinScanner scanner;
-  scanner.SetTarget(switch_.allocation().GetEpoch(), /*pool_version=*/0);
-  std::optional<ScannedPins> pins;
-  while (!pins && row_count < 1000) {
-    switch_.Resize(CountWords(row_count += 16));
-    // The second read reaches the rows that the first has revealed.
-    for (int count = 0; count < 2 && !pins; ++count) {
-      pins = scanner.ReadRows(switch_.allocation(), *channel_);
-    }
-  }
-  EXPECT_THAT(pins, testing::Optional(testing::SizeIs(pin_count)));
-}
-
-TEST_F(LoadBalancerTest, ScanFindsEverySurvivingPinWhileTheTablesShrinkAndGrow) {
-  switch_.Resize(CountWords(2000));
-  ASSERT_OK(balancer_.SetPool({{1}}));
-  for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
-  PinScanner scanner;
-  scanner.SetTarget(switch_.allocation().GetEpoch(), /*pool_version=*/0);
-  ScannedPins pins;
-  for (uint32_t step = 0; step < 200 && pins.empty(); ++step) {
-    switch_.Resize(CountWords(300 + step * 613 % 1700));
-    pins = scanner.ReadRows(switch_.allocation(), *channel_).value_or(ScannedPins());
-  }
-  EXPECT_GT(pins.size(), 100);
-  for (uint64_t flow = 0; flow < 300; ++flow) {
-    EXPECT_TRUE(pins.contains(HashKey(flow)) || RouteFlow(flow).second != PinState::kPinned);
-  }
-}
-
-TEST_F(LoadBalancerTest, ScanEndsAfterMissedVersionsThatChangedNoPool) {
-  ASSERT_OK(balancer_.SetPool({{1, 1}}));
-  AllocationInfo info = switch_.allocation().GetInfo();
-  info.spec.metadata_version += 3;
-  info.revision += 3;
-  switch_.allocation().Update(info);
-  const TimePoint deadline = Clock::now() + seconds(30);
-  while (!balancer_.FindBypassBackend(1)) {
-    ASSERT_LT(Clock::now(), deadline);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
-
-TEST_F(LoadBalancerTest, WaitingOneWayPacketIsSentByALatePoll) {
-  ASSERT_OK(balancer_.SetPool({{1}}));
-  const auto channel = Channel::Open({.timeout = seconds(1)}).value();
-  ASSERT_OK(balancer_.Route(*channel, 1));
-  AllocationInfo info = switch_.allocation().GetInfo();
-  const auto set_switch_available = [&, address = info.switch_address](bool is_available) {
-    info.switch_address = is_available ? address : Address();
-    ++info.revision;
-    ++info.version;
-    switch_.allocation().Update(info);
-    ASSERT_EQ(switch_.allocation().IsSwitchAvailable(), is_available);
-  };
-  set_switch_available(false);
-  const Word hash = HashKey(1);
-  ASSERT_TRUE(
-      channel->Submit(switch_.allocation(), GetForwardProgram(kIdleTimeout),
-                      {.arguments = {&hash, 1}, .expect_reply = false, .bypass = Bypass::kIfLost}));
-  channel->Flush();
-  set_switch_available(true);
-  std::this_thread::sleep_for(seconds(2));
-  EXPECT_THAT(channel->Poll(seconds(5)).front().outcome, Outcome::kSent);
-}
-
 TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   ASSERT_OK(balancer_.SetPool({{1, 0, 3}}));
   std::array<int, 4> counts{};
@@ -149,33 +88,40 @@ TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   EXPECT_EQ(counts[0] + counts[2], 2000);
 }
 
-TEST_F(LoadBalancerTest, OneWayPacketsKeepAKnownPinAlive) {
-  const LoadBalancer balancer = LoadBalancer::Open(switch_.allocation(), {seconds(3)}).value();
-  ASSERT_OK(balancer.SetPool({{1}}));
-  ASSERT_OK(balancer.Route(*channel_, 1));
-  ASSERT_OK(balancer.SetPool({{0, 1}}));
-  for (int count = 0; count < 100; ++count) {
-    ASSERT_TRUE(balancer.SubmitPacket(*channel_, 1, "", 0, /*expect_reply=*/false));
-    while (channel_->GetPendingCount() > 0) channel_->Poll(seconds(1));
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  }
-  EXPECT_EQ(balancer.FindBypassBackend(1), 0);
+TEST_F(LoadBalancerTest, EveryProcessFollowsTheStoredIdleTimeout) {
+  ASSERT_OK(LoadBalancer::Open(switch_.allocation(), {seconds(100)}).status());
+  const LoadBalancer default_balancer = LoadBalancer::Open(switch_.allocation()).value();
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  ASSERT_EQ(RouteFlow(1), Route(0, PinState::kNew));
+  ASSERT_TRUE(default_balancer.SubmitLookup(*channel_, 2, 0));
+  ASSERT_EQ(LoadBalancer::ParseReply(channel_->Poll(seconds(10)).front()).value().flow, 2);
+  switch_.AdvanceTime(seconds(99));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow).second, PinState::kPinned);
+  switch_.AdvanceTime(seconds(101));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow).second, PinState::kNew);
 }
 
-TEST_F(LoadBalancerTest, RestoredPinYieldsToALaterPool) {
-  ASSERT_OK(balancer_.SetPool({{0, 1}}));
-  const Program& program =
-      GetRestoringProgram(kIdleTimeout, 0, switch_.allocation().GetInfo().spec.metadata_version);
-  const auto route_flow = [&](uint64_t flow) {
-    const Word hash = HashKey(flow);
-    return LoadBalancer::ParseReply(
-               channel_->Call(switch_.allocation(), program, {.arguments = {&hash, 1}}))
-        .value()
-        .backend;
-  };
-  EXPECT_EQ(route_flow(1), 0);
+TEST_F(LoadBalancerTest, OfferNeverReplacesAPinAndYieldsToALaterPool) {
+  FillBothWays();
+  const Word old_generation = GetGeneration();
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(PinFlow(flow, old_generation, 4), 0);
   ASSERT_OK(balancer_.SetPool({{0, 1}, {0}}));
-  EXPECT_EQ(route_flow(1), 1);
+  for (const uint64_t flow : {1, 2}) {
+    EXPECT_EQ(PinFlow(flow, old_generation, 1), UINT64_MAX);
+    EXPECT_EQ(PinFlow(flow, GetGeneration(), 4), 3);
+    EXPECT_EQ(RouteFlow(flow), Route(3, PinState::kPinned));
+  }
+}
+
+TEST_F(LoadBalancerTest, LookupReplacesOnlyThePinOfTheRemovedBackendUnderTheSendersPool) {
+  FillBothWays();
+  for (const uint64_t flow : {1, 2}) {
+    EXPECT_EQ(PinFlow(flow, GetGeneration() - kGenerationUnit, 0, 1), 0);
+    EXPECT_EQ(PinFlow(flow, GetGeneration() + kGenerationUnit, 0, 1), 0);
+    EXPECT_EQ(PinFlow(flow, GetGeneration(), 0, 3), 0);
+    EXPECT_EQ(PinFlow(flow, GetGeneration(), 0, 1), 1);
+    EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kPinned));
+  }
 }
 
 // If both ways used the same index, 3.3% of these flows would find both rows taken, not 1.1%.

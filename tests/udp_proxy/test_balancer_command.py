@@ -139,7 +139,8 @@ def test_a_closed_server_gets_no_flows_until_it_returns(balancer):
     balancer.servers[1] = balancer.open_socket(address)
     balancer.wait_for_log("is up")
     assert set(balancer.find_servers()) == {0}
-    assert balancer.find_servers_of_new_flows() == {0, 1}
+    # The switch gets the pool just after the allocator.
+    wait_until(lambda: balancer.find_servers_of_new_flows() == {0, 1})
 
 
 def test_a_server_that_ignores_the_health_request_loses_its_flows(balancer):

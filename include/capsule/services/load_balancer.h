@@ -25,15 +25,14 @@ inline constexpr uint32_t kPoolSlotCount = 1024;
 inline constexpr size_t kMaxPacketPayloadBytes = 800;
 
 // After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
-// was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed. A
-// packet that bypasses the switch has kUnpinned, but also the same backend.
+// was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed.
 enum class PinState : uint8_t {
   // The flow already had this backend.
   kPinned,
   // This packet pinned the flow to a backend of the current pool.
   kNew,
-  // The flow's rows are in use, or the packet bypassed the switch. Unless the flow has a pin,
-  // the backend depends only on the flow and the current weights.
+  // The flow's rows are in use, or a new epoch has no pool yet. The backend depends only on the
+  // flow and the current weights.
   kUnpinned,
 };
 
@@ -60,13 +59,16 @@ struct Backend {
   Address address{};
   // 0: draining.
   uint32_t weight = 0;
+  // No UDP proxy reaches it, so it has no flows. SetBackend with a weight and SetPool reset this.
+  bool is_down = false;
 
   bool operator==(const Backend&) const = default;
 };
 
 struct LoadBalancerOptions {
-  // From 1 ms to 24 hours.
-  std::chrono::milliseconds idle_timeout{30'000};
+  // From 1 ms to 24 hours. Open stores it with the pool, and every process follows the stored
+  // value. Until one is stored, it is 30 s.
+  std::optional<std::chrono::milliseconds> idle_timeout{};
 };
 
 // Thread-safe and copyable. Submit and Parse methods do not allocate in the steady state.
@@ -75,10 +77,9 @@ class LoadBalancer {
   // The tables of the largest balancer within `word_count` words, with at least one row in each of
   // its two ways. The pool takes kPoolSlotCount + 1 words and a row takes 4.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
-  // Fails unless the tables of `allocation` came from MakeTables. Makes two round trips to check
-  // that the switch has the stored pool, and restores the pool if not. If the memory has ever been
-  // cleared or loaded, the check reads every slot. Afterwards, and after each change of the pool, a
-  // background thread reads the pins with one capsule for each row of a way.
+  // Fails unless the tables of `allocation` came from MakeTables. Makes one round trip to check
+  // that the switch has the stored pool, and restores the pool if not. Changing the stored
+  // idle_timeout needs the Client that opened the allocation.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
   // The entry for `flow` in AllocationChange::evicted_key_hashes has one of these, by way, as its
@@ -98,6 +99,8 @@ class LoadBalancer {
   void StorePoolAsync(const Pool& pool, StatusCallback callback) const;
   // Writes the stored pool to the switch unless it is there. A new epoch does not need this call.
   absl::Status RestorePool() const;
+  // RestorePool on a background thread, unless one is running. A failure is not reported.
+  void RestorePoolInBackground() const;
   // The stored pool, as far as this process knows it.
   std::vector<Backend> ListBackends() const;
 
@@ -105,9 +108,7 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // While the switch is unavailable, a packet goes straight to FindBypassBackend(flow), once an
-  // allocator has confirmed the pool. Without such a backend it waits, up to the channel's timeout,
-  // for the switch or the loss of the epoch.
+  // Only the switch chooses a backend, so a packet waits for it, up to the channel's timeout.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -120,13 +121,6 @@ class LoadBalancer {
   // For a proxy that delivers packets itself: pins `flow` as a packet does, but the switch replies
   // instead of forwarding. Parse the reply with ParseReply. Requires IsSwitchReady().
   [[nodiscard]] bool SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const;
-  // The backend that the switch would choose for `flow`, without asking it. Returns nothing if that
-  // depends on a pin that this process does not know, or if no pool is stored. It follows the
-  // handle's record, so call it after Allocation::ConfirmRecord has returned true.
-  std::optional<uint32_t> FindBypassBackend(uint64_t flow) const;
-  // Private to the library. FindBypassBackend, which with `ignores_overrides` assumes that no UDP
-  // proxy has pinned `flow` to another backend since this process last read the pins.
-  std::optional<uint32_t> PredictBackend(uint64_t flow, bool ignores_overrides) const;
 
   // For a backend. Returns nothing for a forward of another program.
   static std::optional<RoutedPacket> ParseForward(const Forward& forward);
@@ -144,16 +138,9 @@ class LoadBalancer {
 
   // RestorePool for a call that has just stored `removed_backends`, with retries after conflicts.
   absl::Status ApplyStoredPool(std::span<const uint32_t> removed_backends) const;
-  // Completes `request`, which then points into `words`, and returns the program for it.
-  const Program& PrepareRequest(uint64_t flow, Request& request, std::array<Word, 3>& words) const;
-  // The program for a packet to the switch after a bypass, during which its pin may have expired.
-  const Program& ChooseProgramAfterBypass(uint64_t flow) const;
-  // Returns nothing without a stored pool.
-  std::optional<uint32_t> FindHashedBackend(uint64_t flow) const;
+  const Program& ChoosePacketProgram(uint64_t flow) const;
 
   Allocation allocation_;
-  const Program* program_;
-  const Program* lookup_program_;
   std::shared_ptr<PoolState> state_;
 };
 

@@ -30,6 +30,8 @@ struct BalancerArguments {
   std::string listen_address;
   std::vector<std::string> source_networks;
   std::optional<std::string> health_request;
+  std::chrono::milliseconds idle_timeout = udp_proxy::kDefaultProxyIdleTimeout;
+  const CLI::Option* idle_timeout_option = nullptr;
   udp_proxy::ProxyOptions proxy;
 };
 
@@ -49,8 +51,9 @@ absl::StatusOr<services::Backend> ParseServer(std::string_view text) {
 void PrintServers(const AllocationInfo& info, Context& context) {
   Json servers = Json::array();
   std::vector<std::vector<std::string>> rows = {{"INDEX", "SERVER", "WEIGHT", "STATE"}};
-  for (const auto& [index, address, weight] : services::ListStoredBackends(info.spec)) {
-    const std::string state = weight > 0 ? "active" : "draining";
+  for (const auto& [index, address, weight, is_down] : services::ListStoredBackends(info.spec)) {
+    const char* const state_if_up = weight > 0 ? "active" : "draining";
+    const std::string state = is_down ? "down" : state_if_up;
     servers.push_back(
         {{"index", index}, {"address", address.ToString()}, {"weight", weight}, {"state", state}});
     rows.push_back({std::to_string(index), address.ToString(), std::to_string(weight), state});
@@ -62,7 +65,7 @@ void PrintServers(const AllocationInfo& info, Context& context) {
 absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context) {
   AllocationSpec spec = {.name = arguments.allocation.reference};
   CAPSULE_ASSIGN_OR_RETURN(spec.tables, LoadBalancer::MakeTables(arguments.word_count));
-  services::Pool pool;
+  services::StoredPool pool;
   for (const std::string& text : arguments.servers) {
     CAPSULE_ASSIGN_OR_RETURN(const services::Backend server, ParseServer(text));
     const std::string address = server.address.ToString();
@@ -71,8 +74,8 @@ absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context
     spec.endpoints.push_back(address);
     pool.weights.push_back(server.weight);
   }
-  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, services::EncodePool(pool));
-  spec.metadata = update.metadata.value_or("");
+  CAPSULE_RETURN_IF_ERROR(services::ValidatePool(pool));
+  spec.metadata = services::EncodePool(pool, /*metadata_version=*/0);
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   if (FindAllocation(*client, spec.name, arguments.allocation.call).ok()) {
     return MakeError(absl::StatusCode::kAlreadyExists, "an allocation named \"{}\" exists",
@@ -87,6 +90,7 @@ absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context
 
 absl::StatusOr<udp_proxy::ProxyOptions> MakeProxyOptions(const BalancerArguments& arguments) {
   udp_proxy::ProxyOptions options = arguments.proxy;
+  if (!arguments.idle_timeout_option->empty()) options.idle_timeout = arguments.idle_timeout;
   CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));
   for (const std::string& text : arguments.source_networks) {
     CAPSULE_ASSIGN_OR_RETURN(const Network network, Network::Parse(text));
@@ -131,8 +135,9 @@ absl::Status ServeClients(const BalancerArguments& arguments, const Allocation& 
 
 void AddServeOptions(CLI::App& command, BalancerArguments& arguments) {
   command.add_option("--listen", arguments.listen_address, "IPv4:port for clients")->required();
-  AddSecondsOption(command, "--idle-timeout", arguments.proxy.flows.idle_timeout,
-                   "A flow ends after this long without a datagram");
+  AddSecondsOption(command, "--idle-timeout", arguments.idle_timeout,
+                   "A flow ends after this long without a datagram. Stored for all proxies");
+  arguments.idle_timeout_option = command.get_option("--idle-timeout");
   AddSecondsOption(command, "--health-interval", arguments.proxy.health_interval,
                    "Between health checks. 0: none");
   command.add_option("--health-request", arguments.health_request,

@@ -53,20 +53,24 @@ inline constexpr uint16_t kReservedPortStride = 8;
 inline constexpr int kMaxBindAttemptCount = 10;
 // Then the other sockets have their turn.
 inline constexpr int kMaxMessagesPerTurn = 64;
-// A new flow waits this long for the switch, and then follows its hash.
+// For a pool that stores none.
+inline constexpr std::chrono::milliseconds kDefaultProxyIdleTimeout = std::chrono::seconds(60);
+// Of one capsule. An open flow then carries on, and a new one repeats its lookup.
 inline constexpr std::chrono::milliseconds kLookupTimeout{100};
-// A flow that may have a pin waits this long for a silent switch or its loss. Its queued datagrams
-// are then dropped.
-inline constexpr std::chrono::seconds kUnknownPinTimeout{3};
-// After a silence of this length, no flow waits for a pin that a proxy may have overridden, nor
-// does an open flow whose server is unusable. Below kUnknownPinTimeout, so that no datagram is
-// dropped.
-inline constexpr std::chrono::milliseconds kOverriddenPinTimeout{2500};
-// After a longer pause or partition of a proxy, another may have moved its flows off a server that
-// has since recovered.
+// A flow without a server waits this long for one. Its queued datagrams are then dropped.
+inline constexpr std::chrono::seconds kQueueTimeout{3};
+// After a longer pause of a proxy, or time without its switch, its open flows ask the switch again.
 inline constexpr std::chrono::seconds kMaxUnobservedTime{1};
-// Within this time after a loss of the pins, each running proxy has restored its own.
-inline constexpr std::chrono::seconds kPinRestoreTime{5};
+// A proxy writes another process's pool to a switch that has lacked it for this long.
+inline constexpr std::chrono::milliseconds kPoolWriteDelay{500};
+// Other proxies can object to a suspicion during this many reads of the record, at this interval.
+inline constexpr uint32_t kSuspicionReadCount = 8;
+inline constexpr std::chrono::milliseconds kSuspicionReadInterval{250};
+// Before a suspicion is repeated after an objection, or an update of the pool after a failure.
+inline constexpr std::chrono::milliseconds kMinSuspicionDelay{1000};
+inline constexpr std::chrono::milliseconds kMaxSuspicionDelay{16'000};
+inline constexpr std::chrono::milliseconds kMinPoolUpdateDelay{10};
+inline constexpr std::chrono::milliseconds kMaxPoolUpdateDelay{500};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};

@@ -28,7 +28,6 @@ class BalancerDriver : public Driver {
   BalancerDriver(const DriverOptions& options, LoadBalancer balancer)
       : balancer_(std::move(balancer)),
         model_(options.tracked_key_count, kMinIdleMs),
-        shown_pins_(options.tracked_key_count),
         endpoint_socket_count_(options.workload.sockets.endpoint_count),
         client_count_(options.workload.sockets.GetClientCount()),
         tracked_key_count_(options.tracked_key_count),
@@ -60,7 +59,6 @@ class BalancerDriver : public Driver {
     operation.may_fault = !has_pool_;
     operation.expectation =
         model_.BeginPacket(operation.key, ToMilliseconds(operation.scheduled_ns));
-    if (!balancer_.GetAllocation().IsSwitchAvailable()) has_bypassed_ = true;
     return balancer_.SubmitPacket(channel, operation.key, {}, tag);
   }
 
@@ -69,10 +67,6 @@ class BalancerDriver : public Driver {
     if (completion.outcome == Outcome::kFaulted && operation.may_fault) {
       return {Verdict::kDeclined};
     }
-    // First, because another client may follow the pin as soon as ParseReply has recorded it.
-    const bool is_known_pin =
-        (completion.bypassed || has_bypassed_) && MayBeKnownPin(completion, operation);
-    RecordShownPin(completion, operation);
     const absl::StatusOr<services::RoutedPacket> packet = LoadBalancer::ParseReply(completion);
     if (!packet.ok() || packet->flow != operation.key || packet->payload.size() != 1) {
       return MakeJudgement("a packet faulted or has a malformed reply");
@@ -80,17 +74,8 @@ class BalancerDriver : public Driver {
     if (static_cast<uint8_t>(packet->payload[0]) != packet->backend % endpoint_socket_count_) {
       return MakeJudgement("a packet reached the socket of another backend");
     }
-    BalancerModel::Expectation expectation = operation.expectation;
-    // A bypass follows a known pin, and a later packet restores it. It may be of any earlier pool.
-    if (is_known_pin) expectation.oldest_pool_index = 0;
-    // A bypass has no row, but keeps the backend of a pinned flow unless the epoch is lost.
-    if (completion.bypassed &&
-        (packet->backend == expectation.backend || IsLost(completion.epoch))) {
-      expectation.pinned_until_ms = 0;
-    }
-    return MakeJudgement(model_.CheckPacket(operation.key, expectation, packet->backend,
-                                            ToModelPin(packet->state), ToMilliseconds(now_ns)),
-                         completion.bypassed ? Verdict::kBypassed : Verdict::kCorrect);
+    return MakeJudgement(model_.CheckPacket(operation.key, operation.expectation, packet->backend,
+                                            ToModelPin(packet->state), ToMilliseconds(now_ns)));
   }
 
   void HandleForward(const Forward& forward, uint32_t socket_index, Endpoint& endpoint,
@@ -137,31 +122,6 @@ class BalancerDriver : public Driver {
  private:
   enum class StoreState : uint8_t { kIdle, kPending, kStored };
 
-  void RecordShownPin(const Completion& completion, const Operation& operation) {
-    // The flow's hash, the backend and the PinState.
-    const std::span<const Word> words = completion.results;
-    if (words.size() != 3 || completion.bypassed || operation.key >= tracked_key_count_) return;
-    const Word backend = words[1];
-    // The model has its backend from an earlier reply, so shown_pins_ has that already.
-    if (backend != operation.expectation.backend && backend < kBackendCount &&
-        words[2] != static_cast<Word>(PinState::kUnpinned)) {
-      shown_pins_[operation.key] = EncodePin(completion.epoch, backend);
-    }
-  }
-
-  static uint32_t EncodePin(uint32_t epoch, Word backend) { return epoch * 256 + backend + 1; }
-
-  bool MayBeKnownPin(const Completion& completion, const Operation& operation) const {
-    if (completion.results.size() != 3) return false;
-    const Word backend = completion.results[1];
-    return operation.key >= tracked_key_count_ || backend == operation.expectation.backend ||
-           shown_pins_[operation.key] == EncodePin(completion.epoch, backend);
-  }
-
-  bool IsLost(uint32_t epoch) const {
-    return balancer_.GetAllocation().IsLost() || balancer_.GetAllocation().GetEpoch() != epoch;
-  }
-
   // Chooses about half of the backends, with weights from 1 to 4.
   services::Pool BeginPoolChange() {
     const uint8_t members = random_() | 1 << random_.DrawBelow(kBackendCount);
@@ -190,10 +150,6 @@ class BalancerDriver : public Driver {
 
   LoadBalancer balancer_;
   BalancerModel model_;
-  // By tracked key, the last pin that a reply has shown. The process shares its known
-  // pins by allocation, and only this driver parses the replies of this allocation.
-  std::vector<std::atomic<uint32_t>> shown_pins_;
-  std::atomic<bool> has_bypassed_ = false;
   // A pool has been stored and written. After a loss the balancer restores it.
   std::atomic<bool> has_pool_ = false;
   std::unique_ptr<services::PoolUpdate> update_;
@@ -212,9 +168,10 @@ class BalancerDriver : public Driver {
 }  // namespace
 
 DriverOrError OpenBalancerDriver(const DriverOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(
-      LoadBalancer balancer,
-      LoadBalancer::Open(options.allocation, {.idle_timeout = kFlowIdleTimeout}));
+  services::LoadBalancerOptions balancer_options;
+  if (options.has_clients) balancer_options.idle_timeout = kFlowIdleTimeout;
+  CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer,
+                           LoadBalancer::Open(options.allocation, balancer_options));
   auto driver = std::make_unique<BalancerDriver>(options, std::move(balancer));
   if (options.has_clients) driver->SetFirstPool();
   return driver;

@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <numeric>
 
+#include "base/host_addresses.h"
 #include "cli_limits/limits.h"
 
 namespace capsule::udp_proxy {
@@ -21,12 +22,12 @@ FlowTable::Port::Port(FlowTable& table, asio::io_context& context)
                          const auto entry = flows.find(server);
                          if (entry == flows.end()) return;
                          entry->second.last_datagram_time = Clock::now();
-                         table.handlers_.on_datagram(entry->second.client, payload);
+                         table.handlers_.on_datagram(entry->second, payload);
                        },
                        table.handlers_.on_unreachable}) {}
 
-FlowTable::FlowTable(asio::io_context& context, FlowTableOptions options, SocketHandlers handlers)
-    : context_(context), options_(std::move(options)), handlers_(std::move(handlers)) {
+FlowTable::FlowTable(asio::io_context& context, FlowTableOptions options, FlowHandlers handlers)
+    : options_(std::move(options)), handlers_(std::move(handlers)) {
   while (ports_.size() < options_.max_port_count) ports_.emplace_back(*this, context);
 }
 
@@ -42,33 +43,47 @@ Flow* FlowTable::AddFlow(const Path& client, Address server) {
   const size_t port_count = std::min(
       std::max(kMinPortCount, kAddressesPerFlow * flow_count_ / source_ips.size()), ports_.size());
   bool can_bind = true;
+  std::optional<Path> first_path;
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
     Port& port = ports_[random_() % port_count];
     const Path path = {server,
                        source_ips[draw < kFirstIpDrawCount ? 0 : random_() % source_ips.size()]};
+    if (lost_source_ips_.contains(path.local_ip)) continue;
+    if (!first_path) first_path = path;
     if (can_bind && !port.socket.IsOpen()) can_bind = port.socket.BindSourcePort().ok();
     if (port.socket.IsOpen() && !port.flows.contains(path)) return InsertFlow(port, client, path);
   }
+  if (!first_path) return nullptr;
   Port* const port = ReplacePort();
-  return port == nullptr ? nullptr : InsertFlow(*port, client, {server, source_ips[0]});
+  return port == nullptr ? nullptr : InsertFlow(*port, client, *first_path);
 }
 
-void FlowTable::SendToServer(Flow& flow, std::string_view payload) {
+Flow* FlowTable::SendToServer(Flow& flow, std::string_view payload) {
   flow.last_datagram_time = Clock::now();
-  flow.socket->Send(flow.server, payload);
+  if (flow.socket->Send(flow.server, payload) || IsLocalIp(flow.server.local_ip)) return &flow;
+  const Flow old_flow = flow;
+  lost_source_ips_.insert(old_flow.server.local_ip);
+  default_source_ips_.erase(old_flow.server.peer.ip);
+  Flow* const new_flow = AddFlow(old_flow.client, old_flow.server.peer);
+  if (new_flow == nullptr) return FindFlow(old_flow.client);
+  new_flow->pin = old_flow.pin;
+  new_flow->socket->Send(new_flow->server, payload);
+  return new_flow;
 }
 
-void FlowTable::RemoveIdleFlows(TimePoint now, size_t call_count,
+void FlowTable::RemoveIdleFlows(TimePoint idle_since, size_t call_count,
                                 const std::function<void(Flow&)>& visit_flow) {
   for (size_t count = 0; count * call_count < ports_.size(); ++count) {
     Port& port = ports_[next_port_index_];
-    RemoveFlowsIdleSince(port, now - options_.idle_timeout);
+    RemoveFlowsIdleSince(port, idle_since);
     if (port.flows.empty()) port.socket.Close();
     for (auto& [path, flow] : port.flows) {
       if (FindFlow(flow.client) == &flow) visit_flow(flow);
     }
     next_port_index_ = (next_port_index_ + 1) % ports_.size();
-    if (next_port_index_ == 0) default_source_ips_.clear();
+    if (next_port_index_ != 0) continue;
+    default_source_ips_.clear();
+    lost_source_ips_.clear();
   }
 }
 
@@ -76,13 +91,11 @@ const std::vector<uint32_t>& FlowTable::GetSourceIps(Address server) {
   if (!options_.source_ips.empty()) return options_.source_ips;
   std::vector<uint32_t>& source_ips = default_source_ips_[server.ip];
   if (!source_ips.empty()) return source_ips;
-  const asio::ip::address_v4 server_ip(server.ip);
-  asio::ip::udp::socket socket(context_);
-  if (server_ip.is_loopback()) {
+  if (asio::ip::address_v4(server.ip).is_loopback()) {
     source_ips.resize(kLoopbackSourceCount);
     std::iota(source_ips.begin(), source_ips.end(), INADDR_LOOPBACK);
-  } else if (asio::error_code error; !socket.connect({server_ip, server.port}, error)) {
-    source_ips = {socket.local_endpoint().address().to_v4().to_uint()};
+  } else if (const uint32_t ip = FindSourceIp(0, server); ip != 0) {
+    source_ips = {ip};
   }
   return source_ips;
 }

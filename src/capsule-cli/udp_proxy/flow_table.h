@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -21,8 +22,21 @@ struct FlowTableOptions {
   uint32_t max_port_count = 16384;
   // Empty: the IP of the route to the server, or 254 loopback IPs for a server on a loopback IP.
   std::vector<uint32_t> source_ips{};
-  // A flow ends after this long without a datagram in either direction.
-  std::chrono::milliseconds idle_timeout{60'000};
+};
+
+// What the switch has last answered about a flow.
+struct PinAnswer {
+  // kMaxEndpoints once the switch has named another server.
+  uint32_t backend = kMaxEndpoints;
+  // Of the pool under which the switch named `backend`.
+  Word generation = 0;
+  // The flow waits until the proxy knows the pool of this generation, which may have moved it.
+  Word awaited_generation = 0;
+  // Of the pin, in the switch's time.
+  Word deadline = 0;
+  // When the answered capsule was sent, and the time of the last datagram that it covered.
+  TimePoint send_time{};
+  TimePoint datagram_time{};
 };
 
 struct Flow {
@@ -31,38 +45,31 @@ struct Flow {
   PacketSocket* socket;
   TimePoint last_datagram_time;
   // The rest is for the owner of the table.
-  TimePoint lookup_time{};
-  TimePoint client_datagram_time{};
-  // Of the first renewal since the server became usable that found no pin to another server.
-  TimePoint verification_time{};
-  // An earlier renewal may find only the pin that the owner has restored itself.
-  TimePoint earliest_verification_time{};
+  PinAnswer pin{};
   TimePoint next_renewal_time{};
-  // The switch's pin in `pin_epoch` lasts for the idle timeout after
-  // `pinned_datagram_time`. The epoch is 0 if there may be no pin.
-  uint32_t pin_epoch = 0;
-  TimePoint pinned_datagram_time{};
-  // AllocationSpec::memory_change_count when the pin was sent.
-  uint64_t pin_change_count = 0;
-  // Not 0 if the switch may have refused the pin: a word of its pool, which the owner did not know.
-  Word unknown_pool_word = 0;
 };
 
-// Not thread-safe. A Flow is valid until the next AddFlow or RemoveIdleFlows.
+struct FlowHandlers {
+  // Receives each datagram of a flow's server.
+  std::function<void(const Flow& flow, std::string_view payload)> on_datagram;
+  std::function<void(Address server)> on_unreachable;
+};
+
+// Not thread-safe. A Flow is valid until the next AddFlow, SendToServer or RemoveIdleFlows.
 class FlowTable {
  public:
-  // `handlers.on_datagram` receives each datagram of a server with the path to the flow's client.
-  FlowTable(asio::io_context& context, FlowTableOptions options, SocketHandlers handlers);
+  FlowTable(asio::io_context& context, FlowTableOptions options, FlowHandlers handlers);
 
   Flow* FindFlow(const Path& client);
   // An earlier flow of `client` keeps passing on its server's datagrams until it is idle. If
   // `server` has no free source address, ends the flows of a port that has long been unused.
   // Returns null at kMaxFlowCount, without a route to `server`, or if no port can be opened.
   Flow* AddFlow(const Path& client, Address server);
-  static void SendToServer(Flow& flow, std::string_view payload);
+  // Returns `flow`, or its replacement if the host has lost its source IP. Null if it has ended.
+  Flow* SendToServer(Flow& flow, std::string_view payload);
   // Visits one in `call_count` of the ports, so that this many calls visit all. Closes those that
   // have no flow left, and passes the remaining current flows to `visit_flow`.
-  void RemoveIdleFlows(TimePoint now, size_t call_count,
+  void RemoveIdleFlows(TimePoint idle_since, size_t call_count,
                        const std::function<void(Flow&)>& visit_flow);
 
   size_t GetFlowCount() const { return flow_count_; }
@@ -84,14 +91,15 @@ class FlowTable {
   // Gives an old port a new number, so that no late datagram for its flows reaches another client.
   Port* ReplacePort();
 
-  asio::io_context& context_;
   const FlowTableOptions options_;
-  const SocketHandlers handlers_;
+  const FlowHandlers handlers_;
   // Opened on demand.
   std::deque<Port> ports_;
   absl::flat_hash_map<Path, Flow*> flows_by_client_;
   // By server IP. Cleared after each pass over the ports, in case a route has changed.
   absl::flat_hash_map<uint32_t, std::vector<uint32_t>> default_source_ips_;
+  // Source IPs that the host no longer has. Cleared likewise.
+  absl::flat_hash_set<uint32_t> lost_source_ips_;
   size_t flow_count_ = 0;
   uint64_t eviction_count_ = 0;
   size_t next_port_index_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <asio/io_context.hpp>
 
+#include "base/host_addresses.h"
+
 namespace capsule::udp_proxy {
 
 HealthChecker::HealthChecker(asio::io_context& context, std::optional<std::string> request)
@@ -75,6 +77,13 @@ bool HealthChecker::CountResult(Health& health, bool passes_check, TimePoint now
 }
 
 void HealthChecker::RecordUnreachable(Address server) { RecordResult(server, false); }
+
+void HealthChecker::MarkDown(Address server) {
+  Health& health = servers_[server];
+  if (!std::exchange(health.is_up, false)) return;
+  health.contrary_check_count = 0;
+  RecordUnreachable(server);
+}
 
 bool HealthChecker::IsUp(Address server) const {
   const auto entry = servers_.find(server);

@@ -1,4 +1,4 @@
-// Decides which servers are up, without their cooperation.
+// Decides which servers this proxy reaches, without their cooperation.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,6 +30,8 @@ class HealthChecker {
   std::vector<Address> StartChecks(std::span<const Address> servers);
   // For errors about other datagrams. A host limits its ICMP rate, so a check may get none itself.
   void RecordUnreachable(Address server);
+  // For a server that the pool lists as down. It is then up only after checks of its own.
+  void MarkDown(Address server);
   bool IsUp(Address server) const;
 
  private:

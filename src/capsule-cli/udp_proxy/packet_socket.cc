@@ -125,9 +125,4 @@ bool PacketSocket::ReceiveMessage(int flags) {
   return true;
 }
 
-bool IsLocalIp(uint32_t ip) {
-  asio::io_context context;
-  return PacketSocket(context, {}).Bind({ip, 0}).ok();
-}
-
 }  // namespace capsule::udp_proxy

@@ -66,6 +66,4 @@ class PacketSocket {
   uint32_t bind_count_ = 0;
 };
 
-bool IsLocalIp(uint32_t ip);
-
 }  // namespace capsule::udp_proxy

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/host_addresses.h"
 #include "base/status.h"
 #include "capsule/node.pb.h"
 #include "net/datagram_socket.h"
@@ -50,7 +51,10 @@ absl::StatusOr<ExitReportOptions> LoadExitReportOptions(const Fleet& fleet, Swit
 absl::Status ReportSwitchExit(const ExitReportOptions& options, TimePoint deadline,
                               const std::stop_token& stop_token) {
   const SwitchConfig& config = options.config;
-  const auto socket = net::DatagramSocket::Bind(config.node_address, options.datagram_key);
+  const absl::StatusOr<net::DatagramSocket> socket =
+      IsLocalIp(config.node_address.ip)
+          ? net::DatagramSocket::Bind(config.node_address, options.datagram_key)
+          : absl::NotFoundError("no interface has its IP");
   if (!socket.ok()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "switch {} is running, or {} is not an address of this host ({})", config.id,

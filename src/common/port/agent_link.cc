@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "port/host_addresses.h"
+#include "base/host_addresses.h"
 
 namespace capsule::port {
 

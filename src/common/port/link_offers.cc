@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "port/host_addresses.h"
+#include "base/host_addresses.h"
 
 namespace capsule::port {
 

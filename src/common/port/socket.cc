@@ -7,8 +7,8 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/host_addresses.h"
 #include "base/status.h"
-#include "port/host_addresses.h"
 #include "port/limits.h"
 
 // The measurements behind the constants are in journal/shared-memory-rings.md.

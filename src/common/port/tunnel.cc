@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "port/host_addresses.h"
+#include "base/host_addresses.h"
 #include "port/limits.h"
 
 namespace capsule::port {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/host_addresses.h"
 #include "port/bundle_codec.h"
-#include "port/host_addresses.h"
 
 namespace capsule::port {
 namespace {

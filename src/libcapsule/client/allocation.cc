@@ -71,7 +71,7 @@ void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(inf
 uint32_t Allocation::GetHandleHash() const { return route_->GetHandleHash(); }
 
 bool Allocation::ConfirmRecord(TimePoint time) const {
-  return !IsInherited() && tracker_->ConfirmRecord(time).has_value();
+  return !IsInherited() && tracker_->ConfirmRecord(time);
 }
 
 void Allocation::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const {

@@ -54,11 +54,6 @@ AllocationInfo AllocationTracker::GetInfo() const {
   return info_;
 }
 
-uint64_t AllocationTracker::GetRevision() const {
-  const std::scoped_lock lock(mutex_);
-  return info_.revision;
-}
-
 std::optional<Address> AllocationTracker::FindEndpoint(size_t index) const {
   const std::scoped_lock lock(mutex_);
   if (index >= info_.spec.endpoints.size()) return std::nullopt;
@@ -81,18 +76,18 @@ void AllocationTracker::SetReadFunction(ReadFunction function) {
   read_function_ = std::move(function);
 }
 
-std::optional<ConfirmedRecord> AllocationTracker::ConfirmRecord(TimePoint time) {
+bool AllocationTracker::ConfirmRecord(TimePoint time) {
   const TimePoint now = Clock::now();
   ReadFunction read_function;
   {
     const std::scoped_lock lock(mutex_);
-    if (!read_function_ || confirmed_time_ >= time) return {{info_.revision, metadata_revision_}};
-    if (now < next_read_time_) return std::nullopt;
+    if (!read_function_ || confirmed_time_ >= time) return true;
+    if (now < next_read_time_) return false;
     next_read_time_ = now + kMinRecordReadInterval;
     read_function = read_function_;
   }
   read_function(id_);
-  return std::nullopt;
+  return false;
 }
 
 void AllocationTracker::MarkConfirmed(TimePoint read_start_time) {
@@ -131,8 +126,8 @@ void AllocationTracker::Update(const AllocationInfo& info) {
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
   if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
   state_.SetToken(info.token);
-  if (info.spec.metadata_version != info_.spec.metadata_version) metadata_revision_ = info.revision;
   info_ = info;
+  revision_ = info.revision;
   if (info.epoch > state_.latest_epoch) {
     RaiseEpoch(info.epoch, info.loss_reason);
   } else {

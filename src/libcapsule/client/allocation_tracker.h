@@ -1,6 +1,7 @@
 // The shared state behind the handles of one allocation.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -21,12 +22,6 @@ using UpdateFunction = std::function<void(AllocationId, const AllocationUpdate&,
 // Starts a linearizable read of the record, which ends in Update and MarkConfirmed.
 using ReadFunction = std::function<void(AllocationId)>;
 
-struct ConfirmedRecord {
-  uint64_t revision = 0;
-  // The first revision that the handle has received with the current metadata_version.
-  uint64_t metadata_revision = 0;
-};
-
 // Merges what the allocator and the switches report, and publishes the result in a Route.
 // Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
 // of an epoch that has been reported lost.
@@ -42,14 +37,14 @@ class AllocationTracker {
   AllocationInfo GetInfo() const;
   std::optional<Notice> GetNotice() const;
   void AdoptEpoch(uint32_t epoch);
-  uint64_t GetRevision() const;
+  uint64_t GetRevision() const { return revision_; }
   std::optional<Address> FindEndpoint(size_t index) const;
   // Null for a handle without a Client.
   UpdateFunction GetUpdateFunction() const;
   void SetUpdateFunction(UpdateFunction function);
   void SetReadFunction(ReadFunction function);
   // See Allocation::ConfirmRecord.
-  std::optional<ConfirmedRecord> ConfirmRecord(TimePoint time);
+  bool ConfirmRecord(TimePoint time);
 
   // From the allocator.
   void Update(const AllocationInfo& info);
@@ -88,7 +83,8 @@ class AllocationTracker {
   ReadFunction read_function_;
   TimePoint confirmed_time_;
   TimePoint next_read_time_;
-  uint64_t metadata_revision_ = 0;
+  // A copy of info_.revision that is read without the lock.
+  std::atomic<uint64_t> revision_ = info_.revision;
   // The last value stored in route_.
   RouteState state_;
   std::string loss_reason_;

@@ -7,11 +7,9 @@
 #include <deque>
 #include <map>
 #include <set>
-#include <vector>
 
 #include "base/timing.h"
 #include "capsule/address.h"
-#include "client_limits/limits.h"
 #include "wire/id_generator.h"
 
 namespace capsule::client {
@@ -27,20 +25,6 @@ struct BypassQueue {
     // TimePoint() until the first send.
     TimePoint next_send_time{};
   };
-
-  // A capsule with Request::bypass_revision, until a read that began after `time` has ended. It has
-  // never been sent, so nothing else can complete it.
-  struct UnconfirmedEntry {
-    uint32_t slot_index;
-    TimePoint time;
-  };
-
-  void AddUnconfirmedEntry(const UnconfirmedEntry& entry, bool expect_reply) {
-    unconfirmed_entries.push_back(entry);
-    if (!expect_reply && confirmation_flush_deadline == TimePoint()) {
-      confirmation_flush_deadline = entry.time + kMaxSenderIdWait;
-    }
-  }
 
   uint64_t GetStreamId(Address endpoint) {
     const auto [entry, is_new] = stream_ids.try_emplace(endpoint);
@@ -62,12 +46,6 @@ struct BypassQueue {
   // Those whose clock query is outstanding, and until when Flush waits for them.
   std::set<Address> awaited_endpoints;
   TimePoint query_deadline;
-
-  // Oldest first.
-  std::vector<UnconfirmedEntry> unconfirmed_entries;
-  TimePoint confirmation_check_time = TimePoint::max();
-  // Until when Flush waits for the oldest of them that expects no reply. TimePoint() without one.
-  TimePoint confirmation_flush_deadline;
 };
 
 }  // namespace capsule::client

@@ -48,9 +48,6 @@ class CapsuleEncoder {
     if (header == nullptr) return Result::kDatagramFull;
     if (header->HasTarget()) SetTarget(slot.epoch, header->target());
     header->flags = flags | (slot.progress.trace ? wire::kTraceFlag : 0);
-    if (slot.progress.has_extension && extensions_[slot.arguments[0]].is_background) {
-      header->is_background = 1;
-    }
     header->request_id = request_id;
     previous_ = &slot;
     return Result::kAppended;

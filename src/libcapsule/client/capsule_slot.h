@@ -47,10 +47,8 @@ class CompactTime {
 struct SlotExtension {
   std::string payload;
   std::array<Word, kMaxArgumentWords> arguments;
-  bool is_background = false;
   uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
-  std::optional<uint64_t> bypass_revision;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.
@@ -79,7 +77,7 @@ struct alignas(64) CapsuleSlot {
     bool trace : 1 = false;
     // The last refusal.
     ReplyStatus status : 7 = ReplyStatus::kOk;
-    // With `idempotent`, Bypass::kIfUnavailable. Otherwise Bypass::kIfLost, until it is sent.
+    // Bypass::kIfUnavailable.
     bool may_bypass : 1 = false;
   };
 

@@ -60,9 +60,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 
 void Channel::Impl::Flush() {
   if (one_way_samples_ != nullptr) ReceiveOneWayAnswers(ReadPollingClock());
-  const bool has_bypasses =
-      GetBypassDeadline() == TimePoint() ||
-      (bypass_ != nullptr && bypass_->confirmation_flush_deadline != TimePoint());
+  const bool has_bypasses = GetBypassDeadline() == TimePoint();
   if (has_bypasses) SendBypasses(Clock::now());
   if (first_open_ == nullptr && sender_id_request_count_ == 0 && !has_bypasses) return;
   TimePoint now = ReadPollingClock();
@@ -75,9 +73,7 @@ void Channel::Impl::Flush() {
   }
   const auto get_wait_deadline = [&] {
     return std::max(sender_id_request_count_ > 0 ? sender_id_deadline_ : TimePoint(),
-                    has_bypasses
-                        ? std::max(bypass_->query_deadline, bypass_->confirmation_flush_deadline)
-                        : TimePoint());
+                    has_bypasses ? bypass_->query_deadline : TimePoint());
   };
   while (now < get_wait_deadline()) {
     socket_->WaitUntilReadable(std::min(get_wait_deadline(), GetNextDeadline()) - now);
@@ -97,14 +93,6 @@ void Channel::Impl::Flush() {
   }
 }
 
-[[gnu::noinline]] void Channel::Impl::WaitForConfirmations(TimePoint now) {
-  for (RunDueWork(now); now < bypass_->confirmation_flush_deadline; RunDueWork(now)) {
-    socket_->WaitUntilReadable(std::min(bypass_->confirmation_flush_deadline, GetNextDeadline()) -
-                               now);
-    now = Clock::now();
-  }
-}
-
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   FreeDeliveredReplies();
   // Uses the entries that the last Poll used, which are in the processor's cache.
@@ -118,10 +106,8 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
                                .has_pending_capsules = pending_count() > 0,
                                .has_due_batch = next_batch_deadline_ <= now});
   }
-  if (const Duration interval = now - last_poll_time_; interval >= kBypassDelay) [[unlikely]] {
-    if (interval >= kSenderIdIdleTimeout) ResumeAfterIdleness(now);
-    // The next Poll may be as late as this one, too late for a one-way capsule that bypasses.
-    if (bypass_ != nullptr) WaitForConfirmations(Clock::now());
+  if (now - last_poll_time_ >= kSenderIdIdleTimeout) [[unlikely]] {
+    ResumeAfterIdleness(now);
     now = Clock::now();
   }
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
@@ -182,13 +168,12 @@ Completion Channel::Impl::TakeCompletion(uint32_t slot_index, size_t position) {
 
 inline bool Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
   CapsuleSlot& slot = slots_[slot_index];
-  completion.allocation_hash = slot.route->GetHandleHash();
   // Checked as late as possible: a loss may have been reported since the reply was received.
   if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) && !completion.bypassed)
       [[unlikely]] {
     const bool is_reused = slot.route->Load().generation != slot.route_generation;
     CapsuleSlot::Progress& progress = slot.progress;
-    if (!is_reused && progress.may_bypass && progress.idempotent && progress.expect_reply &&
+    if (!is_reused && progress.may_bypass && progress.expect_reply &&
         completion.outcome < Outcome::kInvalid) {
       progress.may_bypass = false;
       return false;

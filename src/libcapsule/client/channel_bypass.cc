@@ -1,6 +1,4 @@
 // How a Channel reaches an endpoint without the switch.
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "client/allocation_tracker.h"
@@ -71,65 +69,7 @@ void Channel::Impl::StartBypass(uint32_t slot_index) {
   ScheduleTimers(TimePoint());
 }
 
-void Channel::Impl::ConfirmAndBypass(uint32_t slot_index) {
-  CapsuleSlot& slot = slots_[slot_index];
-  if (!slot.progress.has_extension || !extensions_[slot.arguments[0]].bypass_revision) {
-    return StartBypass(slot_index);
-  }
-  if (bypass_ == nullptr) bypass_ = std::make_unique<client::BypassQueue>();
-  const TimePoint now = Clock::now();
-  slot.RecordStartTime(now);
-  slot.progress.may_bypass = true;
-  if (bypass_->unconfirmed_entries.empty()) bypass_->confirmation_check_time = {};
-  bypass_->AddUnconfirmedEntry({slot_index, now}, slot.progress.expect_reply);
-  ScheduleTimers(bypass_->confirmation_check_time);
-}
-
-void Channel::Impl::CheckConfirmations(TimePoint now) {
-  // The routes with an unconfirmed entry. Their later entries are unconfirmed too.
-  absl::flat_hash_set<const client::Route*> waiting_routes;
-  bypass_->confirmation_flush_deadline = {};
-  for (const auto& entry : std::exchange(bypass_->unconfirmed_entries, {})) {
-    CapsuleSlot& slot = slots_[entry.slot_index];
-    const client::RouteState route = slot.route->Load();
-    const bool is_lost = slot.epoch < route.latest_epoch;
-    if (route.generation != slot.route_generation || route.deleted) {
-      slot.progress.may_bypass = false;
-      Dispatch(entry.slot_index);
-      continue;
-    }
-    if (!is_lost && slot.route->IsSwitchAvailable()) {
-      Dispatch(entry.slot_index);
-      continue;
-    }
-    const auto tracker = waiting_routes.contains(slot.route)
-                             ? nullptr
-                             : slot.route->FindTracker(route.allocation_id);
-    const auto record = tracker ? tracker->ConfirmRecord(entry.time) : std::nullopt;
-    const uint64_t revision = extensions_[slot.arguments[0]].bypass_revision.value_or(0);
-    const bool has_expired = now >= slot.start_time.Expand(now) + options_.timeout;
-    if (record && (is_lost ? record->metadata_revision : record->revision) <= revision) {
-      slot.progress.may_bypass = false;
-      // A caller that polls less often than the timeout would otherwise never send it.
-      if (has_expired) slot.progress.has_start_time = false;
-      StartBypass(entry.slot_index);
-    } else if (record && is_lost) {
-      CompleteWithoutReply(entry.slot_index, Outcome::kLost);
-    } else if (record) {
-      Dispatch(entry.slot_index);
-    } else if (has_expired) {
-      CompleteWithoutReply(entry.slot_index, Outcome::kUnavailable);
-    } else {
-      waiting_routes.insert(slot.route);
-      bypass_->AddUnconfirmedEntry(entry, slot.progress.expect_reply);
-    }
-  }
-  bypass_->confirmation_check_time =
-      bypass_->unconfirmed_entries.empty() ? TimePoint::max() : now + kConfirmationCheckInterval;
-}
-
 void Channel::Impl::SendBypasses(TimePoint now) {
-  if (bypass_->confirmation_check_time <= now) CheckConfirmations(now);
   using Entry = client::BypassQueue::Entry;
   std::deque<Entry>& entries = bypass_->entries;
   const auto has_completed = [this](const Entry& entry) {

@@ -84,8 +84,6 @@ class alignas(64) Channel::Impl {
   // For the first Poll after kSenderIdIdleTimeout without one. Waits for the sender IDs of capsules
   // that expect no reply, because the next Poll may again come too late to use them.
   void ResumeAfterIdleness(TimePoint start_time);
-  // Waits as long as Flush does for the confirmations of one-way capsules.
-  void WaitForConfirmations(TimePoint now);
   // Keeps the replies that a Call or a Flush has received for the next Poll.
   void RetainReplies() {
     has_retained_replies_ = completed_count_ > 0;
@@ -203,10 +201,6 @@ class alignas(64) Channel::Impl {
   TimePoint GetBypassTime(const CapsuleSlot& slot);
   // Queues the capsule for its endpoint, or completes it. Sends nothing.
   void StartBypass(uint32_t slot_index);
-  // StartBypass, after a confirmation of the record if the capsule has a bypass_revision.
-  void ConfirmAndBypass(uint32_t slot_index);
-  // Passes on the capsules whose wait for a confirmation has ended.
-  void CheckConfirmations(TimePoint now);
   // Does the first sends, and the retransmissions and timeouts that are due.
   void SendBypasses(TimePoint now);
   // Returns false if `buffer` is full.
@@ -215,9 +209,7 @@ class alignas(64) Channel::Impl {
   bool AnswerClockQuery(wire::RecordReader& reader, Address source);
   TimePoint GetBypassDeadline() const {
     if (bypass_ == nullptr) return TimePoint::max();
-    return bypass_->unsent_count > 0
-               ? TimePoint()
-               : std::min(bypass_->check_time, bypass_->confirmation_check_time);
+    return bypass_->unsent_count > 0 ? TimePoint() : bypass_->check_time;
   }
 
   // channel_retransmit.cc

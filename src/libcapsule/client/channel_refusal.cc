@@ -190,12 +190,7 @@ size_t Channel::Impl::ResendParked(TimePoint now) {
       continue;
     }
     slot.datagram_index = CapsuleSlot::kNotWaiting;
-    // The sender of a one-way capsule need not have polled between the switch's return and the
-    // deadline.
-    const bool is_first_send_due =
-        slot.progress.may_bypass && !slot.progress.idempotent && !slot.progress.expect_reply &&
-        slot.progress.attempt_count == 0 && slot.route->IsSwitchAvailable();
-    if (now < entry.deadline || is_first_send_due) {
+    if (now < entry.deadline) {
       Dispatch(entry.slot_index);
     } else {
       const bool is_denied = slot.progress.status == ReplyStatus::kAccessDenied;

@@ -48,8 +48,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     return slot_index;
   }
   if (request.arguments.size() <= slot.arguments.size() && request.payload.empty() &&
-      request.bypass_endpoint_index == 0 && request.bypass_words.empty() &&
-      !request.bypass_revision && !request.is_background) {
+      request.bypass_endpoint_index == 0 && request.bypass_words.empty()) {
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
     if (!request.arguments.empty()) {
       slot.arguments[0] = request.arguments.front();
@@ -60,18 +59,12 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     return slot_index;
   }
   if (request.bypass != Bypass::kNever) {
-    if (request.bypass == (request.idempotent ? Bypass::kIfLost : Bypass::kIfUnavailable) ||
-        (request.idempotent && request.bypass_revision)) {
+    if (request.bypass == Bypass::kIfUnavailable && !request.idempotent) {
       CompleteWithoutReply(slot_index, Outcome::kInvalid);
       return slot_index;
     }
-    if (request.bypass == Bypass::kIfLost) {
-      slot.progress.may_bypass = true;
-      Dispatch(slot_index);
-      return slot_index;
-    }
     if (request.bypass == Bypass::kAlways || !route.IsSwitchAvailable()) {
-      ConfirmAndBypass(slot_index);
+      StartBypass(slot_index);
       return slot_index;
     }
   }
@@ -142,10 +135,8 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   slot.arguments[0] = extensions_.Acquire();
   client::SlotExtension& extension = extensions_[slot.arguments[0]];
   CopyWords(request.arguments, extension.arguments.data());
-  extension.is_background = request.is_background;
   extension.bypass_endpoint_index = request.bypass_endpoint_index;
   extension.bypass_words.assign(request.bypass_words.begin(), request.bypass_words.end());
-  extension.bypass_revision = request.bypass_revision;
   extension.payload.clear();
   if (!request.payload.empty()) extension.payload.append(request.payload);
   return true;
@@ -154,12 +145,6 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
 [[gnu::noinline]] void Channel::Impl::Dispatch(uint32_t slot_index) {
   CapsuleSlot& slot = slots_[slot_index];
   const client::RouteState route = slot.route->Load();
-  if (slot.progress.may_bypass && !slot.progress.idempotent &&
-      route.generation == slot.route_generation) {
-    if (slot.epoch < route.latest_epoch) return ConfirmAndBypass(slot_index);
-    if (!route.deleted && (route.is_silent || !route.IsUsable(slot.epoch))) return Park(slot_index);
-    slot.progress.may_bypass = false;
-  }
   if (route.generation != slot.route_generation) {
     CompleteWithoutReply(slot_index, Outcome::kCancelled);
   } else if (ShouldBypass(slot)) {

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "port/host_addresses.h"
+#include "base/host_addresses.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::client {
@@ -25,7 +25,7 @@ class ReplySource {
       default_ips_.clear();
     }
     const auto [entry, is_new] = default_ips_.try_emplace(datagram.peer.ip);
-    if (is_new) entry->second = port::FindSourceIp(0, datagram.peer);
+    if (is_new) entry->second = FindSourceIp(0, datagram.peer);
     return local_ip == entry->second ? 0 : local_ip;
   }
 

@@ -91,6 +91,7 @@ inline constexpr std::chrono::milliseconds kInvalidationTimeout{800};
 
 // ---- The load balancer ----
 
+inline constexpr std::chrono::milliseconds kDefaultIdleTimeout = std::chrono::seconds(30);
 inline constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
 // After a failure to restore the pool.
 inline constexpr std::chrono::milliseconds kRestoreRetryInterval{50};
@@ -104,13 +105,6 @@ inline constexpr uint32_t kMaxScanRestarts = 50;
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
 // Leaves some of the tenant's packet rate to its traffic.
 inline constexpr std::chrono::milliseconds kThrottledUpdateDelay{1};
-// A process reads this many rows of pins in each interval, for all of its balancers together.
-inline constexpr uint32_t kPinScanBatchSize = 32;
-inline constexpr Duration kPinScanInterval = std::chrono::milliseconds(1);
-// For a tenant that is throttled.
-inline constexpr Duration kMaxPinScanInterval = std::chrono::seconds(4);
-// About the time that the switch takes to get a stored pool. Also the first delay after a failure.
-inline constexpr Duration kPinScanStartDelay = std::chrono::milliseconds(20);
 
 // ---- Cache control ----
 
@@ -139,8 +133,6 @@ inline constexpr std::chrono::milliseconds kOfferCheckInterval{1};
 inline constexpr std::chrono::milliseconds kBypassDelay{100};
 // Between the reads of one record that Allocation::ConfirmRecord starts.
 inline constexpr std::chrono::milliseconds kMinRecordReadInterval{5};
-// For the capsules that wait for such a read.
-inline constexpr std::chrono::milliseconds kConfirmationCheckInterval{1};
 // A check visits every entry.
 inline constexpr std::chrono::milliseconds kBypassCheckInterval{10};
 

@@ -6,7 +6,6 @@
 #include "base/status.h"
 #include "client_limits/limits.h"
 #include "services/hash.h"
-#include "services/known_pins.h"
 #include "services/pool_state.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"
@@ -27,8 +26,18 @@ std::optional<RoutedPacket> ParseRouteWords(std::span<const Word> words, std::st
                       static_cast<PinState>(words[kRouteState]), payload};
 }
 
-PinKey MakePinKey(const Allocation& allocation, uint64_t flow) {
-  return {allocation.GetHandleHash(), allocation.GetEpoch(), HashKey(flow)};
+absl::Status StoreIdleTimeout(const Allocation& allocation,
+                              std::chrono::milliseconds idle_timeout) {
+  return RetryConflicts([&] {
+    const AllocationSpec spec = allocation.GetInfo().spec;
+    StoredPool pool = ParseStoredPool(spec);
+    const auto stored_timeout = std::exchange(pool.idle_timeout, idle_timeout);
+    if (stored_timeout == idle_timeout) return absl::OkStatus();
+    CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, MakePoolUpdate(spec, pool));
+    const absl::Status status = UpdateAllocation(allocation, update);
+    // A handle without a Client uses its own value until one is stored.
+    return !stored_timeout && absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
+  });
 }
 
 }  // namespace
@@ -40,15 +49,24 @@ std::string_view GetPinStateName(PinState state) {
 
 absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
                                                 const LoadBalancerOptions& options) {
-  if (options.idle_timeout.count() < 1 || options.idle_timeout > kMaxIdleTimeout) {
+  if (options.idle_timeout &&
+      (options.idle_timeout->count() < 1 || options.idle_timeout > kMaxIdleTimeout)) {
     return MakeInvalidArgument("idle_timeout is {} ms, but must be from 1 to {}",
-                               options.idle_timeout.count(), kMaxIdleTimeout.count());
+                               options.idle_timeout->count(), kMaxIdleTimeout.count());
   }
   if (!AreLoadBalancerTables(allocation.GetInfo().spec.tables)) {
     return MakeWrongTablesError(allocation, "LoadBalancer");
   }
+  if (!allocation.GetInfo().spec.is_managed) {
+    const absl::Status status = UpdateAllocation(allocation, {.marks_managed = true});
+    // A handle without a Client leaves that to the process that stores the pool.
+    if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;
+  }
+  if (options.idle_timeout) {
+    CAPSULE_RETURN_IF_ERROR(StoreIdleTimeout(allocation, *options.idle_timeout));
+  }
   LoadBalancer balancer(allocation, options);
-  if (!ParseStoredPool(allocation.GetInfo().spec.metadata)) {
+  if (ParseStoredPool(allocation.GetInfo().spec).weights.empty()) {
     balancer.state_->ready_epoch = allocation.GetEpoch();
   } else if (allocation.IsSwitchAvailable()) {
     // After a failure, IsSwitchReady tries again.
@@ -58,10 +76,7 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
 }
 
 LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& options)
-    : allocation_(std::move(allocation)),
-      program_(&GetForwardProgram(options.idle_timeout)),
-      lookup_program_(&GetLookupProgram(options.idle_timeout)),
-      state_(std::make_shared<PoolState>(allocation_, options)) {}
+    : allocation_(std::move(allocation)), state_(std::make_shared<PoolState>(options)) {}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
@@ -73,134 +88,79 @@ bool LoadBalancer::IsSwitchReady() const {
   if (state_->ready_epoch == allocation_.GetEpoch()) [[likely]] {
     return true;
   }
-  if (!state_->is_restoring.exchange(true)) {
-    // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
-    std::thread([balancer = *this] {
-      if (!balancer.RestorePool().ok()) std::this_thread::sleep_for(kRestoreRetryInterval);
-      balancer.state_->is_restoring = false;
-    }).detach();
-  }
+  RestorePoolInBackground();
   return false;
 }
 
-std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
-  const std::scoped_lock lock(state_->mutex);
-  if (state_->revision != allocation_.GetRevision()) {
-    const AllocationInfo info = allocation_.GetInfo();
-    PinTracker::ApplyRecord(allocation_.GetHandleHash(), info);
-    state_->revision = info.revision;
-    state_->metadata_version = info.spec.metadata_version;
-    state_->restoring_programs = {};
-    state_->backends.reset();
-    for (const Backend& backend : ListBackends()) state_->backends.set(backend.index);
-    if (std::exchange(state_->metadata, info.spec.metadata) != info.spec.metadata) {
-      const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
-      state_->slots = pool ? std::optional(AssignPoolSlots(pool->weights)) : std::nullopt;
-    }
-  }
-  return state_->slots ? std::optional(GetHashedBackend(*state_->slots, flow)) : std::nullopt;
+void LoadBalancer::RestorePoolInBackground() const {
+  if (state_->is_restoring.exchange(true)) return;
+  // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
+  std::thread([balancer = *this] {
+    if (!balancer.RestorePool().ok()) std::this_thread::sleep_for(kRestoreRetryInterval);
+    balancer.state_->is_restoring = false;
+  }).detach();
 }
 
-std::optional<uint32_t> LoadBalancer::FindBypassBackend(uint64_t flow) const {
-  return PredictBackend(flow, /*ignores_overrides=*/false);
+void LoadBalancer::PoolState::ReadRecord(const Allocation& allocation) {
+  const std::scoped_lock lock(mutex);
+  const AllocationInfo info = allocation.GetInfo();
+  const StoredPool pool = ParseStoredPool(info.spec);
+  const auto timeout =
+      pool.idle_timeout.value_or(options.idle_timeout.value_or(kDefaultIdleTimeout));
+  if (std::exchange(idle_timeout, timeout) != timeout) {
+    forward_program = &GetForwardProgram(timeout);
+    lookup_program = &GetLookupProgram(timeout);
+    fallback_programs = {};
+  }
+  record_epoch = info.epoch;
+  weights = pool.GetEffectivePool().weights;
+  slots.reset();
+  revision = info.revision;
 }
 
-std::optional<uint32_t> LoadBalancer::PredictBackend(uint64_t flow, bool ignores_overrides) const {
-  const std::optional<uint32_t> hashed_backend = FindHashedBackend(flow);
-  if (!hashed_backend) return std::nullopt;
-  const std::scoped_lock lock(state_->mutex);
-  return state_->pins.FindBackend(HashKey(flow), *hashed_backend, state_->backends,
-                                  state_->options.idle_timeout, ignores_overrides);
-}
-
-const Program& LoadBalancer::ChooseProgramAfterBypass(uint64_t flow) const {
-  const std::chrono::milliseconds idle_timeout = state_->options.idle_timeout;
-  TimePoint bypass_time = state_->pins.last_bypass_time();
-  const auto bypass_age = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - bypass_time);
-  if (bypass_age > idle_timeout) {
-    state_->pins.last_bypass_time().compare_exchange_strong(bypass_time, TimePoint());
-    return *program_;
-  }
-  const PinKey key = MakePinKey(allocation_, flow);
-  const std::optional<uint32_t> backend = FindPin(key, idle_timeout);
-  // A pin that was recorded well after the bypass is in the switch.
-  if (!backend || FindPin(key, bypass_age / 2) || backend == FindHashedBackend(flow)) {
-    return *program_;
-  }
-  const std::scoped_lock lock(state_->mutex);
-  if (!state_->backends[*backend] || state_->pins.MayHaveBeenRemoved(*backend)) return *program_;
-  const Program*& program = state_->restoring_programs[*backend];
-  if (program == nullptr) {
-    program = &GetRestoringProgram(idle_timeout, *backend, state_->metadata_version);
-  }
+const Program& LoadBalancer::PoolState::GetFallbackProgram(uint64_t flow, uint32_t epoch) {
+  const std::scoped_lock lock(mutex);
+  // A record from before the loss may have an old pool.
+  if (weights.empty() || record_epoch != epoch) return *forward_program;
+  if (!slots) slots = AssignPoolSlots(weights);
+  const uint32_t backend = GetHashedBackend(*slots, flow);
+  const Program*& program = fallback_programs[backend];
+  if (program == nullptr) program = &GetForwardProgram(idle_timeout, backend);
   return *program;
 }
 
-inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& request,
-                                                   std::array<Word, kRouteWordCount>& words) const {
-  words[kRouteFlowHash] = HashKey(flow);
-  request.arguments = std::span(words).first(1);
-  const std::optional<uint32_t> backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow);
-  if (!backend) [[likely]] {
-    return state_->pins.last_bypass_time().load() == TimePoint() ? *program_
-                                                                 : ChooseProgramAfterBypass(flow);
+inline const Program& LoadBalancer::ChoosePacketProgram(uint64_t flow) const {
+  state_->FollowRecord(allocation_);
+  if (IsSwitchReady()) [[likely]] {
+    return *state_->forward_program;
   }
-  const auto get_fallback_program = [&]() -> const Program& {
-    const std::scoped_lock lock(state_->mutex);
-    const Program*& program = state_->fallback_programs[*backend];
-    if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
-    return *program;
-  };
-  // Another process may have restored the pool and pinned the flow, which only the switch knows.
-  if (allocation_.IsSwitchAvailable()) return get_fallback_program();
-  // Read before the choice, so that a concurrent change cannot be taken for confirmed.
-  request.bypass_revision = allocation_.GetRevision();
-  const std::optional<uint32_t> certain_backend = FindBypassBackend(flow);
-  state_->pins.last_bypass_time() = Clock::now();
-  words[kRouteBackend] =
-      certain_backend ? *certain_backend : FindHashedBackend(flow).value_or(*backend);
-  words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
-  request.bypass = certain_backend ? Bypass::kAlways : Bypass::kIfLost;
-  request.bypass_endpoint_index = words[kRouteBackend];
-  request.bypass_words = std::span(words).subspan(kRouteBackend);
-  // The switch may return before the bypass, without the pool or after the pin has expired.
-  const Program& program = ChooseProgramAfterBypass(flow);
-  return &program == program_ ? get_fallback_program() : program;
+  return state_->GetFallbackProgram(flow, allocation_.GetEpoch());
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
                                                  std::string_view payload) const {
-  std::array<Word, kRouteWordCount> words;
-  Request request = {.payload = payload};
-  const Program& program = PrepareRequest(flow, request, words);
-  return ParseReply(channel.Call(allocation_, program, request));
+  const Word hash = HashKey(flow);
+  return ParseReply(channel.Call(allocation_, ChoosePacketProgram(flow),
+                                 {.arguments = {&hash, 1}, .payload = payload}));
 }
 
 bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
                                 uint64_t tag, bool expect_reply) const {
-  std::array<Word, kRouteWordCount> words;
-  Request request = {.payload = payload, .tag = tag, .expect_reply = expect_reply};
-  const Program& program = PrepareRequest(flow, request, words);
-  if (!channel.Submit(allocation_, program, request)) return false;
-  if (!expect_reply && request.bypass == Bypass::kNever) {
-    // No reply will show that this packet has renewed the pin.
-    const PinKey key = MakePinKey(allocation_, flow);
-    if (const auto backend = FindPin(key, state_->options.idle_timeout)) RecordPin(key, backend);
-  }
-  return true;
+  const Word hash = HashKey(flow);
+  return channel.Submit(
+      allocation_, ChoosePacketProgram(flow),
+      {.arguments = {&hash, 1}, .payload = payload, .tag = tag, .expect_reply = expect_reply});
 }
 
 bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {
+  state_->FollowRecord(allocation_);
   const Word hash = HashKey(flow);
-  return channel.Submit(allocation_, *lookup_program_,
+  return channel.Submit(allocation_, *state_->lookup_program,
                         {.arguments = {&hash, 1}, .tag = tag, .idempotent = true});
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completion) {
-  const std::span<const Word> words =
-      completion.outcome == Outcome::kReplied && completion.results.size() == kLookupResultCount
-          ? completion.results.first(kRouteWordCount)
-          : completion.results;
+  const std::span<const Word> words = completion.results;
   if (completion.outcome == Outcome::kFaulted ||
       (words.size() == kRouteWordCount && words[kRouteBackend] == UINT64_MAX)) {
     return absl::FailedPreconditionError(
@@ -210,10 +170,6 @@ absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completi
   if (!completion.IsOk()) return ToStatus(completion);
   const std::optional<RoutedPacket> packet = ParseRouteWords(words, completion.payload);
   if (!packet) return absl::InternalError("the reply is not from LoadBalancer::Reply");
-  if (completion.outcome == Outcome::kEndpointReplied && !completion.bypassed) {
-    RecordPin({completion.allocation_hash, completion.epoch, completion.results[kRouteFlowHash]},
-              packet->state == PinState::kUnpinned ? std::nullopt : std::optional(packet->backend));
-  }
   return *packet;
 }
 

@@ -30,12 +30,8 @@ inline constexpr Word kPoolBackendMask = 0xff;
 inline constexpr Word kGenerationUnit = kPoolBackendMask + 1;
 
 // Above the generations of version 0.1.0, which counted them in the switch.
-constexpr Word GetPoolGeneration(uint64_t metadata_version) {
-  return (Word{1} << 62) + metadata_version * kGenerationUnit;
-}
-
-constexpr bool IsLaterPool(Word pool_word, uint64_t metadata_version) {
-  return pool_word >= GetPoolGeneration(metadata_version + 1);
+constexpr Word GetPoolGeneration(uint64_t pool_version) {
+  return (Word{1} << 62) + pool_version * kGenerationUnit;
 }
 
 }  // namespace capsule::services

@@ -6,7 +6,6 @@
 #include "base/timing.h"
 #include "capsule/services/load_balancer.h"
 #include "client_limits/limits.h"
-#include "services/pool_repair.h"
 #include "services/pool_state.h"
 #include "services/stored_pool.h"
 
@@ -14,9 +13,9 @@ namespace capsule::services {
 namespace {
 
 // `weights` and `endpoints` have equal sizes.
-struct Backends : Pool {
+struct Backends : StoredPool {
   explicit Backends(const AllocationSpec& spec)
-      : Pool(ParseStoredPool(spec.metadata).value_or(Pool())), endpoints(spec.endpoints) {
+      : StoredPool(ParseStoredPool(spec)), endpoints(spec.endpoints) {
     weights.resize(endpoints.size());
   }
 
@@ -32,17 +31,6 @@ absl::Status MakeUnknownBackendError(Address address) {
   return MakeError(absl::StatusCode::kNotFound, "{} is not a backend", address.ToString());
 }
 
-// Repeats `operation` while it fails with kAborted.
-absl::Status RetryConflicts(const std::function<absl::Status()>& operation) {
-  absl::Status status = operation();
-  const TimePoint deadline = Clock::now() + kConflictTimeout;
-  while (absl::IsAborted(status) && Clock::now() < deadline) {
-    std::this_thread::sleep_for(kConflictRetryInterval);
-    status = operation();
-  }
-  return status;
-}
-
 // Applies `edit` to the latest backends atomically, and stores the result.
 absl::Status EditBackends(const Allocation& allocation,
                           const std::function<absl::Status(Backends&)>& edit) {
@@ -50,7 +38,9 @@ absl::Status EditBackends(const Allocation& allocation,
     const AllocationSpec spec = allocation.GetInfo().spec;
     Backends backends(spec);
     absl::Status refusal = edit(backends);
-    const absl::StatusOr<AllocationUpdate> encoded = EncodePool(backends);
+    refusal.Update(ValidatePool(backends));
+    backends.version = spec.metadata_version + 1;
+    const absl::StatusOr<AllocationUpdate> encoded = MakePoolUpdate(spec, backends);
     refusal.Update(encoded.status());
     // `spec` may be outdated, so a refusal stands only if an empty update finds the same version.
     AllocationUpdate update = refusal.ok() ? *encoded : AllocationUpdate();
@@ -58,6 +48,25 @@ absl::Status EditBackends(const Allocation& allocation,
     if (refusal.ok() && backends.endpoints != spec.endpoints) update.endpoints = backends.endpoints;
     const absl::Status status = UpdateAllocation(allocation, update);
     return status.ok() ? refusal : status;
+  });
+}
+
+// Replaces the weights and removed backends. Repeats that after a conflict, until `deadline`.
+void ReplacePool(const Allocation& allocation, const Pool& pool, TimePoint deadline,
+                 const StatusCallback& callback) {
+  if (const absl::Status status = ValidatePool(pool); !status.ok()) return callback(status);
+  const AllocationSpec spec = allocation.GetInfo().spec;
+  StoredPool stored_pool = ParseStoredPool(spec);
+  static_cast<Pool&>(stored_pool) = pool;
+  stored_pool.down_backends = stored_pool.suspected_backends = {};
+  stored_pool.version = spec.metadata_version + 1;
+  const absl::StatusOr<AllocationUpdate> update = MakePoolUpdate(spec, stored_pool);
+  if (!update.ok()) return callback(update.status());
+  allocation.RequestUpdate(*update, [=](const absl::Status& status) {
+    if (!absl::IsAborted(status) || Clock::now() >= deadline) return callback(status);
+    // Fetches the conflicting record, in case the watch is late.
+    allocation.ConfirmRecord(Clock::now());
+    ReplacePool(allocation, pool, deadline, callback);
   });
 }
 
@@ -82,6 +91,7 @@ absl::Status LoadBalancer::SetBackend(Address address, uint32_t weight) const {
     backends.weights.resize(backends.endpoints.size());
     backends.endpoints[index] = address.ToString();
     backends.weights[index] = weight;
+    if (weight > 0) backends.MarkUp(index);
     std::erase(backends.removed_backends, index);
     return absl::OkStatus();
   }));
@@ -107,6 +117,7 @@ absl::Status LoadBalancer::RemoveBackend(Address address) const {
       const bool was_listed = std::erase(backends.removed_backends, index) > 0;
       if (!is_index_free || !was_listed) index_to_unpin = index;
       backends.weights[index] = 0;
+      backends.MarkUp(index);
       if (is_index_free) {
         backends.endpoints[index].clear();
       } else {
@@ -133,26 +144,27 @@ std::vector<Backend> ListStoredBackends(const AllocationSpec& spec) {
   for (uint32_t index = 0; index < backends.endpoints.size(); ++index) {
     const absl::StatusOr<Address> address = Address::Parse(backends.endpoints[index]);
     if (address.ok() && std::ranges::count(backends.removed_backends, index) == 0) {
-      list.push_back({index, *address, backends.weights[index]});
+      list.push_back({index, *address, backends.weights[index], backends.down_backends[index]});
     }
   }
   return list;
 }
 
 absl::Status LoadBalancer::SetPool(const Pool& pool) const {
-  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, EncodePool(pool));
-  CAPSULE_RETURN_IF_ERROR(UpdateAllocation(allocation_, update));
+  CAPSULE_RETURN_IF_ERROR(WaitForStatus([&](const StatusCallback& callback) {
+    ReplacePool(allocation_, pool, Clock::now() + kConflictTimeout, callback);
+  }));
   return ApplyStoredPool(pool.removed_backends);
 }
 
 void LoadBalancer::StorePoolAsync(const Pool& pool, StatusCallback callback) const {
-  const absl::StatusOr<AllocationUpdate> update = EncodePool(pool);
-  if (!update.ok()) return callback(update.status());
-  allocation_.RequestUpdate(*update, [balancer = *this, backends = pool.removed_backends,
-                                      callback = std::move(callback)](absl::Status status) {
-    if (status.ok()) balancer.state_->AddRemovals(backends, balancer.allocation_.GetInfo());
-    callback(std::move(status));
-  });
+  ReplacePool(allocation_, pool, Clock::now() + kConflictTimeout,
+              [balancer = *this, backends = pool.removed_backends,
+               callback = std::move(callback)](absl::Status status) {
+                if (status.ok())
+                  balancer.state_->AddRemovals(backends, balancer.allocation_.GetInfo());
+                callback(std::move(status));
+              });
 }
 
 absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
@@ -166,9 +178,6 @@ absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer
 absl::Status LoadBalancer::RestorePool() const {
   const uint32_t epoch = allocation_.GetEpoch();
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
-  if (ParseStoredPool(allocation_.GetInfo().spec.metadata)) {
-    CAPSULE_RETURN_IF_ERROR(RepairPool(allocation_, *channel));
-  }
   CAPSULE_ASSIGN_OR_RETURN(const auto update, PoolUpdate::Start(*this, *channel, 0));
   while (true) {
     bool is_throttled = false;

@@ -8,7 +8,6 @@
 
 #include "base/fork.h"
 #include "capsule/services/load_balancer.h"
-#include "services/pin_tracker.h"
 #include "services/pool_assignment.h"
 #include "services/stored_pool.h"
 
@@ -30,8 +29,16 @@ struct PendingRemoval {
 using PendingRemovals = std::vector<PendingRemoval>;
 
 struct LoadBalancer::PoolState {
-  PoolState(const Allocation& allocation, const LoadBalancerOptions& balancer_options)
-      : options(balancer_options), pins(allocation) {}
+  explicit PoolState(const LoadBalancerOptions& balancer_options) : options(balancer_options) {}
+
+  void FollowRecord(const Allocation& allocation) {
+    if (revision != allocation.GetRevision()) [[unlikely]] {
+      ReadRecord(allocation);
+    }
+  }
+  void ReadRecord(const Allocation& allocation);
+  // For a switch that may not have the pool yet in `epoch`. The program carries the flow's slot.
+  const Program& GetFallbackProgram(uint64_t flow, uint32_t epoch);
 
   // `info` is from after the update that stored `backends` as removed. A later pool of another
   // process need not list them. Returns the new removals.
@@ -55,10 +62,13 @@ struct LoadBalancer::PoolState {
   }
 
   const LoadBalancerOptions options;
-  const PinTracker pins;
   // In this epoch the switch needs no pool from this process.
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
+  // Of the record that ReadRecord has applied last.
+  std::atomic<uint64_t> revision = UINT64_MAX;
+  std::atomic<const Program*> forward_program = nullptr;
+  std::atomic<const Program*> lookup_program = nullptr;
 
   // Guards the fields below.
   ForkSafeMutex mutex;
@@ -66,15 +76,11 @@ struct LoadBalancer::PoolState {
   uint64_t removal_count = 0;
   // By fallback backend. Null until it is needed.
   std::array<const Program*, kMaxEndpoints> fallback_programs{};
-  // The pool at `revision`, for packets that find none in the switch.
-  uint64_t revision = 0;
-  uint64_t metadata_version = 0;
-  // By backend, for metadata_version. Null until it is needed.
-  std::array<const Program*, kMaxEndpoints> restoring_programs{};
-  std::string metadata;
+  std::chrono::milliseconds idle_timeout{0};
+  uint32_t record_epoch = 0;
+  std::vector<uint32_t> weights;
+  // Of `weights`. Absent until it is needed.
   std::optional<PoolSlots> slots;
-  // The indexes of ListBackends.
-  BackendSet backends;
 };
 
 }  // namespace capsule::services

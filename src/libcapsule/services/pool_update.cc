@@ -19,10 +19,6 @@
 namespace capsule::services {
 namespace {
 
-// Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
-// any other slot.
-Word GetGeneration(const AllocationSpec& spec) { return GetPoolGeneration(spec.metadata_version); }
-
 bool HasWeight(const Pool& pool, uint32_t backend) {
   return backend < pool.weights.size() && pool.weights[backend] > 0;
 }
@@ -34,6 +30,8 @@ struct UpdatePrograms {
       mov echoed_slot, slot
       fetch_max old, pool[slot], word
       reply)");
+  // Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
+  // any other slot.
   const Program& unpin_row = Assemble(R"(
     .argument index, backend, next_generation
     .result   first_count, second_count, superseded, echoed_index
@@ -71,7 +69,7 @@ class PoolUpdate::Impl {
         listed_removal_count_(removed_backends_.size()),
         tag_(tag),
         epoch_(info.epoch),
-        generation_(GetGeneration(info.spec)) {
+        generation_(ParseStoredPool(info.spec).GetGeneration()) {
     for (const PendingRemoval& removal : own_removals_) {
       if (removal.AppliesTo(info) && !HasWeight(pool, removal.backend) &&
           std::ranges::count(removed_backends_, removal.backend) == 0) {
@@ -159,20 +157,21 @@ class PoolUpdate::Impl {
     const TimePoint now = Clock::now();
     if (!refusal_start_time_) refusal_start_time_ = now;
     const AllocationSpec spec = allocation_.GetInfo().spec;
-    const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
+    const StoredPool stored_pool = ParseStoredPool(spec);
+    const Pool pool = stored_pool.GetEffectivePool();
     // Without a weight now, it may have had one in a pool that the handle has skipped.
     const auto may_have_new_flows = [&](uint32_t backend) {
-      return HasWeight(*pool, backend) ||
-             (GetGeneration(spec) > scan_generation_ + kGenerationUnit &&
+      return HasWeight(pool, backend) ||
+             (stored_pool.GetGeneration() > scan_generation_ + kGenerationUnit &&
               !GetEndpoint(spec, backend).empty() &&
-              std::ranges::count(pool->removed_backends, backend) == 0);
+              std::ranges::count(pool.removed_backends, backend) == 0);
     };
-    if (!pool || now > *refusal_start_time_ + kLaterPoolTimeout ||
+    if (pool.weights.empty() || now > *refusal_start_time_ + kLaterPoolTimeout ||
         std::ranges::any_of(removed_backends_, may_have_new_flows)) {
       return status_.Update(absl::AbortedError(
           "another pool update started before removed_backends were unpinned; repeat the update"));
     }
-    scan_generation_ = GetGeneration(spec);
+    scan_generation_ = stored_pool.GetGeneration();
   }
 
   // The first reply of a scan gives its length. Rows move during a resize, so a scan that sees two
@@ -278,10 +277,11 @@ absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer
                                                               Channel& channel, uint64_t tag) {
   PendingRemovals own_removals = balancer.state_->GetRemovals();
   const AllocationInfo info = balancer.GetAllocation().GetInfo();
-  const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
-  if (!pool) return absl::FailedPreconditionError("no pool is stored; call SetBackend or SetPool");
+  const Pool pool = ParseStoredPool(info.spec).GetEffectivePool();
+  if (pool.weights.empty())
+    return absl::FailedPreconditionError("no pool is stored; call SetBackend or SetPool");
   // A record from before a loss may have an old pool. The first reply then has another epoch.
-  auto impl = std::make_unique<Impl>(balancer, std::move(own_removals), *pool, info, tag);
+  auto impl = std::make_unique<Impl>(balancer, std::move(own_removals), pool, info, tag);
   if (std::optional<absl::Status> failure = impl->SubmitNextCapsules(channel)) return *failure;
   return std::unique_ptr<PoolUpdate>(new PoolUpdate(std::move(impl)));
 }

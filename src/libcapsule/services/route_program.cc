@@ -43,13 +43,12 @@ constexpr std::string_view kRouteSource = R"(
       jne       owner, flow, find_second
       fetch_max old, first_deadline[index], deadline
       jlt       old, now, assign_first
-      {compare}
-      swap_lt   backend, first_backend[index], {min_kept_backend}, {stored_choice}
-      jeq       backend, 0, assigned         ; The flow's backend was removed.
+      cas       backend, first_backend[index], {replaced_word}, choice
+      jeq       backend, {replaced_word}, assigned ; The flow's backend was removed.
       sub       backend, backend, 1
       {finish}
     assign_first:
-      write     first_backend[index], {stored_choice}
+      write     first_backend[index], choice
       jump      assigned
 
     find_second:
@@ -67,16 +66,15 @@ constexpr std::string_view kRouteSource = R"(
       jlt       old, now, assign_second
       read      owner, second_flow[second_index]
       jne       owner, flow, unpinned
-      {compare}
-      swap_lt   backend, second_backend[second_index], {min_kept_backend}, {stored_choice}
-      jeq       backend, 0, assigned
+      cas       backend, second_backend[second_index], {replaced_word}, choice
+      jeq       backend, {replaced_word}, assigned
       sub       backend, backend, 1
       {finish}
     take_second:
       write     second_deadline[second_index], deadline
     assign_second:
       write     second_flow[second_index], flow
-      write     second_backend[second_index], {stored_choice}
+      write     second_backend[second_index], choice
 
     assigned:
       mov       state, NEW
@@ -96,13 +94,10 @@ struct RouteVariant {
   std::string_view prologue{};
   std::string choose =
       fmt::format("read choice, pool[slot]\nand choice, choice, {}\n", kPoolBackendMask);
-  std::string_view stored_choice = "choice";
   // Until then no other flow takes the flow's row in the second way.
   std::string_view claim_end = "deadline";
-  // Runs for a live pin, whose deadline is in `old`.
-  std::string_view compare{};
-  // A row with a lower backend word gets the chosen one.
-  std::string_view min_kept_backend = "1";
+  // A live pin with this backend word gets the chosen one.
+  std::string_view replaced_word = "0";
   std::string_view finish = "reply";
 };
 
@@ -112,9 +107,8 @@ const Program& GetRouteProgram(const RouteVariant& variant) {
       fmt::arg("slot_shift", kPoolSlotShift), fmt::arg("second_shift", kSecondHashShift),
       fmt::arg("lifetime_us", variant.lifetime_us), fmt::arg("arguments", variant.arguments),
       fmt::arg("results", variant.results), fmt::arg("prologue", variant.prologue),
-      fmt::arg("choose", variant.choose), fmt::arg("min_kept_backend", variant.min_kept_backend),
-      fmt::arg("stored_choice", variant.stored_choice), fmt::arg("claim_end", variant.claim_end),
-      fmt::arg("compare", variant.compare), fmt::arg("finish", variant.finish)));
+      fmt::arg("choose", variant.choose), fmt::arg("replaced_word", variant.replaced_word),
+      fmt::arg("claim_end", variant.claim_end), fmt::arg("finish", variant.finish)));
 }
 
 }  // namespace
@@ -134,51 +128,30 @@ const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
   return GetRouteProgram(variant);
 }
 
-const Program& GetRestoringProgram(std::chrono::microseconds idle_timeout, uint32_t backend,
-                                   uint64_t metadata_version) {
-  return GetRouteProgram({.lifetime_us = std::to_string(idle_timeout.count()),
-                          .choose = fmt::format(R"(
-      read   choice, pool[slot]
-      lt     is_known_pool, choice, {}
-      and    choice, choice, {}
-      select choice, is_known_pool, {}, choice)",
-                                                GetPoolGeneration(metadata_version + 1),
-                                                kPoolBackendMask, backend + 1),
-                          .finish = "forward backend"});
-}
-
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout) {
-  return GetRouteProgram(
-      {.lifetime_us = std::to_string(idle_timeout.count()),
-       .results = "flow_copy, backend, state, pool_word",
-       .prologue = "mov flow_copy, flow",
-       .choose =
-           fmt::format("read pool_word, pool[slot]\nand choice, pool_word, {}", kPoolBackendMask)});
+  return GetRouteProgram({.lifetime_us = std::to_string(idle_timeout.count()),
+                          .results = "flow_copy, backend, state",
+                          .prologue = "mov flow_copy, flow"});
 }
 
 const Program& GetPinProgram() {
-  return GetRouteProgram({.lifetime_us = "lifetime_us",
-                          .arguments = "flow, new_backend, lifetime_us, claim_lifetime_us, "
-                                       "min_kept_lifetime_us, next_generation",
-                          .results = "flow_copy, backend, state, pool_word",
-                          .prologue = R"(
-      mov    flow_copy, flow
-      mov    is_replaced, 0)",
-                          .choose = R"(
-      read   pool_word, pool[slot]
-      lt     is_known_pool, pool_word, next_generation
-      add    choice, new_backend, 1
-      select stored_choice, is_known_pool, choice, 0
-      add    claim_end, now, claim_lifetime_us
-      add_sat min_kept_deadline, now, min_kept_lifetime_us)",
-                          .stored_choice = "stored_choice",
-                          .claim_end = "claim_end",
-                          .compare = R"(
-      lt     is_replaced, old, min_kept_deadline
-      and    is_replaced, is_replaced, is_known_pool
-      select min_kept_backend, is_replaced, -1, 1)",
-                          .min_kept_backend = "min_kept_backend",
-                          .finish = "select backend, is_replaced, new_backend, backend\nreply"});
+  return GetRouteProgram(
+      {.lifetime_us = "lifetime_us",
+       .arguments = "flow, generation, offered_word, removed_word, lifetime_us, claim_lifetime_us",
+       .results = "backend, state, pool_generation, old, deadline",
+       .choose = fmt::format(R"(
+      read   word, pool[slot]
+      and    choice, word, {}
+      sub    pool_generation, word, choice
+      gt     is_later_pool, pool_generation, generation
+      select accepted_word, is_later_pool, 0, offered_word
+      select choice, offered_word, accepted_word, choice
+      eq     is_same_pool, pool_generation, generation
+      select replaced_word, is_same_pool, removed_word, 0
+      add    claim_end, now, claim_lifetime_us)",
+                             kPoolBackendMask),
+       .claim_end = "claim_end",
+       .replaced_word = "replaced_word"});
 }
 
 }  // namespace capsule::services

@@ -17,23 +17,28 @@ inline constexpr int kSecondHashShift = 22;
 const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
                                  std::optional<uint32_t> fallback_backend = std::nullopt);
 // Replies with the words that a backend would return.
-// The last result is the flow's word of the pool, which has the pool's generation.
-inline constexpr size_t kLookupResultCount = 4;
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
-// Pins a flow to a given backend, and has the results of GetLookupProgram. The further arguments:
-//
-// new_backend
-// lifetime_us           The pin lasts at least this long.
-// claim_lifetime_us     The same for its row in the second way. A capsule can shorten that, so it
-//                       must also cover a pin that is kept.
-// min_kept_lifetime_us  An existing pin that lasts at least this long keeps its backend.
-// next_generation       A pool of this or a later generation may have removed new_backend. Under
-//                       it an existing pin is kept, and a missing one is reported but not stored.
-const Program& GetPinProgram();
 
-// GetForwardProgram, but a flow without a pin gets `backend`. That does not apply if the switch has
-// a later pool than that of `metadata_version`, which may have removed it.
-const Program& GetRestoringProgram(std::chrono::microseconds idle_timeout, uint32_t backend,
-                                   uint64_t metadata_version);
+// The lookup of a UDP proxy. A backend's word is its index plus one, or 0 for none. The further
+// arguments:
+//
+// generation         Of the pool that the sender knows.
+// offered_word       A flow without a pin gets this backend instead of its slot's. A later pool may
+//                    have removed it, so under one the flow gets no backend.
+// removed_word       That pool has removed this backend. Under it, a pin to the backend is
+// replaced. lifetime_us        The pin lasts at least this long. claim_lifetime_us  The same for
+// its row in the second way. A capsule can shorten that, so it must
+//                    also cover the renewals of other senders.
+const Program& GetPinProgram();
+enum PinResult : uint8_t {
+  // UINT64_MAX for none.
+  kPinBackend,
+  kPinState,
+  // Of the flow's slot.
+  kPinPoolGeneration,
+  // With PinState::kPinned, the pin's deadline before the capsule. The later of the two remains.
+  kPinOldDeadline,
+  kPinNewDeadline,
+};
 
 }  // namespace capsule::services

@@ -7,20 +7,84 @@
 #include <algorithm>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "base/status.h"
+#include "client_limits/limits.h"
 
 namespace capsule::services {
 namespace {
 
-constexpr std::string_view kFormatName = "pool1";
+// The fields of the metadata, which semicolons separate, as in
+// "pool2;1,0,3;1;30000;4;0;000001001;". The format "pool1" has only the first three. The largest
+// pool takes 971 bytes.
+enum PoolField : uint8_t {
+  kFormatField,
+  kWeightsField,
+  kRemovedField,
+  // In milliseconds. 0: none.
+  kIdleTimeoutField,
+  // Hexadecimal masks.
+  kDownField,
+  kSuspectedField,
+  // kCountDigits hexadecimal digits for each backend.
+  kRemovalCountsField,
+  // Empty: the record's metadata_version.
+  kVersionField,
+  kPoolFieldCount,
+};
+constexpr size_t kCountDigits = 3;
+constexpr uint32_t kCountModulus = 1 << 4 * kCountDigits;
+
+bool ParseNumbers(const std::string& text, std::vector<uint32_t>& numbers) {
+  const std::vector<std::string> fields = absl::StrSplit(text, ',', absl::SkipEmpty());
+  return std::ranges::all_of(fields, [&](const std::string& field) {
+    return absl::SimpleAtoi(field, &numbers.emplace_back());
+  });
+}
+
+// Parses the fields that "pool1" lacks.
+bool ParseStateFields(const std::vector<std::string>& fields, StoredPool& pool) {
+  uint32_t timeout_ms = 0;
+  uint64_t down_mask = 0;
+  uint64_t suspected_mask = 0;
+  const std::string& counts = fields[kRemovalCountsField];
+  if (!absl::SimpleAtoi(fields[kIdleTimeoutField], &timeout_ms) ||
+      !absl::SimpleHexAtoi(fields[kDownField], &down_mask) ||
+      !absl::SimpleHexAtoi(fields[kSuspectedField], &suspected_mask) ||
+      counts.size() > kCountDigits * kMaxEndpoints) {
+    return false;
+  }
+  if (timeout_ms > 0) pool.idle_timeout = std::chrono::milliseconds(timeout_ms);
+  pool.down_backends = down_mask;
+  pool.suspected_backends = suspected_mask;
+  for (size_t index = 0; index * kCountDigits < counts.size(); ++index) {
+    uint32_t count = 0;
+    if (!absl::SimpleHexAtoi(counts.substr(index * kCountDigits, kCountDigits), &count))
+      return false;
+    pool.removal_counts[index] = count;
+  }
+  return fields[kVersionField].empty() || absl::SimpleAtoi(fields[kVersionField], &pool.version);
+}
+
+BackendSet GetRemovedSet(const Pool& pool) {
+  BackendSet backends;
+  for (const uint32_t backend : pool.removed_backends) backends.set(backend);
+  return backends;
+}
+
+bool HasAnyWeight(const Pool& pool) {
+  return std::ranges::any_of(pool.weights, [](uint32_t weight) { return weight > 0; });
+}
+
+}  // namespace
 
 absl::Status ValidatePool(const Pool& pool) {
   if (pool.weights.size() > kMaxEndpoints) {
     return MakeInvalidArgument("the pool has {} weights, but the limit is {}", pool.weights.size(),
                                kMaxEndpoints);
   }
-  if (std::ranges::all_of(pool.weights, [](uint32_t weight) { return weight == 0; })) {
+  if (!HasAnyWeight(pool)) {
     return MakeInvalidArgument("the pool needs a backend with a positive weight");
   }
   for (const uint32_t backend : pool.removed_backends) {
@@ -32,31 +96,75 @@ absl::Status ValidatePool(const Pool& pool) {
   return absl::OkStatus();
 }
 
-bool ParseNumbers(const std::string& text, std::vector<uint32_t>& numbers) {
-  const std::vector<std::string> fields = absl::StrSplit(text, ',', absl::SkipEmpty());
-  return std::ranges::all_of(fields, [&](const std::string& field) {
-    return absl::SimpleAtoi(field, &numbers.emplace_back());
-  });
-}
-
-}  // namespace
-
-absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool) {
-  CAPSULE_RETURN_IF_ERROR(ValidatePool(pool));
-  const std::set<uint32_t> removed(pool.removed_backends.begin(), pool.removed_backends.end());
-  return AllocationUpdate{.metadata =
-                              fmt::format("{};{};{}", kFormatName, fmt::join(pool.weights, ","),
-                                          fmt::join(removed, ","))};
-}
-
-std::optional<Pool> ParseStoredPool(std::string_view metadata) {
-  const std::vector<std::string> fields = absl::StrSplit(std::string(metadata), ';');
-  Pool pool;
-  if (fields.size() != 3 || fields[0] != kFormatName || !ParseNumbers(fields[1], pool.weights) ||
-      !ParseNumbers(fields[2], pool.removed_backends) || !ValidatePool(pool).ok()) {
-    return std::nullopt;
+Pool StoredPool::GetEffectivePool() const {
+  Pool pool = {weights, removed_backends};
+  const BackendSet added_backends = down_backends & ~GetRemovedSet(pool);
+  for (uint32_t backend = 0; backend < kMaxEndpoints; ++backend) {
+    if (!added_backends[backend]) continue;
+    if (backend < weights.size()) pool.weights[backend] = 0;
+    pool.removed_backends.push_back(backend);
   }
   return pool;
+}
+
+absl::StatusOr<AllocationUpdate> MakePoolUpdate(const AllocationSpec& spec, StoredPool pool) {
+  if (!pool.weights.empty()) CAPSULE_RETURN_IF_ERROR(ValidatePool(pool));
+  if (!HasAnyWeight(pool.GetEffectivePool())) {
+    for (uint32_t backend = 0; backend < pool.weights.size(); ++backend) {
+      if (pool.weights[backend] > 0) pool.MarkUp(backend);
+    }
+  }
+  const Pool old_pool = ParseStoredPool(spec).GetEffectivePool();
+  const Pool new_pool = pool.GetEffectivePool();
+  const BackendSet was_removed = GetRemovedSet(old_pool);
+  for (const uint32_t backend : new_pool.removed_backends) {
+    uint16_t& count = pool.removal_counts[backend];
+    if (!was_removed[backend]) count = (count + 1) % kCountModulus;
+  }
+  if (new_pool.weights != old_pool.weights || GetRemovedSet(new_pool) != was_removed) {
+    pool.version = spec.metadata_version + 1;
+  }
+  return AllocationUpdate{.metadata = EncodePool(pool, spec.metadata_version + 1),
+                          .expected_metadata_version = spec.metadata_version,
+                          .marks_managed = !spec.is_managed};
+}
+
+std::string EncodePool(const StoredPool& pool, uint64_t metadata_version) {
+  const std::set<uint32_t> removed(pool.removed_backends.begin(), pool.removed_backends.end());
+  std::span<const uint16_t> counts = pool.removal_counts;
+  while (!counts.empty() && counts.back() == 0) counts = counts.first(counts.size() - 1);
+  static_assert(kCountDigits == 3);
+  return fmt::format("pool2;{};{};{};{:x};{:x};{:03x};{}", fmt::join(pool.weights, ","),
+                     fmt::join(removed, ","), pool.idle_timeout ? pool.idle_timeout->count() : 0,
+                     pool.down_backends.to_ullong(), pool.suspected_backends.to_ullong(),
+                     fmt::join(counts, ""),
+                     pool.version == metadata_version ? "" : std::to_string(pool.version));
+}
+
+StoredPool ParseStoredPool(const AllocationSpec& spec) {
+  const std::vector<std::string> fields = absl::StrSplit(spec.metadata, ';');
+  StoredPool pool;
+  pool.version = spec.metadata_version;
+  const bool has_format = fields[kFormatField] == "pool1" ? fields.size() == kIdleTimeoutField
+                                                          : fields[kFormatField] == "pool2" &&
+                                                                fields.size() == kPoolFieldCount &&
+                                                                ParseStateFields(fields, pool);
+  const bool is_valid =
+      has_format && ParseNumbers(fields[kWeightsField], pool.weights) &&
+      ParseNumbers(fields[kRemovedField], pool.removed_backends) &&
+      (pool.weights.empty() ? pool.removed_backends.empty()
+                            : ValidatePool(pool).ok() && HasAnyWeight(pool.GetEffectivePool()));
+  return is_valid ? pool : StoredPool();
+}
+
+absl::Status RetryConflicts(const std::function<absl::Status()>& operation) {
+  absl::Status status = operation();
+  const TimePoint deadline = Clock::now() + kConflictTimeout;
+  while (absl::IsAborted(status) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kConflictRetryInterval);
+    status = operation();
+  }
+  return status;
 }
 
 absl::Status WaitForStatus(const std::function<void(StatusCallback)>& start) {

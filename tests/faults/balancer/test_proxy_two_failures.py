@@ -22,12 +22,9 @@ def test_proxies_agree_after_one_of_two_failed_servers_recovers(monkeypatch):
     balancer = create_balancer(servers)
     balancer.start_proxy(*PROXY_OPTIONS)
     balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
-    # The first scans end.
-    time.sleep(5)
     servers[0].stop()
     servers[1].stop()
-    # Both proxies see both failures.
-    time.sleep(2)
+    wait_until(lambda: balancer.list_states() == ["down", "down", "active"])
     clients = create_clients(60)
     assert set(query_servers(clients, timeout_s=10)) == {"C"}
     servers[1].start()

@@ -45,8 +45,6 @@ def test_flows_of_a_failed_server_keep_their_pin_after_a_change_of_the_pool(chan
     balancer = create_balancer(servers[:2] if change == "add" else servers)
     balancer.start_proxy(*PROXY_OPTIONS)
     balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
-    # The first scans end.
-    time.sleep(5)
     servers[0].stop()
     wait_for_servers("B" if change == "add" else "BC")
     clients = create_clients(100)
@@ -135,13 +133,32 @@ def test_outdated_proxy_does_not_move_an_open_flow_to_a_removed_server():
     check_promise("A" not in names, f"{names.count('A')} flows moved to the removed server")
 
 
+@pytest.mark.parametrize("reuses_index", [False, True])
+def test_proxy_without_allocators_stops_only_the_flows_of_a_removed_server(reuses_index):
+    servers = start_servers()[:2]
+    balancer = create_balancer(servers)
+    balancer.start_proxy("--idle-timeout", 30)
+    start_isolatable_proxy(balancer, "--idle-timeout", 30)
+    clients = create_clients(40)
+    names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
+    assert set(names) == set("AB")
+    isolate_proxy(balancer, keeps_switch=True)
+    balancer.change_server("remove", servers[0])
+    if reuses_index:
+        balancer.change_server("add", UdpServer("D", 7004))
+        moved_clients = [client for client, name in zip(clients, names, strict=True) if name == "A"]
+        assert set(query_servers(moved_clients, timeout_s=10)) == {"D"}
+
+    expected_names = [None if name == "A" else name for name in names]
+    has_stopped = poll_until(lambda: query_servers(clients, SECOND_ADDRESS) == expected_names, 20)
+    check_promise(has_stopped, f"the flows reach {query_servers(clients, SECOND_ADDRESS)}")
+
+
 def test_flow_that_opened_in_a_silence_is_pinned_when_the_switch_answers():
     servers = start_servers()
     balancer = create_balancer(servers[:2])
     balancer.start_proxy(*PROXY_OPTIONS, "--max-ports", 4096)
     balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
-    # The first scans end.
-    time.sleep(5)
     clients = create_clients(90)
     silence = start_silence()
     names = query_servers(clients, timeout_s=10)
@@ -153,32 +170,29 @@ def test_flow_that_opened_in_a_silence_is_pinned_when_the_switch_answers():
 
 
 @pytest.mark.parametrize(
-    "command",
-    ["show", *(pytest.param(name, marks=known_bug("B351")) for name in ["serve", "drain"])],
+    "command", ["show", "serve", pytest.param("drain", marks=known_bug("B351"))]
 )
 def test_command_does_not_stop_a_proxy_without_allocators(command):
     servers = start_servers()
     balancer = create_balancer(servers)
     balancer.start_proxy(*PROXY_OPTIONS)
     start_isolatable_proxy(balancer, *PROXY_OPTIONS)
-    isolate_proxy(balancer, keeps_switch=True)
     servers[0].stop()
     wait_for_servers("BC")
     wait_for_servers("BC", SECOND_ADDRESS)
+    isolate_proxy(balancer, keeps_switch=True)
 
     if command == "show":
         balancer.change_server("show")
     elif command == "drain":
         balancer.change_server("drain", servers[0])
     else:
-        balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT + 1)
+        balancer.start_proxy("--idle-timeout", 400, port=SECOND_PORT + 1)
     names = query_servers(create_clients(30), SECOND_ADDRESS, timeout_s=5)
     check_promise(None not in names, f"{names.count(None)} of 30 new flows got no answer")
 
 
-@pytest.mark.parametrize(
-    "is_paused", [False, pytest.param(True, marks=known_bug("B385", is_deterministic=False))]
-)
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_open_flows_need_no_packet_rate_while_the_allocators_are_down(is_paused):
     balancer = create_balancer(start_servers())
     proxy = balancer.start_proxy(*PROXY_OPTIONS)
@@ -196,24 +210,17 @@ def test_open_flows_need_no_packet_rate_while_the_allocators_are_down(is_paused)
     check_promise(None not in names, f"{names.count(None)} of 900 open flows got no answer")
 
 
-def run_memory_command(balancer, command, *arguments):
-    balancer.fleet.run_cli("alloc", command, "game", *arguments, profile=balancer.profile)
+def clear_balancer(balancer):
+    balancer.fleet.run_cli("alloc", "clear", "game", profile=balancer.profile)
 
 
-@pytest.mark.parametrize("change", ["clear", "load"])
-def test_new_flows_open_after_a_memory_command_replaces_the_pool(change):
+def test_new_flows_open_after_a_clear():
     servers = start_servers()
     balancer = create_balancer(servers[:2])
     balancer.start_proxy(*PROXY_OPTIONS)
     balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
-    run_memory_command(balancer, "snapshot", "-o", "earlier_pool")
     balancer.change_server("add", servers[2])
-    # The first scans end.
-    time.sleep(3)
-    if change == "clear":
-        run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
-    else:
-        run_memory_command(balancer, "load", "earlier_pool")
+    clear_balancer(balancer)
     time.sleep(1)
 
     clients = create_clients(30)
@@ -240,7 +247,7 @@ def test_proxy_does_not_pin_the_flows_that_have_left_it_after_a_clear(clear_dela
     # A proxy visits each flow every 2 s.
     time.sleep(clear_delay_s)
 
-    run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
+    clear_balancer(balancer)
     time.sleep(6)
     # The pause makes the second proxy look up its open flows.
     second_proxy.send_signal(signal.SIGSTOP)
@@ -253,7 +260,6 @@ def test_proxy_opens_flows_between_frequent_clears():
     balancer = create_balancer(start_servers())
     balancer.start_proxy(*PROXY_OPTIONS)
     api = balancer.fleet.connect_api()
-    allocation_id = api.list_allocations()[0].id
 
     def query_later():
         time.sleep(1)
@@ -261,6 +267,7 @@ def test_proxy_opens_flows_between_frequent_clears():
 
     query = run_in_background(query_later)
     while not query.done():
-        api.call("AccessMemory", allocation_id=allocation_id, epoch=1, clear=True)
+        [record] = api.list_allocations()
+        api.call("AccessMemory", allocation_id=record.id, epoch=record.epoch, clear=True)
         time.sleep(0.5)
     check_promise(None not in query.result(), "new flows got no answer")

@@ -14,9 +14,9 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     poll_until,
     run_in_background,
+    run_shell,
     wait_until,
 )
 from harness.udp_proxy import create_balancer, create_clients, query_servers
@@ -42,7 +42,7 @@ def check_servers(clients, expected_names):
 
 @pytest.mark.parametrize("server_fails_first", [False, True])
 @pytest.mark.parametrize("fault", ["no_quorum", "rotation", "silence"])
-def test_flows_leave_a_failed_server(fault, server_fails_first):
+def test_flows_leave_a_failed_server_by_the_end_of_another_fault(fault, server_fails_first):
     servers = start_servers()
     balancer = create_balancer(servers)
     fleet = balancer.fleet
@@ -52,31 +52,45 @@ def test_flows_leave_a_failed_server(fault, server_fails_first):
     if server_fails_first:
         servers[0].stop()
         check_servers(clients, set("BC"))
-    # The first scan ends.
-    time.sleep(5)
+    names = query_servers(clients, timeout_s=10)
 
     if fault == "no_quorum":
         fleet.kill("a1")
     elif fault == "rotation":
-        options = ["--rotate-credential", "--output-profile", fleet.make_profile_path()]
+        balancer.profile = fleet.make_profile_path()
+        options = ["--rotate-credential", "--output-profile", balancer.profile]
         fleet.run_cli("tenant", "update", "games", *options)
     else:
         add_filter_rules(SILENCE_RULE)
     time.sleep(1)
     if not server_fails_first:
         servers[0].stop()
+    expected_names = [None if name == "A" else name for name in names]
+    for _ in range(2):
+        names = query_servers(clients, timeout_s=4)
+        check_promise(names == expected_names, f"the open flows were answered by {names}")
+
+    if fault == "no_quorum" and not server_fails_first:
+        fleet.start("a1")
+    elif fault == "rotation" and not server_fails_first:
+        balancer.start_proxy(*PROXY_OPTIONS, port=SECOND_PORT)
+    elif fault == "silence":
+        clear_filter_rules()
     check_servers(clients, set("BC"))
 
 
-def test_new_flows_are_served_after_a_server_recovers_in_a_silence():
+def test_server_that_recovers_in_a_silence_gets_new_flows_afterwards():
     servers = start_servers()
-    create_balancer(servers).start_proxy(*PROXY_OPTIONS)
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
     servers[0].stop()
     check_servers(create_clients(40), set("BC"))
-    # The first scan ends.
-    time.sleep(5)
     add_filter_rules(SILENCE_RULE)
     servers[0].start()
+    wait_until(lambda: "down" not in balancer.list_states())
+    # The first attempt to write that pool to the switch times out.
+    time.sleep(2)
+    clear_filter_rules()
 
     def uses_every_server():
         return set(query_servers(create_clients(40), timeout_s=4)) == set("ABC")
@@ -84,22 +98,23 @@ def test_new_flows_are_served_after_a_server_recovers_in_a_silence():
     check_promise(poll_until(uses_every_server, 30), "new flows got no answer")
 
 
-@known_bug("B243", is_deterministic=False)
-@pytest.mark.parametrize("trigger", ["long_silence", "no_mark", "unseen_failure"])
-def test_proxy_follows_an_override_that_is_newer_than_its_scan(trigger):
+@pytest.mark.parametrize("trigger", ["long_silence", "no_allocators", "unseen_failure"])
+def test_proxy_follows_the_flows_that_another_proxy_has_moved(trigger):
     servers = start_servers()
     balancer = create_balancer(servers[:2])
-    # Without health checks the first proxy sets no mark of its own.
     balancer.start_proxy("--idle-timeout", 300, "--health-interval", 0)
     start_isolatable_proxy(balancer, *PROXY_OPTIONS)
-    # The first scans end.
-    time.sleep(5)
-    # The first proxy sees no failure of their server, so it keeps its entries for them.
+    # The first proxy sees no failure of their server.
     open_clients = create_clients(60 if trigger == "unseen_failure" else 0)
     query_servers(open_clients, timeout_s=10)
-    if trigger == "no_mark":
+    if trigger == "no_allocators":
         isolate_proxy(balancer, keeps_switch=True)
     servers[1].stop()
+    if trigger == "no_allocators":
+        names = set(query_servers(create_clients(30), SECOND_ADDRESS, timeout_s=4))
+        names &= set(query_servers(create_clients(30), SECOND_ADDRESS))
+        check_promise(None in names, "the proxy moved flows without a change of the pool")
+        run_shell("nft delete table ip proxy")
     wait_until(lambda: set(query_servers(create_clients(30), SECOND_ADDRESS)) == {"A"})
     clients = open_clients or create_clients(60)
     assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == {"A"}

@@ -146,10 +146,12 @@ def test_proxy_leaves_ephemeral_ports_free_and_closes_its_own():
     )
 
 
-def test_switch_crash_keeps_the_idle_flows_of_a_server_that_recovered():
+def test_switch_crash_keeps_the_idle_flows_of_a_server_that_was_only_suspected():
     servers = start_servers()
     balancer = create_balancer(servers[:1])
     proxy = balancer.start_proxy("--idle-timeout", 120, stderr=subprocess.PIPE)
+    # It misses the failure, and objects.
+    balancer.start_proxy("--health-interval", 300, port=SECOND_PORT)
     clients = create_clients(60)
     wait_until(lambda: set(query_servers(clients)) == {"A"})
 
@@ -159,9 +161,9 @@ def test_switch_crash_keeps_the_idle_flows_of_a_server_that_recovered():
     balancer.change_server("add", servers[1])
     wait_for_output(servers[1].address)
     servers[0].stop()
-    wait_for_output(f"{servers[0].address} is down")
+    wait_for_output(f"{servers[0].address} fails its health checks")
     servers[0].start()
-    wait_for_output(f"{servers[0].address} is up")
+    wait_for_output(f"{servers[0].address} passes its health checks")
     [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
     balancer.fleet.kill(f"s{info.switch_id}")
     wait_for_output("the switch lost its pins")
@@ -178,7 +180,6 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
     balancer = create_balancer(servers[:1])
     balancer.start_proxy("--idle-timeout", 300)
     clients = create_clients(30)
-    # A flow whose lookup was late gets its pin from a renewal.
     for _ in range(5):
         wait_until(lambda: set(query_servers(clients)) == {"A"})
         time.sleep(0.2)
@@ -186,24 +187,11 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
     [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
     ip, port = info.switch_address.split(":")
     rule = f"ip daddr {ip} udp dport {port} drop"
-
-    def serves_new_flows_in_silence():
-        clear_filter_rules()
-        time.sleep(2)
-        add_filter_rules(rule)
-        # Each proxy scans the pins for itself.
-        return all(
-            None not in query_servers(create_clients(30), ("127.0.0.1", proxy_port))
-            for proxy_port in (PROXY_PORT, SECOND_PORT)
-        )
-
     if starts_in_silence:
         add_filter_rules(rule)
     balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
-    if starts_in_silence:
-        run_in_background(lambda: (time.sleep(0.5), clear_filter_rules()))
-    else:
-        check_promise(poll_until(serves_new_flows_in_silence, 60), "new flows kept waiting")
+    add_filter_rules(rule)
+    run_in_background(lambda: (time.sleep(0.5), clear_filter_rules()))
     check_second_proxy_agrees(clients, ["A"] * len(clients))
 
 
@@ -214,12 +202,9 @@ def test_second_proxy_learns_the_pins_from_a_failure_of_a_server(monkeypatch):
     balancer.start_proxy("--idle-timeout", 300)
     balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
     servers[1].stop()
-    # The first scans end.
-    time.sleep(5)
     clients = create_clients(60)
     wait_until(lambda: set(query_servers(clients)) == {"A"})
     servers[1].start()
-    # The interval between scan requests, and the scan.
     time.sleep(20)
 
     add_filter_rules("udp dport 7410 drop")
@@ -237,7 +222,6 @@ def test_proxy_pins_flows_in_the_epoch_of_a_recovery():
     assert poll_for_allocations(balancer.fleet, ["game"])
     assert any("the switch lost its pins" in line for line in proxy.stderr)
     clients = create_clients(30)
-    # A flow that precedes the restored pool gets its pin from a renewal.
     for _ in range(20):
         wait_until(lambda: set(query_servers(clients)) == {"A"})
         time.sleep(0.2)
@@ -261,13 +245,11 @@ def test_switch_crash_does_not_revive_the_entries_of_an_outdated_proxy():
 
     balancer.change_server("add", second_server)
     wait_for_output(second_server.address)
-    for server in (first_server, second_server):
-        server.stop()
-        wait_for_output(f"{server.address} is down")
-        if server is first_server:
-            check_second_proxy_agrees(clients, ["B"] * len(clients))
-        server.start()
-        wait_for_output(f"{server.address} is up")
+    first_server.stop()
+    wait_for_output(f"{first_server.address} is down")
+    check_second_proxy_agrees(clients, ["B"] * len(clients))
+    first_server.start()
+    wait_for_output(f"{first_server.address} is up")
     # The outdated proxy is the first to reach the new epoch.
     proxy.send_signal(signal.SIGSTOP)
     [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
@@ -296,7 +278,7 @@ def test_proxy_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeyp
     check_promise("A" not in names, "the second proxy followed the earlier pool")
 
 
-def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
+def test_second_proxy_follows_pins_from_the_last_moment_of_a_failure(monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     servers = start_servers()
     balancer = create_balancer(servers[:2])
@@ -304,9 +286,6 @@ def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
     balancer.start_proxy(*options)
     balancer.start_proxy(*options, port=SECOND_PORT)
     servers[1].stop()
-    # The first scans end.
-    time.sleep(5)
-    # A scan that only these pins cause would miss the next ones.
     wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
     time.sleep(3)
     clients = create_clients(60)
@@ -317,24 +296,6 @@ def test_second_proxy_follows_pins_that_are_newer_than_its_scan(monkeypatch):
     add_filter_rules("udp dport 7410 drop")
     run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
     check_second_proxy_agrees(clients, ["A"] * len(clients))
-
-
-def test_new_flows_bypass_again_after_a_server_has_recovered(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
-    servers = start_servers()
-    balancer = create_balancer(servers[:2])
-    balancer.start_proxy("--health-interval", 0.2)
-    servers[1].stop()
-    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
-    servers[1].start()
-
-    def serves_new_flows_in_silence():
-        clear_filter_rules()
-        time.sleep(3)
-        add_filter_rules("udp dport 7410 drop")
-        return None not in query_servers(create_clients(30))
-
-    check_promise(poll_until(serves_new_flows_in_silence, 60), "new flows kept waiting")
 
 
 @pytest.mark.parametrize("reuses_index", [False, True])
@@ -367,7 +328,7 @@ def test_proxy_does_not_guess_the_server_of_a_throttled_lookup():
         assert set(query_servers(clients, timeout_s=10)) == {"A"}
     balancer.change_server("add", servers[1])
     balancer.change_server("drain", servers[0])
-    # At this rate the second proxy cannot read the pins, nor look them all up within 100 ms.
+    # At this rate the second proxy cannot look all flows up within 100 ms.
     balancer.fleet.connect_client().update_tenant("games", max_packets_per_s=200)
     balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
 
@@ -376,7 +337,7 @@ def test_proxy_does_not_guess_the_server_of_a_throttled_lookup():
     check_promise(names - {None} == {"A"}, f"the pinned flows were answered by {names}")
 
 
-def test_second_proxy_does_not_bypass_by_a_pin_that_a_failure_has_replaced(monkeypatch):
+def test_second_proxy_does_not_follow_a_pin_that_a_failure_has_replaced(monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     servers = start_servers()
     balancer = create_balancer(servers[:1])
@@ -387,7 +348,6 @@ def test_second_proxy_does_not_bypass_by_a_pin_that_a_failure_has_replaced(monke
     wait_until(lambda: set(query_servers(clients)) == {"A"})
     balancer.change_server("add", servers[1])
     balancer.change_server("drain", servers[0])
-    # The scans find the pins to A.
     time.sleep(5)
     servers[0].stop()
     # The new pins equal the hash.

@@ -4,7 +4,10 @@ import threading
 import time
 
 import pytest
+from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
+from balancer.test_udp_proxy_flows import start_isolatable_proxy, start_servers
 from harness import LAN_IP, Host, check_promise, create_lan, poll_until, run_shell, wait_until
+from harness.network import add_nft_rules
 from harness.udp_proxy import (
     PROXY_PORT,
     UdpServer,
@@ -89,3 +92,64 @@ def test_clients_that_are_powered_off_block_no_reply_to_another():
             server.send_reply(bytes(1200), dead_peer)
         names = query_servers([live_client], (LAN_IP, PROXY_PORT), timeout_s=10)
         check_promise(names == ["A"], "the healthy client got no reply")
+
+
+@pytest.mark.parametrize("health_interval_s", [0, 0.2])
+def test_server_is_down_only_while_no_running_proxy_reaches_it(health_interval_s):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    proxy = balancer.start_proxy("--idle-timeout", 300, "--health-interval", health_interval_s)
+    start_isolatable_proxy(balancer, *PROXY_OPTIONS)
+    clients = create_clients(30)
+    expected_names = query_servers(clients, timeout_s=10)
+    assert set(expected_names) == set("ABC")
+    rule = f"meta skgid 4242 udp dport {servers[0].port} drop"
+    add_nft_rules("proxy", "type filter hook output priority 0", [rule])
+
+    has_moved = poll_until(lambda: query_servers(clients, timeout_s=10) != expected_names, 5)
+    check_promise(not has_moved, "flows left a server that their proxy reaches")
+    proxy.kill()
+    wait_until(lambda: balancer.list_states() == ["down", "active", "active"])
+    assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == set("BC")
+
+
+def test_last_server_is_never_down():
+    servers = start_servers()[:2]
+    balancer = create_balancer(servers)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    servers[0].stop()
+    wait_until(lambda: balancer.list_states() == ["down", "active"])
+    servers[1].stop()
+    has_changed = poll_until(lambda: balancer.list_states() != ["down", "active"], 4)
+    check_promise(not has_changed, f"the states are {balancer.list_states()}")
+    servers[0].start()
+    wait_until(lambda: balancer.list_states() == ["active", "down"])
+    assert set(query_servers(create_clients(30), timeout_s=10)) == {"A"}
+
+
+def test_remote_server_on_the_port_of_the_proxy_is_used_under_ip_nonlocal_bind():
+    create_lan()
+    run_shell("sysctl net.ipv4.ip_nonlocal_bind=1")
+    create_balancer([UdpServer("A", PROXY_PORT, Host(2))]).start_proxy(ip="0.0.0.0")
+    names = set(query_servers(create_clients(10), timeout_s=10))
+    check_promise(names == {"A"}, f"the flows were answered by {names}")
+
+
+def test_flows_leave_a_server_that_is_the_proxy_itself():
+    balancer = create_balancer([UdpServer("A", 7001)])
+    command = ["balancer", "add", "game", f"127.0.0.2:{PROXY_PORT}"]
+    balancer.fleet.run_cli(*command, profile=balancer.profile)
+    balancer.start_proxy(ip="0.0.0.0")
+    wait_until(lambda: set(query_servers(create_clients(30))) == {"A"})
+
+
+@pytest.mark.parametrize("options", [[], ["--source", LAN_IP, "--source", "10.50.0.9"]])
+def test_open_flows_outlast_their_source_ip(options):
+    create_lan()
+    run_shell("sysctl net.ipv4.conf.lan0.promote_secondaries=1")
+    run_shell("ip address add 10.50.0.9/24 dev lan0")
+    clients = open_flows([UdpServer("A", 7001, Host(2)), UdpServer("B", 7001, Host(3))], *options)
+    expected_names = query_servers(clients, timeout_s=10)
+    run_shell(f"ip address del {LAN_IP}/24 dev lan0")
+    names = query_servers(clients, timeout_s=10)
+    check_promise(names == expected_names, f"the open flows were answered by {names}")

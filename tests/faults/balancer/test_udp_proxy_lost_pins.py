@@ -1,10 +1,10 @@
-"""The pins and the pool of a balancer after a crash, a clear, a load or a removal."""
+"""The pins and the pool of a balancer after a crash, a clear or a removal."""
 
 import signal
 import time
 
 import pytest
-from balancer.test_udp_proxy_agreement import run_memory_command, wait_for_servers
+from balancer.test_udp_proxy_agreement import clear_balancer, wait_for_servers
 from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
 from balancer.test_udp_proxy_flows import (
     SECOND_PORT,
@@ -17,8 +17,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
-    poll_until,
     wait_until,
 )
 from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
@@ -28,7 +26,7 @@ THIRD_ADDRESS = ("127.0.0.1", SECOND_PORT + 1)
 
 def erase_pins(balancer, loss):
     if loss == "clear":
-        run_memory_command(balancer, "snapshot", "-o", "pins", "--clear")
+        clear_balancer(balancer)
         return
     api = balancer.fleet.connect_api()
     [record] = api.list_allocations()
@@ -104,7 +102,6 @@ def test_idle_flows_are_pinned_after_a_loss_during_a_pause_of_their_proxy(loss):
     check_new_proxy_agrees(balancer, clients, names)
 
 
-@known_bug("B388", is_deterministic=False)
 def test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout():
     options = ["--idle-timeout", 30]
     _, servers, proxies, clients, names = erase_pins_of_moved_flows("crash", options)
@@ -114,7 +111,7 @@ def test_lost_pin_follows_a_proxy_that_resumes_after_half_of_the_idle_timeout():
     check_second_proxy_agrees(clients, names)
 
 
-def test_proxy_that_has_missed_a_failure_keeps_newer_loaded_pins():
+def test_proxy_that_has_missed_a_failure_does_not_offer_the_failed_server():
     servers = start_servers()
     balancer = create_balancer(servers)
     balancer.start_proxy("--idle-timeout", 3000, "--health-interval", 0)
@@ -130,10 +127,10 @@ def test_proxy_that_has_missed_a_failure_keeps_newer_loaded_pins():
     wait_for_servers("ABC", SECOND_ADDRESS)
     time.sleep(2)
 
-    run_memory_command(balancer, "snapshot", "-o", "pins")
-    run_memory_command(balancer, "load", "pins")
+    send_updates(servers[:1], 2)
+    erase_pins(balancer, "crash")
     # A proxy visits each flow every 2 s.
-    time.sleep(8)
+    send_updates(servers[:1], 8)
     check_new_proxy_agrees(balancer, clients, names, ["--idle-timeout", 3000])
 
 
@@ -187,66 +184,3 @@ def test_outdated_proxy_does_not_pin_flows_to_the_index_of_a_removed_server():
     proxy.kill()
     time.sleep(8)
     check_new_proxy_agrees(balancer, clients, names, options=[])
-
-
-@pytest.mark.parametrize("is_serving", [False, True])
-@pytest.mark.parametrize("extra_change_count", [0, 5])
-def test_stored_pool_replaces_the_loaded_pool_of_another_balancer(extra_change_count, is_serving):
-    servers = start_servers()
-    balancer = create_balancer(servers)
-    for _ in range(1 + extra_change_count):
-        balancer.change_server("drain", servers[2])
-    run_memory_command(balancer, "snapshot", "-o", "other_pool")
-    run_memory_command(balancer, "delete")
-    balancer.change_server("create", *servers)
-    balancer.change_server("drain", servers[0])
-    if is_serving:
-        balancer.start_proxy()
-    run_memory_command(balancer, "load", "other_pool")
-    if not is_serving:
-        balancer.start_proxy()
-
-    has_pool = poll_until(
-        lambda: set(query_servers(create_clients(30))) == set("BC"), 20, interval_s=1
-    )
-    check_promise(has_pool, "new flows follow the loaded pool")
-    balancer.change_server("remove", servers[1])
-    wait_for_servers("C")
-
-
-def test_idle_flows_are_pinned_after_a_load_of_a_higher_generation():
-    servers = start_servers()
-    balancer = create_balancer(servers[:2])
-    for _ in range(20):
-        balancer.change_server("drain", servers[0])
-    run_memory_command(balancer, "snapshot", "-o", "other_pool")
-    run_memory_command(balancer, "delete")
-    balancer.change_server("create", servers[0])
-    # At this rate, replacing the loaded pool takes as long as a part of the renewals.
-    balancer.fleet.run_cli("tenant", "update", "games", "--max-rate", 3000)
-    balancer.start_proxy(*PROXY_OPTIONS, "--max-ports", 4096)
-    clients = create_clients(100)
-    names = query_servers(clients, timeout_s=10)
-    balancer.change_server("add", servers[1])
-    balancer.change_server("drain", servers[0])
-
-    run_memory_command(balancer, "load", "other_pool")
-    time.sleep(20)
-    check_new_proxy_agrees(balancer, clients, names)
-
-
-def test_load_keeps_the_pins_that_were_verified_long_before():
-    servers = start_servers()
-    balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 5]
-    proxy = balancer.start_proxy(*options)
-    clients = create_clients(30)
-    names = query_servers(clients, timeout_s=10)
-    balancer.change_server("add", servers[1])
-    proxy.send_signal(signal.SIGSTOP)
-    time.sleep(1.5)
-    proxy.send_signal(signal.SIGCONT)
-    send_updates(servers, 15)
-    run_memory_command(balancer, "snapshot", "-o", "pins")
-    run_memory_command(balancer, "load", "pins")
-    send_updates(servers, 5)
-    check_new_proxy_agrees(balancer, clients, names, options)

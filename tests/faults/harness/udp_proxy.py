@@ -68,6 +68,10 @@ class Balancer:
         addresses = [server.address for server in servers]
         self.fleet.run_cli("balancer", command, "game", *addresses, profile=self.profile)
 
+    def list_states(self):
+        output = self.fleet.run_cli("balancer", "show", "game", profile=self.profile)
+        return [server["state"] for server in output["servers"]]
+
     def start_proxy(self, *options, ip="127.0.0.1", port=PROXY_PORT, stderr=None):
         command = ["balancer", "serve", "game", "--listen", f"{ip}:{port}", *options]
         return self.fleet.start_cli(*command, profile=self.profile, stderr=stderr)

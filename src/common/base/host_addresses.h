@@ -1,17 +1,22 @@
 // What the kernel's routing table says about this host's addresses. Nothing is sent.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "base/file.h"
 #include "capsule/address.h"
 
-namespace capsule::port {
+namespace capsule {
 
+// Returns whether `ip` is a unicast address of this host. `bind` alone accepts any address under
+// net.ipv4.ip_nonlocal_bind, but no route starts at a foreign one.
 inline bool IsLocalIp(uint32_t ip) {
   const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const sockaddr_in address = Address{ip, 0}.ToSockaddr();
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  return !IN_MULTICAST(ip) && bind(probe.get(), name, sizeof(address)) == 0 &&
+         connect(probe.get(), name, sizeof(address)) == 0;
 }
 
 // Returns the source IP of datagrams to `destination` from a socket that is bound to `bound_ip`, or
@@ -27,4 +32,4 @@ inline uint32_t FindSourceIp(uint32_t bound_ip, Address destination) {
   return has_route ? Address::FromSockaddr(address).ip : 0;
 }
 
-}  // namespace capsule::port
+}  // namespace capsule
