@@ -77,9 +77,6 @@ struct AllocationSpec {
   // Names the process that may serve a cache. A create call ignores both.
   uint64_t origin_generation = 0;
   std::string origin_socket_id{};
-  // With several endpoints, rises before each clear or load and again before its answer. With one,
-  // it rises only before the first.
-  uint64_t memory_change_count = 0;
 };
 
 enum class AllocationState : uint8_t {
@@ -199,9 +196,6 @@ class Allocation {
   bool ConfirmRecord(std::chrono::steady_clock::time_point time) const;
   // Client::UpdateAllocationAsync on the client that opened the handle. Fails without that client.
   void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const;
-  // Private to the library. Equal only for handles of one allocation from one Client: two fleets
-  // can use the same ID.
-  uint32_t GetHandleHash() const;
 
  private:
   friend class Channel;

@@ -68,8 +68,6 @@ void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch);
 
 void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
 
-uint32_t Allocation::GetHandleHash() const { return route_->GetHandleHash(); }
-
 bool Allocation::ConfirmRecord(TimePoint time) const {
   return !IsInherited() && tracker_->ConfirmRecord(time);
 }

@@ -1,28 +1,11 @@
 #include "client/allocation_tracker.h"
 
 #include <algorithm>
-#include <array>
-#include <atomic>
-#include <cstdlib>
 #include <utility>
 
-#include "client/record_observer.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
-namespace {
-
-constinit std::array<std::atomic<RecordObserver>, 2> record_observers{};
-
-}  // namespace
-
-void SetRecordObserver(RecordObserver observer) {
-  for (std::atomic<RecordObserver>& entry : record_observers) {
-    RecordObserver found = nullptr;
-    if (entry.compare_exchange_strong(found, observer) || found == observer) return;
-  }
-  std::abort();
-}
 
 std::shared_ptr<AllocationTracker> AllocationTracker::Create(const AllocationInfo& info,
                                                              NoticeSink sink) {
@@ -118,9 +101,6 @@ void AllocationTracker::Update(const AllocationInfo& info) {
     return;
   }
   if (info.revision < info_.revision) return;
-  for (const std::atomic<RecordObserver>& entry : record_observers) {
-    if (const RecordObserver observer = entry) observer(route_->GetHandleHash(), info);
-  }
   // During a move the record names the source, and a redirect may be ahead of it.
   const bool keeps_redirect =
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;

@@ -38,9 +38,6 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
   const std::scoped_lock tracker_lock(route->tracker_mutex_);
   route->tracker_ = std::move(tracker);
   if (route->owner_.IsInherited()) route->owner_ = {};
-  // The multiplier is odd, so no hash repeats before the count wraps.
-  static constinit std::atomic<uint32_t> acquire_count = 0;
-  route->handle_hash_ = ++acquire_count * 0x9e3779b9;
   return route;
 }
 

@@ -80,7 +80,6 @@ class alignas(64) Route {
   // What a new capsule needs, without the sequence lock. The switch checks the epoch, so a mix of
   // two states is as harmless as an outdated one. The caller must hold a handle of the allocation.
   uint32_t GetGeneration() const { return Read(state_.generation); }
-  uint32_t GetHandleHash() const { return handle_hash_.load(std::memory_order_relaxed); }
   uint32_t GetAdoptedEpoch() const { return Read(state_.adopted_epoch); }
   // The packed address of the switch. 0 if no capsule of the adopted epoch can be sent now.
   Word GetUsableAddress() const {
@@ -138,8 +137,6 @@ class alignas(64) Route {
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
   mutable std::atomic<bool> has_failed_use_ = false;
-  // Differs for each Acquire.
-  std::atomic<uint32_t> handle_hash_ = 0;
   ProcessOwner owner_;
   ForkSafeMutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
