@@ -88,8 +88,8 @@ void Reply(LockedEndpoint& locked, const OwnedForward& forward, std::string_view
 void BindLoadBalancer(py::module_& module) {
   using Self = PythonLoadBalancer;
   py::class_<Self>(module, "LoadBalancer", "Pins each flow to a weighted backend.")
-      .def(py::init<const Allocation&, std::optional<double>, double>(), py::keep_alive<1, 2>(), "allocation"_a,
-           py::kw_only(), "idle_timeout"_a = py::none(), "timeout"_a = 1.0)
+      .def(py::init<const Allocation&, std::optional<double>, double>(), py::keep_alive<1, 2>(),
+           "allocation"_a, py::kw_only(), "idle_timeout"_a = py::none(), "timeout"_a = 1.0)
       .def_static(
           "make_tables",
           [](uint64_t word_count) {

@@ -16,10 +16,10 @@ absl::Status HealthReporter::UpdatePool(TimePoint now) {
     if (update_result_.wait_for(Duration()) != std::future_status::ready) return absl::OkStatus();
     absl::Status status = update_result_.get();
     if (status.ok()) {
-      update_delay_ = {};
+      update_backoff_.Reset();
       has_reported_error_ = false;
     } else {
-      next_update_time_ = now + BackOff(update_delay_, kMinPoolUpdateDelay, kMaxPoolUpdateDelay);
+      next_update_time_ = now + update_backoff_.TakeDelay();
       if (!absl::IsAborted(status) && !std::exchange(has_reported_error_, true)) return status;
     }
   }
@@ -65,8 +65,7 @@ void HealthReporter::AdvanceSuspicion(uint32_t backend, services::StoredPool& po
   if (!pool.suspected_backends[backend]) {
     suspicion.is_stored = false;
     if (now < suspicion.retry_time) return;
-    suspicion.retry_time =
-        now + BackOff(suspicion.retry_delay, kMinSuspicionDelay, kMaxSuspicionDelay);
+    suspicion.retry_time = now + suspicion.backoff.TakeDelay();
     pool.suspected_backends.set(backend);
     return;
   }
@@ -82,11 +81,6 @@ void HealthReporter::AdvanceSuspicion(uint32_t backend, services::StoredPool& po
   if (suspicion.read_count < kSuspicionReadCount) return;
   pool.suspected_backends.reset(backend);
   pool.down_backends.set(backend);
-}
-
-Duration HealthReporter::BackOff(Duration& delay, Duration min_delay, Duration max_delay) {
-  delay = std::clamp(2 * delay, min_delay, max_delay);
-  return delay / 2 + Duration(random_() % (delay.count() / 2));
 }
 
 }  // namespace capsule::udp_proxy

@@ -8,8 +8,9 @@
 #include <array>
 #include <functional>
 #include <future>
-#include <random>
 
+#include "base/backoff.h"
+#include "cli_limits/limits.h"
 #include "udp_proxy/pool_view.h"
 
 namespace capsule::udp_proxy {
@@ -36,14 +37,12 @@ class HealthReporter {
     // Time counts only while the allocators answer, because an objection needs them too.
     uint32_t read_count = 0;
     TimePoint next_read_time;
-    Duration retry_delay{};
+    Backoff backoff{kMinSuspicionDelay, kMaxSuspicionDelay};
     TimePoint retry_time;
   };
 
   void EditMarks(services::StoredPool& pool, TimePoint now);
   void AdvanceSuspicion(uint32_t backend, services::StoredPool& pool, TimePoint now);
-  // Doubles `delay` within the limits, and returns a random duration from half of it to all of it.
-  Duration BackOff(Duration& delay, Duration min_delay, Duration max_delay);
 
   const services::LoadBalancer balancer_;
   const PoolView& pool_;
@@ -51,10 +50,9 @@ class HealthReporter {
   std::array<Suspicion, kMaxEndpoints> suspicions_{};
   // Valid from the start of a change until its result has been read.
   std::future<absl::Status> update_result_;
-  Duration update_delay_{};
+  Backoff update_backoff_{kMinPoolUpdateDelay, kMaxPoolUpdateDelay};
   TimePoint next_update_time_;
   bool has_reported_error_ = false;
-  std::mt19937_64 random_{std::random_device()()};
 };
 
 }  // namespace capsule::udp_proxy

@@ -96,7 +96,12 @@ void LoadBalancer::RestorePoolInBackground() const {
   if (state_->is_restoring.exchange(true)) return;
   // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
   std::thread([balancer = *this] {
-    if (!balancer.RestorePool().ok()) std::this_thread::sleep_for(kRestoreRetryInterval);
+    Backoff& backoff = balancer.state_->restore_backoff;
+    if (balancer.RestorePool().ok()) {
+      backoff.Reset();
+    } else {
+      std::this_thread::sleep_for(backoff.TakeDelay());
+    }
     balancer.state_->is_restoring = false;
   }).detach();
 }

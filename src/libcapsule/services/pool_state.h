@@ -6,8 +6,10 @@
 #include <mutex>
 #include <optional>
 
+#include "base/backoff.h"
 #include "base/fork.h"
 #include "capsule/services/load_balancer.h"
+#include "client_limits/limits.h"
 #include "services/pool_assignment.h"
 #include "services/stored_pool.h"
 
@@ -65,6 +67,8 @@ struct LoadBalancer::PoolState {
   // In this epoch the switch needs no pool from this process.
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
+  // Used only by the thread that has set is_restoring.
+  Backoff restore_backoff{kRestoreRetryInterval, 4 * kRestoreRetryInterval};
   // Of the record that ReadRecord has applied last.
   std::atomic<uint64_t> revision = UINT64_MAX;
   std::atomic<const Program*> forward_program = nullptr;

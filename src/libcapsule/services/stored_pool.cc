@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/backoff.h"
 #include "base/status.h"
 #include "client_limits/limits.h"
 
@@ -160,8 +161,9 @@ StoredPool ParseStoredPool(const AllocationSpec& spec) {
 absl::Status RetryConflicts(const std::function<absl::Status()>& operation) {
   absl::Status status = operation();
   const TimePoint deadline = Clock::now() + kConflictTimeout;
+  Backoff backoff(kConflictRetryInterval, 8 * kConflictRetryInterval);
   while (absl::IsAborted(status) && Clock::now() < deadline) {
-    std::this_thread::sleep_for(kConflictRetryInterval);
+    std::this_thread::sleep_for(backoff.TakeDelay());
     status = operation();
   }
   return status;

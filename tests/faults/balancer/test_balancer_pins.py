@@ -128,3 +128,20 @@ def test_processes_follow_the_idle_timeout_that_was_stored_last():
     assert balancer.route(1000).state == "new"
     time.sleep(0.3)
     check_promise(balancer.route(1000).state == "pinned", "the pin ended early")
+
+
+def test_sender_routes_after_a_rotation_of_its_credential():
+    fleet = start_fleet(1)
+    profile = fleet.create_tenant("games")
+    balancer, allocation = open_drained_balancer(fleet, fleet.connect_client(profile))
+    options = ["--rotate-credential", "--output-profile", fleet.make_profile_path()]
+    fleet.run_cli("tenant", "update", "games", *options)
+    assert route_flows(balancer) == {(0, "pinned")}
+
+    operator, revoked = fleet.connect_api(), fleet.connect_api(profile=profile)
+    token = operator.call("GetAllocation", allocation_id=allocation.id).token
+    revoked.call("GetAllocation", allocation_id=allocation.id, token=token)
+    operator.call("UpdateAllocation", allocation_id=allocation.id, rotate_token=True)
+    for wrong_token in [b"", bytes(16), token]:
+        result = revoked.try_call("GetAllocation", allocation_id=allocation.id, token=wrong_token)
+        check_promise(result.code == "UNAUTHENTICATED", f"a revoked credential got {result}")
