@@ -1,6 +1,7 @@
 # U13: a recovery with a slow wall clock reused IDs and epochs
 
-**Found by** reading. `RecoveryTest.ASlowWallClockReusesNoEpochOrId` reproduces it: a second recovery from one backup, with clocks 10 minutes behind.
+**Found by** reading. `test_recovery_refuses_a_clock_that_is_behind_the_backup` failed without the fix.
+`RecoveryTest.ASlowWallClockReusesNoEpochOrId` covers a second recovery from one backup, with clocks 10 minutes behind.
 
 **Cause.** IDs and epochs jump to the leader's wall clock, which nothing checked.
 
