@@ -58,7 +58,7 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
     return MakeWrongTablesError(allocation, "LoadBalancer");
   }
   if (!allocation.GetInfo().spec.is_managed) {
-    const absl::Status status = UpdateAllocation(allocation, {.marks_managed = true});
+    absl::Status status = UpdateAllocation(allocation, {.marks_managed = true});
     // A handle without a Client leaves that to the process that stores the pool.
     if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;
   }
