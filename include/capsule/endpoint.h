@@ -63,8 +63,9 @@ struct EndpointCounters {
 
 // One UDP socket that receives forwards and answers the clients, in batches. It delivers each
 // forward at most once, also across restarts on its address, and repeats a reply that the network
-// has lost while Poll or Receive is being called. Only Accept and Remove are thread-safe.
-// A process that inherited it through fork may only destroy it: any use aborts with a message.
+// has lost while Poll or Receive is being called. Only Accept, CheckIdConflict and Remove are
+// thread-safe. A process that inherited it through fork may only destroy it: any use aborts with a
+// message.
 class Endpoint {
  public:
   // Port 0 selects a free port. Register GetAddress() in AllocationSpec::endpoints.
@@ -72,8 +73,11 @@ class Endpoint {
   ~Endpoint();
 
   // Delivers the forwards of `allocation`, and keeps its handle, until Remove. Forwards of other
-  // allocations and forged ones are dropped.
-  void Accept(const Allocation& allocation, uint64_t tag = 0);
+  // allocations and forged ones are dropped. Fails as CheckIdConflict does.
+  absl::Status Accept(const Allocation& allocation, uint64_t tag = 0);
+  // A forward names no fleet. So this is kAlreadyExists if an accepted handle has the same ID, but
+  // neither the same token nor the same switch.
+  absl::Status CheckIdConflict(const Allocation& allocation) const;
   void Remove(AllocationId id);
 
   // Sends queued replies, then waits up to `timeout` for forwards.

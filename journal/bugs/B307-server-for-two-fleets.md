@@ -12,7 +12,7 @@ one allocation if they have the same token or the same switch address: the handl
 move. A deleted allocation is in no conflict.
 
 **Limits.** A handle whose `Client` was closed before both a rotation and a move looks like another fleet's, and its successor needs a
-new server. `Endpoint::Accept` returns no status, and still replaces the handle with the same ID.
+new server.
 
 **Test.** The test of two fleets in `tests/faults/test_cache_serve.py` fails without the fix. The next one checks a rotation.
 

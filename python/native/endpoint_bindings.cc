@@ -72,7 +72,7 @@ void BindEndpoint(py::module_& module) {
           [](Self& self, const Allocation& allocation) {
             self.mutex.ThrowIfInherited();
             if (allocation.IsInherited()) throw StatusError{MakeInheritedError("Allocation")};
-            self.endpoint->Accept(allocation);
+            ThrowIfError(self.endpoint->Accept(allocation));
             self.allocations[py::int_(allocation.GetId())] =
                 py::cast(allocation, py::return_value_policy::reference);
           },

@@ -92,6 +92,16 @@ TEST_F(EndpointTest, RejectsAForwardWithoutTheSecret) {
   EXPECT_EQ(endpoint->GetCounters().rejected, 2);
 }
 
+TEST_F(EndpointTest, KeepsItsAllocationWhenAnotherFleetHasTheSameId) {
+  AllocationInfo other = info;
+  other.token = {9};
+  ++other.switch_address.port;
+  EXPECT_TRUE(absl::IsAlreadyExists(endpoint->Accept(Allocation(other))));
+  EXPECT_TRUE(IsDelivered(info.token, info.token));
+  endpoint->Remove(info.id);
+  EXPECT_TRUE(endpoint->Accept(Allocation(other)).ok());
+}
+
 TEST_F(EndpointTest, AcceptsForwardsThroughoutATokenRotation) {
   const wire::Token previous_token = std::exchange(info.token, {9});
   EXPECT_TRUE(IsDelivered(info.token, previous_token));

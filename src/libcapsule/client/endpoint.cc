@@ -14,10 +14,34 @@ constexpr int kResultCountBits = 8;
 
 }  // namespace
 
-void Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) {
+absl::Status Endpoint::Impl::CheckIdConflictLocked(const Allocation& allocation) const {
+  const auto entry = allocations_.find(allocation.GetId());
+  if (entry == allocations_.end()) return absl::OkStatus();
+  // Either record may precede a rotation of the token or a move.
+  const AllocationInfo accepted = entry->second.allocation.GetInfo();
+  const AllocationInfo info = allocation.GetInfo();
+  if (entry->second.allocation.tracker_ == allocation.tracker_ ||
+      accepted.state == AllocationState::kDeleted || accepted.token == info.token ||
+      (info.switch_address.port != 0 && accepted.switch_address == info.switch_address)) {
+    return absl::OkStatus();
+  }
+  return MakeError(absl::StatusCode::kAlreadyExists,
+                   "this address already serves an allocation {} with another token and switch, "
+                   "probably of another fleet; use one Endpoint or CacheServer for each fleet",
+                   FormatAllocationId(info.id));
+}
+
+absl::Status Endpoint::Impl::CheckIdConflict(const Allocation& allocation) {
   const std::scoped_lock lock(mutex_);
+  return CheckIdConflictLocked(allocation);
+}
+
+absl::Status Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) {
+  const std::scoped_lock lock(mutex_);
+  CAPSULE_RETURN_IF_ERROR(CheckIdConflictLocked(allocation));
   allocations_[allocation.GetId()] = {allocation, {allocation.GetId(), &*allocation.route_, tag}};
   ++change_count_;
+  return absl::OkStatus();
 }
 
 void Endpoint::Impl::Remove(AllocationId id) {
@@ -124,11 +148,16 @@ Endpoint::~Endpoint() {
   }
 }
 
-void Endpoint::Accept(const Allocation& allocation, uint64_t tag) {
+absl::Status Endpoint::CheckIdConflict(const Allocation& allocation) const {
+  impl_->owner().AbortIfInherited("Endpoint");
+  return impl_->CheckIdConflict(allocation);
+}
+
+absl::Status Endpoint::Accept(const Allocation& allocation, uint64_t tag) {
   impl_->owner().AbortIfInherited("Endpoint");
   CAPSULE_CHECK(allocation, "the allocation handle is null");
   allocation.route_->owner().AbortIfInherited("Allocation");
-  impl_->Accept(allocation, tag);
+  return impl_->Accept(allocation, tag);
 }
 
 void Endpoint::Remove(AllocationId id) {

@@ -25,7 +25,8 @@ class Endpoint::Impl {
  public:
   explicit Impl(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
 
-  void Accept(const Allocation& allocation, uint64_t tag);
+  absl::Status Accept(const Allocation& allocation, uint64_t tag);
+  absl::Status CheckIdConflict(const Allocation& allocation);
   void Remove(AllocationId id);
   std::span<const Forward> Receive(Duration timeout);
   bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload);
@@ -96,6 +97,8 @@ class Endpoint::Impl {
 
   // endpoint.cc
 
+  // Requires mutex_.
+  absl::Status CheckIdConflictLocked(const Allocation& allocation) const;
   // Returns nothing unless the allocation is accepted.
   std::optional<wire::Target> FindTarget(AllocationId id);
   void RepeatReply(const ReplyTarget& target);

@@ -23,12 +23,6 @@ namespace {
 
 thread_local bool is_cache_server_thread = false;
 
-// For two records with the same ID. Either may precede a rotation of the token or a move.
-bool IsSameAllocation(const AllocationInfo& first, const AllocationInfo& second) {
-  return first.token == second.token ||
-         (first.switch_address.port != 0 && first.switch_address == second.switch_address);
-}
-
 }  // namespace
 
 class CacheServer::Impl {
@@ -58,7 +52,7 @@ class CacheServer::Impl {
       const absl::MutexLock lock(&takeover_mutex_);
       takeover_ids_.erase(allocation.GetId());
     };
-    CAPSULE_RETURN_IF_ERROR(CheckIdConflict(allocation));
+    CAPSULE_RETURN_IF_ERROR(endpoint_->CheckIdConflict(allocation));
     const uint64_t tag_prefix = next_tag_prefix_ += CacheOrigin::kTagMask + 1;
     CAPSULE_ASSIGN_OR_RETURN(auto origin,
                              CacheOrigin::Open(allocation, *store, tag_prefix, options, address_));
@@ -68,10 +62,7 @@ class CacheServer::Impl {
       replaced_origins_.push_back(std::move(node.mapped().origin));
     const CacheShape shape = FindCacheShape(allocation.GetInfo().spec.tables).value();
     caches_[tag_prefix] = {std::move(store), std::move(origin), &CachePrograms::Get(shape)};
-    endpoint_->Accept(allocation, tag_prefix);
-    const absl::MutexLock takeover_lock(&takeover_mutex_);
-    served_allocations_[allocation.GetId()] = allocation;
-    return absl::OkStatus();
+    return endpoint_->Accept(allocation, tag_prefix);
   }
 
   CacheOriginCounters GetCounters(AllocationId id) {
@@ -97,22 +88,6 @@ class CacheServer::Impl {
     const auto is_free = [&] { return !takeover_ids_.contains(id); };
     const absl::MutexLock lock(&takeover_mutex_, absl::Condition(&is_free));
     takeover_ids_.insert(id);
-  }
-
-  // A forward names its allocation only by the ID, which is unique only within a fleet.
-  absl::Status CheckIdConflict(const Allocation& allocation) {
-    const absl::MutexLock lock(&takeover_mutex_);
-    const auto entry = served_allocations_.find(allocation.GetId());
-    if (entry == served_allocations_.end()) return absl::OkStatus();
-    const AllocationInfo served = entry->second.GetInfo();
-    if (served.state == AllocationState::kDeleted ||
-        IsSameAllocation(served, allocation.GetInfo())) {
-      return absl::OkStatus();
-    }
-    return MakeError(absl::StatusCode::kAlreadyExists,
-                     "this CacheServer serves an allocation {} with another token and switch, "
-                     "probably of another fleet; use one CacheServer for each fleet",
-                     FormatAllocationId(served.id));
   }
 
   // Null for the tag of an origin that Serve has replaced.
@@ -229,8 +204,6 @@ class CacheServer::Impl {
   absl::Mutex takeover_mutex_;
   // The allocations with a Serve in progress. Guarded by takeover_mutex_.
   absl::flat_hash_set<AllocationId> takeover_ids_;
-  // Guarded by takeover_mutex_, so that a slow store does not delay the start of a takeover.
-  absl::flat_hash_map<AllocationId, Allocation> served_allocations_;
   // Guards the maps and the origins. Unlike std::mutex it does not starve a waiter under load.
   absl::Mutex mutex_;
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
