@@ -51,8 +51,9 @@ groups:
         labels: {severity: info}
         annotations:
           summary: Tenant {{ $labels.tenant }} sends above its rate limit.
+      # Every fault that has no rule of its own.
       - alert: CapsuleFault
-        expr: max by (kind) (capsule_alarms{kind=~"store_problem|cell_waiting|drain_blocked"}) > 0
+        expr: max by (kind) (capsule_alarms{level="fault", kind!~"cell_without_leader|cell_halted|switch_down|allocation_lost|certificate_expiring"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -17,6 +17,8 @@ tests:
       - {series: 'capsule_switch_up{switch="2",rack="1"}', values: 0x20}
       - {series: 'capsule_memory_utilization_ratio', values: 0.95x20}
       - {series: 'capsule_alarms{kind="drain_blocked",level="fault"}', values: 1x20}
+      - {series: 'capsule_alarms{kind="switch_address_changed",level="fault"}', values: 1x20}
+      - {series: 'capsule_alarms{kind="switch_down",level="fault"}', values: 1x20}
       - {series: 'capsule_alarms{kind="switch_drained",level="warning"}', values: 1x20}
       - {series: 'capsule_certificate_expiry_timestamp_seconds{node="switch:1"}', values: 86400x20}
       - {series: 'capsule_certificate_expiry_timestamp_seconds{node="switch:2"}', values: 8640000x20}
@@ -37,4 +39,5 @@ tests:
           - {labels: '{alertname="CapsuleMemoryNearlyFull"}', value: 1}
           - {labels: '{alertname="CapsuleTenantThrottled",tenant="u"}', value: 1}
           - {labels: '{alertname="CapsuleFault",kind="drain_blocked"}', value: 1}
+          - {labels: '{alertname="CapsuleFault",kind="switch_address_changed"}', value: 1}
           - {labels: '{alertname="CapsuleCertificateExpiring",node="switch:1"}', value: 1}
