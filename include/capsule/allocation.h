@@ -114,6 +114,8 @@ struct AllocationInfo {
   SwitchId move_destination_switch_id = 0;
   CapsuleCounts counters{};
   double packets_per_s = 0;
+  // For about 2 s after an allocator failover or the switch's start, these two can be too low.
+  bool is_rate_unknown = false;
 };
 
 enum class NoticeKind : uint8_t {

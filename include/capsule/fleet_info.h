@@ -116,6 +116,9 @@ struct SwitchInfo {
   bool filling = false;
   // User and system time of the switch process, as of its last report.
   double cpu_seconds = 0;
+  // The leader has too few reports, so `packets_per_s`, `counters` and `cpu_seconds` can be too
+  // low.
+  bool is_rate_unknown = false;
 };
 
 struct SwitchTotals {
@@ -126,6 +129,8 @@ struct SwitchTotals {
   // The share of their blocks that is granted. Absent when none is up.
   std::optional<double> utilization{};
   double packets_per_s = 0;
+  // That of some switch is unknown, so it and FleetHealth::throttled_per_s are too low.
+  bool is_rate_unknown = false;
 };
 
 struct FleetEventInfo {

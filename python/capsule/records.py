@@ -50,6 +50,7 @@ class AllocationInfo(NamedTuple):
     switch_address: str | None
     tables: list[Table]
     endpoints: list[str]
+    # NaN for about 2 s after an allocator failover or the start of the switch.
     packets_per_s: float
 
 

@@ -17,7 +17,8 @@ py::object MakeInfo(const AllocationInfo& info) {
   return type.Make(info.id, info.spec.name, info.tenant, GetStateName(info.state), info.epoch,
                    info.version, has_switch ? py::cast(info.switch_id) : py::none(),
                    has_switch ? py::cast(info.switch_address.ToString()) : py::none(),
-                   MakeTables(info.spec.tables), info.spec.endpoints, info.packets_per_s);
+                   MakeTables(info.spec.tables), info.spec.endpoints,
+                   info.is_rate_unknown ? NAN : info.packets_per_s);
 }
 
 py::object MakeNotice(const std::optional<Notice>& notice) {

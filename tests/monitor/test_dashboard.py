@@ -13,6 +13,20 @@ def browser():
         yield driver
 
 
+def test_map_shows_nothing_of_a_switch_that_is_not_selected(own_cluster, browser):
+    switch_id = own_cluster.run_json("alloc create full --rows 65536 --arrays 20")["switch_id"]
+    browser.get(f"http://{get_http_address(own_cluster)}/#{switch_id}")
+    wait_for_text(browser, "#map-legend", "full")
+    browser.find_element("id", "memory-map").click()
+    wait_for_text(browser, "#map-detail", "default/full")
+
+    browser.execute_script(f"location.hash = {switch_id % 4 + 1}")
+    wait_for_text(browser, "#map-detail", "free")
+    browser.execute_script("location.hash = 99")
+    wait_for_text(browser, "#map-title", "Switch 99 does not exist")
+    wait_for_text(browser, "#map-detail", "unknown")
+
+
 def test_page_follows_moves_and_failures(own_cluster, browser):
     created = own_cluster.run_json(f"alloc create {MARKUP_NAME} --rows 65536 --arrays 5")
     source = created["switch_id"]

@@ -266,6 +266,7 @@ proto::CellResponse Leader::DescribeCell(const Request& request) {
   status.set_term(ledger_.head().term());
   status.set_sequence(ledger_.head().sequence());
   status.set_queued_request_count(scheduler_.queued_count());
+  status.mutable_recent_moves()->Assign(moves_.recent_moves().begin(), moves_.recent_moves().end());
   status.set_halt_reason(state_.cell().halt_reason());
   status.set_wait_reason(IsActive() ? administration_.DescribeRecoveryWait()
                                     : detector_.DescribeWait());

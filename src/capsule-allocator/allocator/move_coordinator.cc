@@ -34,6 +34,18 @@ void ApplyCommit(Record& record, uint32_t pause_us) {
   record.clear_move();
 }
 
+proto::CompletedMove DescribeMove(const Record& record) {
+  const proto::Allocation allocation = DescribeAllocation(record);
+  proto::CompletedMove move;
+  move.set_allocation_id(record.id());
+  move.set_version(record.move().version());
+  move.set_tenant(allocation.tenant());
+  move.set_name(record.spec().name());
+  move.set_source_switch_id(record.primary().host().switch_id());
+  move.set_destination_switch_id(allocation.move_destination_switch_id());
+  return move;
+}
+
 std::vector<Record> ListOtherMovesOfGroup(const AllocationIndex& index, const Record& record) {
   std::vector<Record> records;
   if (!record.move().has_group()) return records;
@@ -282,6 +294,8 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
 void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
   // The destination has activated these too.
   std::vector<Record> records = ListOtherMovesOfGroup(state_.allocations(), record);
+  std::vector<proto::CompletedMove> moves = {DescribeMove(record)};
+  std::ranges::transform(records, std::back_inserter(moves), DescribeMove);
   for (Record& other : records) ApplyCommit(other, pause_us);
   ApplyCommit(record, pause_us);
   if (record.move().has_peer_cell()) {
@@ -293,11 +307,22 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     record.mutable_move()->set_commit_time_us(context_.GetSteadyTimeUs());
     state_.StoreAllocation(std::move(record));
     usage_.StopBillingExport(owned.tenant().id());
+    RecordCompletedMoves(std::move(moves));
     // After the record: without that, a later leader could still run those requests.
     return requests_.StorePendingRequests(owned);
   }
   records.push_back(std::move(record));
   state_.StoreAllocations(std::move(records));
+  RecordCompletedMoves(std::move(moves));
+}
+
+void MoveCoordinator::RecordCompletedMoves(std::vector<proto::CompletedMove> moves) {
+  ledger_.RunAfterCommit([this, moves = std::move(moves)] {
+    for (const proto::CompletedMove& move : moves) {
+      recent_moves_.emplace_back(move).set_unix_time_ms(context_.options.get_unix_time_ms());
+      if (recent_moves_.size() > monitor::kMaxCompletedMoveCount) recent_moves_.pop_front();
+    }
+  });
 }
 
 void MoveCoordinator::Resume(Record record, const absl::Status& status) {

@@ -12,6 +12,7 @@
 //   down          sealed, or down        loss
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -35,6 +36,9 @@ class MoveCoordinator {
   // Takes a message from a destination cell.
   void HandleMessage(const proto::CellMessage& message);
 
+  // See CellStatus.recent_moves.
+  const std::deque<proto::CompletedMove>& recent_moves() const { return recent_moves_; }
+
  private:
   // In memory only. A new leader restarts the timers and hears from the other cell again.
   struct Progress {
@@ -55,6 +59,7 @@ class MoveCoordinator {
   void HandleRefusal(const Record& record, const proto::CellMessage& message);
   void HandleDestinationDown(const Record& record, const proto::PlacementStatus* source);
   void Commit(Record record, uint32_t pause_us);
+  void RecordCompletedMoves(std::vector<proto::CompletedMove> moves);
   void Resume(Record record, const absl::Status& status);
   void HandleOwnershipReply(Record record, const proto::CellMessage& message);
   void CheckForwardingRecords();
@@ -69,6 +74,7 @@ class MoveCoordinator {
   Lifecycle& lifecycle_;
   UsageMeter& usage_;
   std::map<AllocationId, Progress> progress_;
+  std::deque<proto::CompletedMove> recent_moves_;
   TimePoint revocation_time_;
   TimePoint forwarding_check_time_;
   AllocationId forwarding_cursor_ = 0;

@@ -68,7 +68,10 @@ void DescribeCellChanges(const AllocationIndex& index, const AllocationIndex::Us
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
   proto::Allocation allocation = DescribeAllocation(record);
   const Traffic& traffic = state.GetAllocationTraffic(record.id());
-  *allocation.mutable_counters() = traffic.counters;
+  if (traffic.HasSample()) *allocation.mutable_counters() = traffic.counters;
+  allocation.set_is_rate_unknown(
+      record.has_primary() && state.IsLive(record.primary()) &&
+      !state.GetSwitchTraffic(record.primary().host().switch_id()).packets_per_s);
   allocation.set_packets_per_s(traffic.packets_per_s.value_or(0));
   allocation.set_throttled_per_s(traffic.throttled_per_s.value_or(0));
   // The source of an undecided move may have failed, and its blocks may be another's already.
@@ -235,8 +238,8 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   }
   const Traffic& traffic = state.GetSwitchTraffic(switch_id);
   status.set_packets_per_s(traffic.packets_per_s.value_or(0));
-  status.set_is_rate_unknown(!traffic.packets_per_s);
-  *status.mutable_counters() = traffic.counters;
+  status.set_is_rate_unknown(!traffic.packets_per_s && record.state() != proto::SWITCH_STATE_DOWN);
+  if (traffic.HasSample()) *status.mutable_counters() = traffic.counters;
   *status.mutable_residence_counts() = traffic.residence_counts;
   status.set_cpu_seconds(traffic.cpu_seconds);
   status.set_certificate_expiry_unix_s(traffic.certificate_expiry_unix_s);

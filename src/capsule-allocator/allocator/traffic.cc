@@ -43,7 +43,8 @@ void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
     const auto throttled_count = static_cast<double>(sample.throttled() - counters.throttled());
     UpdateEstimate(packets_per_s, recent_rates, executed_count / interval_s, interval_s);
     UpdateEstimate(core_share, recent_core_shares, sample_core_share, interval_s);
-    throttled_per_s = SmoothValue(throttled_per_s, throttled_count / interval_s, interval_s);
+    UpdateEstimate(throttled_per_s, recent_throttled_rates, throttled_count / interval_s,
+                   interval_s);
   }
   counters = sample;
   sample_time = now;

@@ -27,6 +27,7 @@ struct Traffic {
   std::optional<double> core_share;
   // Of the last sample intervals, newest first.
   std::array<double, 3> recent_rates{};
+  std::array<double, 3> recent_throttled_rates{};
   std::array<double, 3> recent_core_shares{};
   // Of the last change of the allocation.
   TimePoint activity_time;
@@ -50,6 +51,7 @@ struct Traffic {
     return sample_time == now && is_idle_time_current && idle_time >= duration &&
            now - activity_time >= duration;
   }
+  bool HasSample() const { return sample_time != TimePoint(); }
   // A burst that is shorter than two sample intervals does not raise it to its own rate.
   double GetSustainedRate() const { return std::ranges::min(recent_rates); }
 };

@@ -44,6 +44,11 @@ std::vector<double> ListAllocationRates(const FleetView& view) {
   return rates;
 }
 
+// The leader measures both rates together.
+double GetThrottledRate(const AllocationTotals& totals, double packets_per_s) {
+  return std::isnan(packets_per_s) ? kUnknownRate : totals.throttled_per_s;
+}
+
 // Null is less than any number.
 const Json& GetSortKey(const Json& value) {
   static const Json kNull;
@@ -55,9 +60,7 @@ std::string FormatEnumName(const std::string& name, const char* prefix) {
   return absl::AsciiStrToLower(absl::StripPrefix(name, prefix));
 }
 
-std::string FormatId(const proto::Allocation& allocation) {
-  return fmt::format("{:016x}", allocation.id());
-}
+std::string FormatId(AllocationId id) { return fmt::format("{:016x}", id); }
 
 // The most severe condition, or `normal_state`.
 std::string DescribeState(const AllocationTotals& totals, const proto::Tenant& tenant,
@@ -125,22 +128,23 @@ absl::StatusOr<std::string> FormatPage(const std::vector<std::string>& columns,
 
 Json ListMoves(const FleetView& view) {
   Json moves = Json::array();
-  const auto add_move = [&](const Json& unix_time_ms, const proto::Allocation& allocation,
-                            uint32_t source_id, uint32_t destination_id) {
+  const auto add_move = [&](const Json& unix_time_ms, AllocationId id, const std::string& tenant,
+                            const std::string& name, uint32_t source_id, uint32_t destination_id) {
     if (moves.size() == kMaxShownMoveCount) return;
-    const std::string& name = allocation.spec().name();
     moves.push_back({{"unix_time_ms", unix_time_ms},
-                     {"tenant", allocation.tenant()},
-                     {"name", name.empty() ? FormatId(allocation) : name},
+                     {"tenant", tenant},
+                     {"name", name.empty() ? FormatId(id) : name},
                      {"source", source_id},
                      {"destination", destination_id}});
   };
   for (const proto::Allocation& allocation : view.allocations->allocations()) {
-    const uint32_t destination_id = allocation.move_destination_switch_id();
-    if (destination_id != 0) add_move(nullptr, allocation, allocation.switch_id(), destination_id);
+    if (allocation.move_destination_switch_id() == 0) continue;
+    add_move(nullptr, allocation.id(), allocation.tenant(), allocation.spec().name(),
+             allocation.switch_id(), allocation.move_destination_switch_id());
   }
-  for (const auto& [unix_time_ms, source_id, allocation] : view.completed_moves) {
-    add_move(unix_time_ms, allocation, source_id, allocation.switch_id());
+  for (const proto::CompletedMove& move : view.completed_moves) {
+    add_move(move.unix_time_ms(), move.allocation_id(), move.tenant(), move.name(),
+             move.source_switch_id(), move.destination_switch_id());
   }
   return moves;
 }
@@ -190,9 +194,13 @@ std::string FormatFleet(const FleetView& view, Duration view_age) {
   }
   uint32_t queued_request_count = 0;
   for (const auto& cell : view.status.cells()) queued_request_count += cell.queued_request_count();
+  Json health_json = Json::parse(FormatJson(health));
+  if (health.switches().is_rate_unknown()) {
+    health_json["throttled_per_s"] = health_json["switches"]["packets_per_s"] = nullptr;
+  }
   return Json{{"stage_count", kStageCount},
               {"blocks_per_stage", kBlocksPerStage},
-              {"health", Json::parse(FormatJson(health))},
+              {"health", std::move(health_json)},
               {"packets_per_s", packets_per_s},
               {"tenant_count", view.tenant_totals.size()},
               {"queued_request_count", queued_request_count},
@@ -213,8 +221,8 @@ absl::StatusOr<std::string> FormatTenants(const FleetView& view, const TableQuer
     const proto::Tenant& tenant = tenants.GetTenant(name);
     rows.push_back(
         {name, DescribeState(totals, tenant, totals.allocation_count > 0 ? "serving" : "empty"),
-         totals.allocation_count, totals.word_count, rates[name], totals.throttled_per_s,
-         totals.lost_count, totals.loss_count,
+         totals.allocation_count, totals.word_count, rates[name],
+         GetThrottledRate(totals, rates[name]), totals.lost_count, totals.loss_count,
          tenant.has_usage() ? Json(tenant.usage().capsule_count()) : Json(),
          tenant.has_usage() ? Json(tenant.usage().word_hours()) : Json()});
   }
@@ -232,9 +240,9 @@ absl::StatusOr<std::string> FormatAllocations(const FleetView& view, const Table
     const std::string state = DescribeState(
         totals, tenants.GetTenant(allocation.tenant()),
         FormatEnumName(proto::AllocationState_Name(allocation.state()), "ALLOCATION_STATE_"));
-    rows.push_back({allocation.tenant(), allocation.spec().name(), FormatId(allocation), state,
+    rows.push_back({allocation.tenant(), allocation.spec().name(), FormatId(allocation.id()), state,
                     allocation.switch_id(), totals.word_count, rates[rows.size()],
-                    totals.throttled_per_s, totals.loss_count});
+                    GetThrottledRate(totals, rates[rows.size()]), totals.loss_count});
   }
   return FormatPage({"tenant", "name", "id", "state", "switch_id", "word_count", "packets_per_s",
                      "throttled_per_s", "loss_count"},

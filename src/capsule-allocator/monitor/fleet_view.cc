@@ -1,6 +1,5 @@
 #include "monitor/fleet_view.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -21,6 +20,7 @@ proto::SwitchTotals SumSwitches(const std::vector<const proto::SwitchStatus*>& s
     totals.set_up_switch_count(totals.up_switch_count() + 1);
     totals.set_allocation_count(totals.allocation_count() + status->allocation_count());
     totals.set_packets_per_s(totals.packets_per_s() + status->packets_per_s());
+    if (status->is_rate_unknown()) totals.set_is_rate_unknown(true);
     for (const uint32_t count : status->used_blocks()) block_count += count;
   }
   if (totals.up_switch_count() > 0) {
@@ -101,21 +101,18 @@ void SumAllocations(FleetView& view) {
   health.set_throttled_per_s(fleet_totals.throttled_per_s);
 }
 
-// Most moves finish between two lists, so a new switch in the same epoch counts as a move.
-void FindCompletedMoves(const FleetView& previous, FleetView& view) {
-  view.completed_moves = previous.completed_moves;
-  absl::flat_hash_map<uint64_t, const proto::Allocation*> earlier_by_id;
-  for (const auto& earlier : previous.allocations->allocations()) {
-    earlier_by_id[earlier.id()] = &earlier;
+// A new leader does not know the moves of its predecessor, so those of `previous` stay.
+void MergeCompletedMoves(const FleetView& previous, FleetView& view) {
+  std::vector<proto::CompletedMove>& moves = view.completed_moves = previous.completed_moves;
+  for (const proto::CellStatus& cell : view.status.cells()) {
+    moves.insert(moves.end(), cell.recent_moves().begin(), cell.recent_moves().end());
   }
-  for (const proto::Allocation& allocation : view.allocations->allocations()) {
-    const proto::Allocation* earlier = earlier_by_id[allocation.id()];
-    if (earlier != nullptr && earlier->state() != proto::ALLOCATION_STATE_LOST &&
-        earlier->epoch() == allocation.epoch() && earlier->switch_id() != allocation.switch_id()) {
-      view.completed_moves.push_front({view.unix_time_ms, earlier->switch_id(), allocation});
-      if (view.completed_moves.size() > kMaxCompletedMoveCount) view.completed_moves.pop_back();
-    }
-  }
+  const auto get_key = [](const proto::CompletedMove& move) {
+    return std::tuple(move.unix_time_ms(), move.allocation_id(), move.version());
+  };
+  std::ranges::sort(moves, std::greater(), get_key);
+  moves.erase(std::ranges::unique(moves, {}, get_key).begin(), moves.end());
+  moves.resize(std::min(moves.size(), kMaxCompletedMoveCount));
 }
 
 }  // namespace
@@ -160,7 +157,7 @@ FleetView BuildView(const FleetView& previous, Observation observation) {
   health.set_up_allocator_count(std::ranges::count_if(view.allocators, &AllocatorState::is_up));
   *health.mutable_switches() = SumSwitches(ListSwitches(view));
   SumAllocations(view);
-  FindCompletedMoves(previous, view);
+  MergeCompletedMoves(previous, view);
   for (proto::Alarm& alarm : FindAlarms(view)) *health.add_alarms() = std::move(alarm);
   return view;
 }

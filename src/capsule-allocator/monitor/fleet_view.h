@@ -2,7 +2,6 @@
 // display a FleetView, and compute no figure or alarm of their own.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -62,13 +61,6 @@ struct AllocationTotals {
   bool IsThrottled() const;
 };
 
-struct CompletedMove {
-  // When the move was noticed.
-  int64_t unix_time_ms = 0;
-  uint32_t source_switch_id = 0;
-  proto::Allocation allocation;
-};
-
 // In `status`, a cell without a leader has its last known switches, and `health` and each cell's
 // `totals` are set.
 struct FleetView : Observation {
@@ -79,7 +71,7 @@ struct FleetView : Observation {
   // By name, including the tenants that have no allocation.
   std::map<std::string, AllocationTotals> tenant_totals;
   // Newest first, bounded.
-  std::deque<CompletedMove> completed_moves;
+  std::vector<proto::CompletedMove> completed_moves;
 };
 
 // `previous` supplies what `observation` lacks. It is empty for the first view.

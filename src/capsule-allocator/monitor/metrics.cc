@@ -128,7 +128,8 @@ void AddSwitch(Exposition& exposition, const proto::SwitchStatus& status) {
   }
   exposition.AddResidence(labels, {status.residence_counts().data(),
                                    static_cast<size_t>(status.residence_counts_size())});
-  exposition.AddTraffic("switch_capsules_total", labels, status.counters());
+  if (status.has_counters())
+    exposition.AddTraffic("switch_capsules_total", labels, status.counters());
 }
 
 void AddCell(Exposition& exposition, const proto::CellStatus& cell) {
@@ -156,7 +157,9 @@ void AddAllocation(Exposition& exposition, const proto::Allocation& allocation,
                  labels, totals.lost_count);
   exposition.Add("allocation_losses_total", "Times that the contents were lost.", labels,
                  totals.loss_count);
-  exposition.AddTraffic("allocation_capsules_total", labels, allocation.counters());
+  // rate() would take the 0 of an unknown counter for a reset.
+  if (allocation.has_counters())
+    exposition.AddTraffic("allocation_capsules_total", labels, allocation.counters());
 }
 
 void AddTenant(Exposition& exposition, const proto::Tenant& tenant) {

@@ -68,7 +68,7 @@ Json ToJson(const AllocationInfo& info) {
                  {"anti_affinity_group", info.spec.anti_affinity_group},
                  {"ttl_s", info.spec.ttl_s},
                  {"loss_reason", info.loss_reason},
-                 {"packets_per_s", info.packets_per_s},
+                 {"packets_per_s", ConvertRate(info)},
                  {"counters", ToJson(info.counters)}};
   if (info.state == AllocationState::kMoving) {
     object["move_destination_switch_id"] = info.move_destination_switch_id;
@@ -116,7 +116,7 @@ Json ToJson(const SwitchInfo& info) {
           {"requested_words", info.requested_words},
           {"utilization", GetUtilization(info)},
           {"used_blocks", info.used_blocks},
-          {"packets_per_s", info.packets_per_s},
+          {"packets_per_s", ConvertRate(info)},
           {"counters", ToJson(info.counters)}};
 }
 
@@ -134,8 +134,7 @@ std::string FormatAllocations(const std::vector<AllocationInfo>& allocations) {
                     info.tenant, std::string(GetStateName(info.state)),
                     info.switch_address.port == 0 ? "-" : to_string(info.switch_id),
                     to_string(info.epoch), to_string(info.version),
-                    to_string(CountWords(info.spec.tables)),
-                    fmt::format("{:.0f}", info.packets_per_s)});
+                    to_string(CountWords(info.spec.tables)), FormatRate(info)});
   }
   return FormatColumns(rows);
 }
@@ -150,8 +149,7 @@ std::string FormatSwitches(const std::vector<SwitchInfo>& switches) {
              "{}{}", GetConditionName(info.condition),
              info.draining && info.condition >= SwitchCondition::kJoining ? ",draining" : ""),
          info.spec.data_address, to_string(info.allocation_count),
-         fmt::format("{:.1f}%", 100 * GetUtilization(info)),
-         fmt::format("{:.0f}", info.packets_per_s)});
+         fmt::format("{:.1f}%", 100 * GetUtilization(info)), FormatRate(info)});
   }
   return FormatColumns(rows);
 }

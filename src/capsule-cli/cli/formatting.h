@@ -2,6 +2,7 @@
 // hexadecimal string in JSON, because many parsers round large numbers.
 #pragma once
 
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -31,5 +32,15 @@ std::string FormatTable(const TableSpec& table);
 // One line for each allocation, below a header.
 std::string FormatAllocations(const std::vector<AllocationInfo>& allocations);
 std::string FormatSwitches(const std::vector<SwitchInfo>& switches);
+
+// The capsule rate of an AllocationInfo, a SwitchInfo or SwitchTotals.
+template <typename Info>
+Json ConvertRate(const Info& info) {
+  return info.is_rate_unknown ? Json() : Json(info.packets_per_s);
+}
+template <typename Info>
+std::string FormatRate(const Info& info) {
+  return info.is_rate_unknown ? "unknown" : std::to_string(std::llround(info.packets_per_s));
+}
 
 }  // namespace capsule::cli

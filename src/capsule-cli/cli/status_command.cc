@@ -19,7 +19,8 @@ Json ConvertTotals(const SwitchTotals& totals) {
           {"up_switch_count", totals.up_switch_count},
           {"allocation_count", totals.allocation_count},
           {"utilization", totals.utilization ? Json(*totals.utilization) : Json()},
-          {"packets_per_s", totals.packets_per_s}};
+          {"packets_per_s", ConvertRate(totals)},
+          {"is_rate_unknown", totals.is_rate_unknown}};
 }
 
 Json ConvertHealth(const FleetHealth& health) {
@@ -27,16 +28,17 @@ Json ConvertHealth(const FleetHealth& health) {
   for (const auto& [kind, is_fault, description] : health.alarms) {
     alarms.push_back({{"kind", kind}, {"is_fault", is_fault}, {"description", description}});
   }
-  return {{"alarms", alarms},
-          {"data_age_ms", health.data_age_ms},
-          {"is_stale", health.is_stale},
-          {"is_complete", health.is_complete},
-          {"allocator_count", health.allocator_count},
-          {"up_allocator_count", health.up_allocator_count},
-          {"allocation_count", health.allocation_count},
-          {"lost_allocation_count", health.lost_allocation_count},
-          {"throttled_per_s", health.throttled_per_s},
-          {"switches", ConvertTotals(health.switches)}};
+  return {
+      {"alarms", alarms},
+      {"data_age_ms", health.data_age_ms},
+      {"is_stale", health.is_stale},
+      {"is_complete", health.is_complete},
+      {"allocator_count", health.allocator_count},
+      {"up_allocator_count", health.up_allocator_count},
+      {"allocation_count", health.allocation_count},
+      {"lost_allocation_count", health.lost_allocation_count},
+      {"throttled_per_s", health.switches.is_rate_unknown ? Json() : Json(health.throttled_per_s)},
+      {"switches", ConvertTotals(health.switches)}};
 }
 
 Json ConvertCell(const CellInfo& cell) {
@@ -65,13 +67,12 @@ std::vector<std::string> AppendTotals(std::vector<std::string> row, const Switch
     row.emplace_back("unknown");
     return row;
   }
-  row.insert(
-      row.end(),
-      {fmt::format("{}/{}", totals.up_switch_count, totals.switch_count),
-       std::to_string(totals.allocation_count),
-       totals.utilization ? fmt::format("{:.1f}%", std::round(1000 * *totals.utilization) / 10)
-                          : "-",
-       fmt::format("{:.0f}", totals.packets_per_s), std::to_string(queued_request_count)});
+  row.insert(row.end(), {fmt::format("{}/{}", totals.up_switch_count, totals.switch_count),
+                         std::to_string(totals.allocation_count),
+                         totals.utilization
+                             ? fmt::format("{:.1f}%", std::round(1000 * *totals.utilization) / 10)
+                             : "-",
+                         FormatRate(totals), std::to_string(queued_request_count)});
   return row;
 }
 

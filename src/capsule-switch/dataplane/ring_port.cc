@@ -4,6 +4,15 @@
 
 namespace capsule::dataplane {
 
+uint32_t RingPort::GetArrivalTime(port::Link& link, uint32_t send_time_ns) const {
+  // A sender reads its clock once for all frames of a batch.
+  constexpr std::chrono::milliseconds kMaxSendDelay{1};
+  if (!link.min_arrival_time) link.min_arrival_time = previous_scan_time_;
+  const uint32_t scan_time_ns = wire::TruncateTime(scan_time_);
+  const std::chrono::nanoseconds age(scan_time_ns - send_time_ns);
+  return age <= scan_time_ - *link.min_arrival_time + kMaxSendDelay ? send_time_ns : scan_time_ns;
+}
+
 // Every frame is in another core's cache. The separate passes let those misses overlap.
 template <typename Function>
 void RingPort::ReceiveFrames(wire::ReceiveBuffer& buffer, Function admit) {
@@ -13,15 +22,19 @@ void RingPort::ReceiveFrames(wire::ReceiveBuffer& buffer, Function admit) {
   while (!ready_links_.empty()) {
     for (const port::Link* link : ready_links_) link->reader.PrefetchFrame();
     std::erase_if(ready_links_, [&](port::Link* link) {
-      const port::RingReader::Frame frame = link->reader.GetFrame();
+      port::RingReader::Frame frame = link->reader.GetFrame();
       if (!buffer.CanAddCopy() || !admit(*link, frame.bytes.size())) return true;
+      frame.send_time_ns = GetArrivalTime(*link, frame.send_time_ns);
       ReceiveFrame(*link, frame, buffer);
-      return !link->reader.HasFrame();
+      if (link->reader.HasFrame()) return false;
+      link->min_arrival_time.reset();
+      return true;
     });
   }
 }
 
 void RingPort::ReceiveSharedBatch(wire::ReceiveBuffer& buffer) {
+  previous_scan_time_ = std::exchange(scan_time_, Clock::now());
   for (const port::Link* link : links_.polled_links()) link->reader.PrefetchHeader();
   for (port::Link* link : links_.polled_links()) {
     if (link->reader.HasFrame()) ready_links_.push_back(link);

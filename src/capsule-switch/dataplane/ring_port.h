@@ -33,10 +33,15 @@ class RingPort final : public wire::DatagramSink {
   // allows it.
   template <typename Function>
   void ReceiveFrames(wire::ReceiveBuffer& buffer, Function admit);
+  // A frame's send time is from the tenant's clock, and counts only if it is possible on this one.
+  uint32_t GetArrivalTime(port::Link& link, uint32_t send_time_ns) const;
 
   port::LinkTable links_;
   FairScheduler& scheduler_;
   Duration charged_send_time_{0};
+  // When the last two calls of ReceiveSharedBatch started.
+  TimePoint scan_time_;
+  TimePoint previous_scan_time_;
   // Scratch space.
   std::vector<port::Link*> ready_links_;
   // Varies the link that is read first, so that a limit starves none.

@@ -61,6 +61,8 @@ struct alignas(kCacheLineBytes) Link {
   const Address peer;
   const uint32_t tenant_id;
   State state = State::kOpen;
+  // For a switch: the ring's frames have arrived after this time. Absent while the ring is empty.
+  std::optional<TimePoint> min_arrival_time{};
   // In LinkTable::polled_links().
   bool is_polled = false;
   bool is_readable;

@@ -51,9 +51,12 @@ CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
 }
 
 SwitchTotals ConvertTotals(const proto::SwitchTotals& totals) {
-  return {totals.switch_count(), totals.up_switch_count(), totals.allocation_count(),
+  return {totals.switch_count(),
+          totals.up_switch_count(),
+          totals.allocation_count(),
           totals.has_utilization() ? std::optional(totals.utilization()) : std::nullopt,
-          totals.packets_per_s()};
+          totals.packets_per_s(),
+          totals.is_rate_unknown()};
 }
 
 FleetHealth ConvertHealth(const proto::FleetHealth& health) {
@@ -163,7 +166,8 @@ AllocationInfo FromProto(const proto::Allocation& allocation) {
                                   [](const auto& map) { return CopyToVector(map.blocks()); }),
       .move_destination_switch_id = allocation.move_destination_switch_id(),
       .counters = ConvertCounters(allocation.counters()),
-      .packets_per_s = allocation.packets_per_s()};
+      .packets_per_s = allocation.packets_per_s(),
+      .is_rate_unknown = allocation.is_rate_unknown()};
   std::copy_n(allocation.token().begin(), std::min(allocation.token().size(), kTokenBytes),
               info.token.begin());
   return info;
@@ -220,7 +224,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .residence_counts = CopyToVector(status.residence_counts()),
           .condition = static_cast<SwitchCondition>(status.condition()),
           .filling = status.filling(),
-          .cpu_seconds = status.cpu_seconds()};
+          .cpu_seconds = status.cpu_seconds(),
+          .is_rate_unknown = status.is_rate_unknown()};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {

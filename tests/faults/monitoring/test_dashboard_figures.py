@@ -1,6 +1,10 @@
 """During allocator faults the dashboard shows no unknown figure as zero, and no false alarm."""
 
 import json
+import re
+import sys
+import time
+from itertools import pairwise
 
 from browser import get_text, open_browser, wait_for_text
 from harness import (
@@ -8,10 +12,13 @@ from harness import (
     make_spec,
     poll_until,
     start_fleet,
+    start_process,
     start_python,
     wait_until,
 )
 from harness.fleet import HTTP_PORT
+
+import capsule
 
 TRAFFIC_SOURCE = """
 import sys, time, capsule
@@ -52,6 +59,57 @@ def test_failover_shows_no_zero_rate_as_fresh():
     shows_zero = poll_until(lambda: get_fresh_rate() == 0, 5)
     assert traffic.poll() is None
     check_promise(not shows_zero, "the fresh rate is 0 capsules/s under traffic")
+
+
+def test_failover_shows_no_unknown_counter_or_rate_as_zero():
+    fleet = start_fleet(1)
+    start_python(TRAFFIC_SOURCE, fleet.profile)
+    leader = fleet.wait_for_leader()
+    observer = list_followers(fleet, leader)[0]
+
+    def list_figures():
+        metrics = fleet.fetch_http(observer, "/metrics")[1]
+        counts = re.findall(r'outcome="executed"} (\S+)', metrics)
+        status = fleet.try_cli("status")
+        return [*map(float, counts), *re.findall(r"'packets_per_s': ([\d.]+)", str(status))]
+
+    wait_until(lambda: len(figures := list_figures()) > 3 and all(map(float, figures)))
+    fleet.kill(leader)
+
+    shows_zero = poll_until(lambda: not all(map(float, list_figures())), 5)
+    check_promise(not shows_zero, "a counter or rate is 0 under traffic")
+
+
+def test_every_move_is_listed_with_its_own_time():
+    fleet = start_fleet()
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(1)])
+    switch_ids, times_ms = [allocation.info.switch_id], [time.time() * 1000]
+    for _ in range(5):
+        switch_ids.append(switch_ids[-1] % 2 + 1)
+        client.move_allocation(allocation, switch_ids[-1])
+        times_ms.append(time.time() * 1000)
+    time.sleep(1)
+
+    moves = json.loads(fleet.fetch_http("a1", "/api/fleet")[1])["moves"][::-1]
+
+    assert [(move["source"], move["destination"]) for move in moves] == list(pairwise(switch_ids))
+    for move, (start_ms, end_ms) in zip(moves, pairwise(times_ms), strict=True):
+        assert start_ms - 1 <= move["unix_time_ms"] <= end_ms
+
+
+def test_residence_ignores_the_clock_of_a_tenant():
+    fleet = start_fleet(1)
+    command = ["unshare", "--time", "--monotonic", 1000, "--fork", sys.executable]
+    start_process(*command, "-c", TRAFFIC_SOURCE, fleet.profile)
+
+    def get_residence(name):
+        metrics = fleet.fetch_http("a1", "/metrics")[1]
+        return sum(map(float, re.findall(rf"residence_seconds_{name}.* (\S+)", metrics)))
+
+    wait_until(lambda: get_residence("count") > 500)
+    mean_s = get_residence("sum") / get_residence("count")
+    check_promise(mean_s < 0.2, f"the mean residence is {mean_s} s")
 
 
 def test_quorum_loss_is_not_shown_as_silence_of_the_own_allocator():

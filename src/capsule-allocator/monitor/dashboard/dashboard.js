@@ -14,6 +14,8 @@ let answerTimeMs = performance.now();
 let unansweredTimeMs = null;
 // Null while the memory map is unavailable.
 let blockOwners = null;
+// The stage and block index under the pointer. Null until the map has been pointed at.
+let pointedBlock = null;
 const rateHistory = [];
 const pendingLoaders = new Set();
 
@@ -21,6 +23,7 @@ const formatTime = new Intl.DateTimeFormat("en-GB", { month: "short", day: "nume
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
 const formatOwner = (allocation) => `${allocation.tenant}/${allocation.spec.name || formatId(allocation.id)}`;
 const getSelectedSwitchId = () => Number(location.hash.slice(1)) || (fleet.switches[0]?.id ?? 0);
+const isSelectedSwitchAbsent = () => fleet.health.is_complete && !fleet.switches.some(({ id }) => id === getSelectedSwitchId());
 // The golden angle separates the hues of consecutive IDs.
 const getColor = (allocation) => `hsl(${Number(BigInt(allocation.id) % 3600n) * 137.5} 60% 55%)`;
 
@@ -135,12 +138,14 @@ function drawMemoryMap(answer) {
       }
     });
   });
-  setText(getElement("map-title"), `Memory map of switch ${getSelectedSwitchId()}${answer ? "" : " is unavailable"}`);
+  const switchId = getSelectedSwitchId();
+  setText(getElement("map-title"), isSelectedSwitchAbsent() ? `Switch ${switchId} does not exist` : `Memory map of switch ${switchId}${answer ? "" : " is unavailable"}`);
+  describePointedBlock();
 }
 
-function describeBlock(event) {
-  const stage = Math.floor((event.offsetY / event.target.clientHeight) * fleet.stage_count);
-  const index = Math.floor((event.offsetX / event.target.clientWidth) * fleet.blocks_per_stage);
+function describePointedBlock() {
+  if (!pointedBlock) return;
+  const [stage, index] = pointedBlock;
   const owner = blockOwners ? blockOwners.get(stage * fleet.blocks_per_stage + index) ?? "free" : "unknown";
   setText(getElement("map-detail"), `Stage ${stage}, block ${index}: ${owner}`);
 }
@@ -155,7 +160,7 @@ async function loadDocument(getPath, onAnswer, onFailure = () => {}) {
   else onFailure();
 }
 
-const loadMemoryMap = () => loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, drawMemoryMap);
+const loadMemoryMap = async () => isSelectedSwitchAbsent() ? drawMemoryMap() : loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, drawMemoryMap);
 
 function createTableLoader(name, columns) {
   const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page, fleet?.health.is_complete));
@@ -184,7 +189,11 @@ async function pollFleet() {
   }
 }
 
-getElement("memory-map").addEventListener("mousemove", (event) => fleet && describeBlock(event));
+getElement("memory-map").addEventListener("mousemove", ({ offsetX, offsetY, target }) => {
+  if (!fleet) return;
+  pointedBlock = [offsetY / target.clientHeight * fleet.stage_count, offsetX / target.clientWidth * fleet.blocks_per_stage].map(Math.floor);
+  describePointedBlock();
+});
 addEventListener("hashchange", () => {
   if (!fleet) return;
   drawRacks();
