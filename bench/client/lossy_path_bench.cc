@@ -35,7 +35,7 @@ class Run {
  public:
   explicit Run(const Scenario& scenario) : scenario_(scenario), channels_(scenario.channel_count) {
     network_.conditions.one_way_delay = kRoundTrip / 2;
-    endpoint_->Accept(network_.allocation());
+    endpoint_->Accept(network_.allocation()).IgnoreError();
     for (auto& channel : channels_) channel = Channel::Open().value();
   }
 

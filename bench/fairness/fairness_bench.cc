@@ -38,7 +38,7 @@ struct Tenant {
       spec.endpoints.push_back(endpoints.back()->GetAddress().ToString());
     }
     allocation = client.CreateAllocation(spec, {.tenant = name}).value();
-    for (const auto& endpoint : endpoints) endpoint->Accept(allocation);
+    for (const auto& endpoint : endpoints) endpoint->Accept(allocation).IgnoreError();
   }
 
   Allocation allocation;

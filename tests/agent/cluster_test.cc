@@ -108,7 +108,7 @@ class AgentClusterTest : public testing::Test {
   void RunEndpoint(const std::stop_token& token, std::promise<void>& is_open) {
     EXPECT_EQ(setns(hosts_[kEndpointHost].network.get(), CLONE_NEWNET), 0);
     const std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kEndpointAddress).value();
-    endpoint->Accept(allocation_);
+    EXPECT_TRUE(endpoint->Accept(allocation_).ok());
     is_open.set_value();
     while (!token.stop_requested()) {
       for (const Forward& forward : endpoint->Poll(std::chrono::milliseconds(20))) {

@@ -15,7 +15,7 @@ class BypassTest : public testing::Test {
     info.spec.endpoints = {endpoint->GetAddress().ToString(), "",
                            endpoint->GetAddress().ToString()};
     allocation = Allocation(info);
-    endpoint->Accept(allocation);
+    EXPECT_TRUE(endpoint->Accept(allocation).ok());
     target.Connect(*channel);
   }
 
@@ -169,7 +169,7 @@ TEST_F(BypassTest, ClockQueryMayComeFromAnotherAddressOfTheEndpoint) {
       Address{GetReservedIp(1), wildcard_endpoint->GetAddress().port}.ToString();
   ++info.revision;
   allocation.Update(info);
-  wildcard_endpoint->Accept(allocation);
+  EXPECT_TRUE(wildcard_endpoint->Accept(allocation).ok());
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) wildcard_endpoint->Poll(1ms);
   });
@@ -180,7 +180,7 @@ TEST_F(BypassTest, ClockQueryMayComeFromAnotherAddressOfTheEndpoint) {
 
 TEST_F(BypassTest, EndpointMayBeRegisteredUnderSeveralAddresses) {
   const auto wildcard_endpoint = Endpoint::Open({}).value();
-  wildcard_endpoint->Accept(allocation);
+  EXPECT_TRUE(wildcard_endpoint->Accept(allocation).ok());
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) wildcard_endpoint->Poll(1ms);
   });

@@ -14,7 +14,7 @@ class EndpointTest : public testing::Test {
     ASSERT_TRUE(
         channel->Submit(allocation, program, {.arguments = {&argument, 1}, .payload = "ping"}));
     request = source.ReceiveOne(*channel);
-    endpoint->Accept(allocation, 77);
+    EXPECT_TRUE(endpoint->Accept(allocation, 77).ok());
   }
 
   // Returns once the endpoint has accepted or dropped a forward.

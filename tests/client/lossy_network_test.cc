@@ -16,7 +16,7 @@ constexpr NetworkConditions kLossyConditions = {
 
 class LossyNetworkTest : public testing::Test {
  protected:
-  LossyNetworkTest() { endpoint_->Accept(network_.allocation()); }
+  LossyNetworkTest() { EXPECT_TRUE(endpoint_->Accept(network_.allocation()).ok()); }
 
   bool Submit(bool is_forwarded, std::string_view payload = {}, bool idempotent = false) {
     const Word argument = is_forwarded ? 1 : 0;
@@ -64,7 +64,7 @@ class LossyNetworkTest : public testing::Test {
     const Address address = endpoint_->GetAddress();
     endpoint_.reset();
     endpoint_ = Endpoint::Open(address).value();
-    endpoint_->Accept(network_.allocation());
+    EXPECT_TRUE(endpoint_->Accept(network_.allocation()).ok());
   }
 
   const Program program_ = pipeline::AssembleOrAbort(R"(

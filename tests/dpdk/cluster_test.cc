@@ -125,7 +125,7 @@ class DpdkClusterTest : public testing::Test {
 
 TEST_F(DpdkClusterTest, RepliesAndForwardsBypassTheKernel) {
   ExpectIncrements(500);
-  endpoint_->Accept(allocation_);
+  EXPECT_TRUE(endpoint_->Accept(allocation_).ok());
   const std::jthread server([&](const std::stop_token& token) {
     while (!token.stop_requested()) {
       for (const Forward& forward : endpoint_->Poll(std::chrono::milliseconds(10))) {

@@ -12,7 +12,7 @@ struct ManualOrigin {
   ManualOrigin(const CacheShape& shape, CacheStore& store)
       : simulated(Cache::MakeTables(1000, shape).value(), {endpoint->GetAddress()}),
         origin(Open(store)) {
-    endpoint->Accept(simulated.allocation());
+    EXPECT_TRUE(endpoint->Accept(simulated.allocation()).ok());
   }
 
   std::unique_ptr<CacheOrigin> Open(CacheStore& store) const {

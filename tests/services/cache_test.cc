@@ -239,7 +239,7 @@ TEST_P(CacheTest, WriteAbortsWhileTheOriginsEpochIsLost) {
   const auto origin_endpoint = Endpoint::Open(kAnyLoopbackPort).value();
   SimulatedSwitch other(Cache::MakeTables(100, GetParam()).value(),
                         {origin_endpoint->GetAddress()});
-  origin_endpoint->Accept(other.allocation());
+  EXPECT_TRUE(origin_endpoint->Accept(other.allocation()).ok());
   const auto origin = CacheOrigin::Open(other.allocation(), *store_, 0).value();
   const auto origin_channel = Channel::Open().value();
   ASSERT_OK(Cache::Open(other.allocation())->SubmitWrite(*channel_, "k", "v", 0));

@@ -27,7 +27,7 @@ std::vector<Address> EchoBackends::GetAddresses() const {
 }
 
 void EchoBackends::Accept(const Allocation& allocation) {
-  for (const auto& endpoint : endpoints_) endpoint->Accept(allocation);
+  for (const auto& endpoint : endpoints_) EXPECT_TRUE(endpoint->Accept(allocation).ok());
 }
 
 FlowWorkload::FlowWorkload(const Allocation& allocation, uint32_t flow_count)

@@ -40,7 +40,7 @@ absl::Status Population::OpenOwnSockets(Tenant& tenant) const {
     if (index < client_count) continue;
     peer.own_endpoint.index = index - client_count;
     CAPSULE_ASSIGN_OR_RETURN(peer.own_endpoint.endpoint, Endpoint::Open({share_.local_ip, 0}));
-    peer.own_endpoint.endpoint->Accept(tenant.allocation, MakeForwardTag(peer));
+    peer.own_endpoint.endpoint->Accept(tenant.allocation, MakeForwardTag(peer)).IgnoreError();
   }
   return absl::OkStatus();
 }
@@ -253,7 +253,7 @@ void Population::AcceptForwards(Tenant& tenant) {
   const Peer& peer = tenant.peers[0];
   for (const EndpointSocket& socket :
        workers_[peer.worker_index]->GetSockets().GetSharedEndpoints()) {
-    socket.endpoint->Accept(tenant.allocation, MakeForwardTag(peer));
+    socket.endpoint->Accept(tenant.allocation, MakeForwardTag(peer)).IgnoreError();
   }
 }
 
