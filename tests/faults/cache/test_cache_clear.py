@@ -5,9 +5,11 @@ import time
 from pathlib import Path
 
 import pytest
-from cache.test_cache_fencing import clear_cache
+from cache.test_cache_fencing import clear_cache, create_cache
 from harness import (
+    add_filter_rules,
     check_promise,
+    clear_filter_rules,
     poll_until,
     run_in_background,
     start_fleet,
@@ -93,9 +95,41 @@ def test_write_of_an_earlier_origin_is_seen_after_a_clear(is_created_with_endpoi
     assert isinstance(write.exception(), capsule.StateLostError)
     Path("resume").touch()
 
-    poll_until(lambda: cache.get("key") == b"new", 10)
+    check_promise(poll_until(lambda: cache.get("key") == b"new", 10), "the write is never seen")
     values = {cache.get("key") for _ in range(10)}
     check_promise(values == {b"new"}, "the cache serves the overwritten value")
+
+
+def test_reads_stay_linearizable_if_a_write_lands_after_a_clear_without_an_invalidation():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(2, allocator_count=1)
+    (first, first_address), (second, second_address) = start_origin(fleet), start_origin(fleet)
+    client = fleet.connect_client()
+    allocation = create_cache(client, first_address)
+    Path("key").write_text("old")
+    serve_cache(first, allocation)
+    run_in_background(try_call, capsule.Cache(allocation, timeout=60).put, "key", "new")
+    assert first.stdout.readline() == "writing\n"
+    first.kill()
+    clear_cache(client, allocation)
+    client.set_endpoints(allocation, [second_address])
+    serve_cache(second, allocation)
+    cache = capsule.Cache(allocation, timeout=3)
+    wait_until(lambda: try_call(cache.get, "key")[0] == b"old" and cache.hit_count > 0)
+
+    # The database applies the write of the killed origin.
+    Path("key").write_text("new")
+    add_filter_rules("udp dport 7410 drop")
+    direct_value = try_call(cache.get, "key")[0]
+    clear_filter_rules()
+    hit_count = cache.hit_count
+
+    def read_from_switch():
+        value = try_call(cache.get, "key")[0]
+        return cache.hit_count > hit_count and value
+
+    values = direct_value, wait_until(read_from_switch)
+    check_promise(values != (b"new", b"old"), "the switch served the old value after the new one")
 
 
 def test_origin_that_was_replaced_behind_a_nat_after_a_clear_does_not_resume():
