@@ -4,7 +4,7 @@ capsule_add_library(capsule_service_test_support
 target_include_directories(capsule_service_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 capsule_add_test(services_test
-  SOURCES cache_origin_test.cc cache_ownership_state_test.cc
+  SOURCES cache_origin_test.cc cache_overload_policy_test.cc cache_ownership_state_test.cc
           cache_takeover_test.cc cache_test.cc heavy_hitters_test.cc
           load_balancer_test.cc stored_pool_test.cc
   DEPENDS capsule_service_test_support)

@@ -301,7 +301,7 @@ class alignas(64) CacheOrigin::Impl {
     }
     if (ownership_.has_earlier_writes()) value_digests_.Erase(operation.key);
     const TimePoint start_time = Clock::now();
-    if (overload_policy_.IsOverdue(operation.timing, start_time)) {
+    if (!overload_policy_.AdmitRequest(operation.timing, start_time)) {
       ownership_.ReleaseSlot(operation.slot_index);
       return AbortOperation(index, OverloadPolicy::MakeOverdueError(), endpoint);
     }

@@ -27,15 +27,30 @@ class OverloadPolicy {
     service_duration_ = std::max(duration, service_duration_ * 7 / 8);
   }
 
+  // Returns whether to call the store for `request`. The network's delay is unknown, so replies
+  // from a queue that stays just below the timeout could all be late. An overdue request therefore
+  // also sheds those that have used half of their timeout by then, unless that is a longer one.
+  bool AdmitRequest(const RequestTiming& request, TimePoint now) {
+    if (request.timeout <= shed_timeout_ && request.receive_time + request.timeout / 2 < shed_time_)
+      return false;
+    if (!IsOverdue(request, now)) return true;
+    shed_time_ = now;
+    shed_timeout_ = request.timeout;
+    return false;
+  }
+
+ private:
   // One request's service precedes `receive_time`, and its own follows `now`.
   bool IsOverdue(const RequestTiming& request, TimePoint now) const {
     const Duration margin = 2 * service_duration_ + request.timeout / 32;
     return now + std::min(margin, request.timeout / 2) > request.receive_time + request.timeout;
   }
 
- private:
   // A decaying maximum.
   Duration service_duration_{};
+  // When the last overdue request was refused, and its timeout.
+  TimePoint shed_time_;
+  Duration shed_timeout_{};
 };
 
 }  // namespace capsule::services

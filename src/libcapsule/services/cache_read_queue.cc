@@ -25,7 +25,7 @@ void ReadQueue::AnswerNextRead(absl::FunctionRef<void(const Forward&)> answer_re
     const Forward forward = read.GetForward();
     keys_.erase(MakeKey(forward));
     const TimePoint now = Clock::now();
-    if (!policy_.IsOverdue(read.timing(), now)) {
+    if (policy_.AdmitRequest(read.timing(), now)) {
       answer_read(forward);
       return policy_.RecordService(Clock::now() - now);
     }

@@ -45,8 +45,7 @@ class ReadQueue {
   bool IsEmpty() const { return reads_.empty(); }
   // Ignores a further attempt of a queued read. Refuses a read if kMaxQueuedReadCount are queued.
   void AddRead(const Forward& forward, const RequestTiming& timing, Endpoint& endpoint);
-  // Calls `answer_read` for the oldest read that is not overdue, if any, and refuses the older
-  // ones.
+  // Calls `answer_read` for the oldest read that policy_ admits, if any, and refuses older ones.
   void AnswerNextRead(absl::FunctionRef<void(const Forward&)> answer_read, Endpoint& endpoint);
 
  private:
