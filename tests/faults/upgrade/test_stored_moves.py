@@ -1,0 +1,146 @@
+"""Stores and backups of release 0.2.1, with three cells at each step of a move, open whole.
+
+generate_fixtures.py describes the files. Never regenerate them with another release.
+"""
+
+import base64
+import json
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from google.protobuf.json_format import MessageToDict
+from harness import Fleet, wait_until
+from harness.processes import is_stopped
+from harness.store import list_halt_reasons, run_etcdctl
+
+import capsule
+
+FIXTURES = Path(__file__).parent / "release_0.2.1"
+EXPECTED = json.loads((FIXTURES / "expected.json").read_text())
+STEPS = [{"name": "at_rest", "changes": {}}, *json.loads((FIXTURES / "steps.json").read_text())]
+USAGE_FIELDS = ("capsule_count", "word_hours")
+
+
+@pytest.fixture
+def fleet():
+    """Has the stored fleet file and credential key, with new certificates. No node runs."""
+    fleet = Fleet(9, 3, allocator_count=1)
+    fleet.write_fleet_file()
+    shutil.copyfile(FIXTURES / "fleet.toml", fleet.fleet_path)
+    shutil.copyfile(
+        FIXTURES / "credential.key", fleet.directory / "secrets/allocator/credential.key"
+    )
+    return fleet
+
+
+def replace_store(fleet, values):
+    fleet.start("a1")
+    fleet.wait_for_leader()
+    # Its etcd keeps running.
+    fleet.processes["a1"].send_signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(fleet.processes["a1"]))
+    assert run_etcdctl(fleet, "a1", "del", "--prefix", "capsule/")
+    puts = ""
+    for key, value in values.items():
+        escaped_value = "".join(f"\\x{byte:02x}" for byte in base64.b64decode(value))
+        puts += f'put {key} "{escaped_value}"\n'
+    assert run_etcdctl(fleet, "a1", "txn", input=f"\n{puts}\n\n".encode())
+    fleet.kill("a1")
+
+
+def write_tenant_profile(fleet):
+    pattern = re.compile(r"ca_certificate = .*")
+    certificate_line = pattern.search(Path(fleet.profile).read_text())[0]
+    path = Path(fleet.make_profile_path())
+    path.touch(0o600)
+    path.write_text(
+        pattern.sub(lambda _: certificate_line, (FIXTURES / "profile.toml").read_text())
+    )
+    return str(path)
+
+
+def call_as_dictionary(api, method):
+    return MessageToDict(api.call(method), preserving_proto_field_name=True)
+
+
+def assert_contains(actual, expected, rising_fields=()):
+    for name, value in expected.items():
+        if name in rising_fields:
+            assert float(actual[name]) >= float(value), name
+        elif isinstance(value, dict):
+            assert_contains(actual.get(name, {}), value, rising_fields)
+        else:
+            assert actual[name] == value, name
+
+
+def check_records(fleet):
+    operator = fleet.connect_api()
+
+    def list_replaced_allocations():
+        if not operator.try_call("ListAllocations").ok:
+            return None
+        entries = call_as_dictionary(operator, "ListAllocations")["allocations"]
+        return (
+            all(
+                one["epoch"] > 1 and operator.get_state(int(one["id"])) == "SERVING"
+                for one in entries
+            )
+            and entries
+        )
+
+    allocations = wait_until(list_replaced_allocations, 60)
+    for actual, expected in zip(allocations, EXPECTED["allocations"], strict=True):
+        assert_contains(actual, {name: expected[name] for name in ("id", "tenant", "tenant_id")})
+        assert_contains(actual["spec"], expected["spec"], ["metadata_version"])
+    tenants = call_as_dictionary(operator, "ListTenants")["tenants"]
+    for actual, expected in zip(tenants, EXPECTED["tenants"], strict=True):
+        assert_contains(actual, expected, USAGE_FIELDS)
+
+
+def check_use(fleet, has_results):
+    """The tenant's stored credential can repeat its resize, use its services and move everything."""
+    profile = write_tenant_profile(fleet)
+    api = fleet.connect_api(profile=profile)
+    repeat = api.try_call("ResizeAllocation", **EXPECTED["resize"])
+    if has_results or repeat.code != "UNKNOWN":
+        assert repeat.get_value().allocation.spec.tables[0].row_count == 500
+    allocations = {entry.spec.name: entry for entry in api.list_allocations()}
+    assert allocations["flows"].spec.tables[0].row_count == 600
+
+    client = fleet.connect_client(profile)
+    balancer = capsule.LoadBalancer(client.get_allocation(allocations["balancer"].id), timeout=20)
+    assert balancer.list_backends() == EXPECTED["backends"]
+    cache = client.get_allocation(allocations["cache"].id)
+    server = capsule.CacheServer(allocations["cache"].spec.endpoints[0])
+    server.serve(cache, {b"key": b"new value"})
+    assert capsule.Cache(cache, timeout=20).get("key") == b"new value"
+    server.close()
+    for name, allocation in allocations.items():
+        for switch_id in (5, 8, 2) if name.startswith("moving") else ():
+            api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+    fleet.run_cli("verify")
+
+
+@pytest.mark.parametrize("index", range(len(STEPS)), ids=[step["name"] for step in STEPS])
+def test_store(fleet, index):
+    values = json.loads((FIXTURES / "store.json").read_text())
+    for step in STEPS[: index + 1]:
+        values |= step["changes"]
+    replace_store(fleet, {key: value for key, value in values.items() if value is not None})
+    fleet.start("a1", *fleet.switches)
+    fleet.wait_until_ready()
+    check_records(fleet)
+    check_use(fleet, has_results=True)
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("*.backup")))
+def test_backup(fleet, name):
+    fleet.start("a1", arguments=["--restore", FIXTURES / name])
+    fleet.start(*fleet.switches)
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    fleet.run_cli("recover", "--keep-credentials", timeout_s=60)
+    check_records(fleet)
+    check_use(fleet, has_results=False)

@@ -1,0 +1,227 @@
+"""The procedure of docs/deployment.md, "Upgrade", from the real programs of release 0.2.1."""
+
+import json
+from pathlib import Path
+
+import pytest
+from harness import BINARY_DIRECTORY, INCREMENT, Fleet, make_request_id, wait_until
+from harness.memcached import Connection, start_front_end, start_memcached
+from harness.store import is_ready, save_backup
+from harness.udp_proxy import Balancer, UdpServer, create_clients, query_servers
+
+import capsule
+
+PREVIOUS_DIRECTORY = Path(__file__).parents[3] / "build-previous/bin"
+UPGRADE_DOCUMENT = "docs/deployment.md#upgrade"
+ROW_COUNT = 2048
+
+
+def start_previous_fleet(*arguments, **options):
+    assert PREVIOUS_DIRECTORY.exists(), "run scripts/build-previous-release first"
+    fleet = Fleet(*arguments, **options)
+    fleet.binary_directory = PREVIOUS_DIRECTORY
+    fleet.start_all()
+    return fleet
+
+
+def restart_nodes(fleet, *nodes):
+    fleet.terminate(*nodes)
+    fleet.start(*nodes)
+
+
+def upgrade_allocators(fleet, drained_switches):
+    for node in drained_switches:
+        fleet.run_cli("switch", "drain", node[1:])
+    save_backup(fleet)
+    fleet.binary_directory = BINARY_DIRECTORY
+    restart_nodes(fleet, *fleet.allocators)
+    wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
+
+
+def upgrade_switches(fleet, drained_switches):
+    nodes = sorted(fleet.switches, key=lambda node: node not in drained_switches)
+    for node in nodes:
+        fleet.run_cli("switch", "drain", node[1:])
+        restart_nodes(fleet, node)
+        fleet.run_cli("switch", "add", node[1:], *(["--no-fill"] if node != nodes[-1] else []))
+
+
+def create_filled_allocation(api, switch_id, **spec_fields):
+    allocation = api.create_allocation(ROW_COUNT, **spec_fields)
+    api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+    load = [{"words": [allocation.id * ROW_COUNT + row for row in range(ROW_COUNT)]}]
+    api.call("AccessMemory", allocation_id=allocation.id, epoch=allocation.epoch, load=load)
+    return allocation
+
+
+def read_contents(api):
+    """Returns each allocation's epoch, token and words, by ID."""
+    contents = {}
+    for entry in api.list_allocations():
+        result = api.call("AccessMemory", allocation_id=entry.id, epoch=entry.epoch, snapshot=True)
+        contents[entry.id] = (entry.epoch, entry.token, [list(one.words) for one in result.arrays])
+    return contents
+
+
+def increment_first_word(fleet, allocation_id):
+    client = fleet.connect_client()
+    return (
+        capsule.Channel(timeout=20).call(client.get_allocation(allocation_id), INCREMENT).results[0]
+    )
+
+
+def describe_alarms(fleet, kind):
+    status = fleet.connect_api().call("GetFleetStatus", include_health=True)
+    return " ".join(alarm.description for alarm in status.health.alarms if alarm.kind == kind)
+
+
+@pytest.mark.parametrize(
+    ("switch_count", "cell_count", "drained_switches"),
+    [(1, 1, ["s2"]), (2, 1, ["s1"]), (5, 1, ["s1"]), (6, 3, ["s1", "s3", "s5"])],
+)
+def test_upgrade_keeps_contents_and_epochs(switch_count, cell_count, drained_switches):
+    fleet = start_previous_fleet(switch_count, cell_count)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme"))
+    for switch_id in 2 * list(range(1, switch_count + 1)):
+        create_filled_allocation(api, switch_id)
+    profile = fleet.create_tenant("limited", "--quota-words", 100_000)
+    fleet.connect_api(profile=profile).create_allocation()
+    expected = read_contents(fleet.connect_api())
+    if switch_count == 1:
+        fleet.switches["s2"] = {"rack": 0, "cell": 0}
+        fleet.write_fleet_file()
+        fleet.start("s2")
+        fleet.run_cli("switch", "add", 2, "--fleet", fleet.fleet_path, "--no-fill")
+
+    upgrade_allocators(fleet, drained_switches)
+    upgrade_switches(fleet, drained_switches)
+
+    if switch_count == 1:
+        fleet.run_cli("switch", "drain", 2)
+        fleet.run_cli("switch", "remove", 2)
+        fleet.terminate("s2")
+    assert read_contents(fleet.connect_api()) == expected
+    for allocation_id, (epoch, _, arrays) in expected.items():
+        assert epoch == 1
+        assert increment_first_word(fleet, allocation_id) == arrays[0][0] + 1
+    fleet.run_cli("verify")
+    assert not describe_alarms(fleet, "switch_needs_upgrade")
+    fleet.run_cli("alloc", "create", profile=profile)
+
+
+def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():
+    fleet = start_previous_fleet(2, allocator_count=1)
+    balancer = Balancer(fleet)
+    balancer.change_server("create", UdpServer("first", 9001))
+    proxy_options = ["--idle-timeout", 600]
+    start_memcached()
+    services = [balancer.start_proxy(*proxy_options), start_front_end(fleet)]
+    clients = create_clients(32)
+    wait_until(lambda: set(query_servers(clients)) == {"first"})
+    balancer.change_server("add", UdpServer("second", 9002))
+    connection = Connection()
+    connection.set_value("key", "old")
+    wait_until(
+        lambda: connection.get_value("key") and int(connection.get_stats("capsule")["switch_hits"])
+    )
+    # A front end that stops cleanly deletes its cache.
+    for process in services:
+        process.kill()
+        process.wait()
+
+    upgrade_allocators(fleet, ["s1"])
+
+    origin = Connection(11211)
+    origin.set_value("key", "new")
+    origin.close()
+    balancer.start_proxy(*proxy_options)
+    start_front_end(fleet)
+    for is_upgraded in (False, True):
+        if is_upgraded:
+            upgrade_switches(fleet, ["s1"])
+        names = wait_until(lambda: None not in (names := query_servers(clients)) and names)
+        assert set(names) == {"first"}
+        assert Connection().get_value("key") == "new"
+    assert "second" in query_servers(create_clients(32), timeout_s=20)
+
+
+def test_previous_switch_serves_but_gets_no_allocation():
+    fleet = start_previous_fleet(2, allocator_count=1)
+    resident = create_filled_allocation(fleet.connect_api(), 2)
+    upgrade_allocators(fleet, ["s1"])
+    restart_nodes(fleet, "s1")
+    fleet.run_cli("switch", "add", 1, "--no-fill")
+
+    api = fleet.connect_api()
+    created = [api.create_allocation() for _ in range(8)]
+    assert {allocation.switch_id for allocation in created} == {1}
+    assert "error" in fleet.try_cli("alloc", "create", "--rack", 1)
+    assert not api.try_call("MoveAllocation", allocation_id=created[0].id, switch_id=2).ok
+    wait_until(
+        lambda: "switch 2 of an earlier release" in describe_alarms(fleet, "switch_needs_upgrade")
+    )
+    assert increment_first_word(fleet, resident.id) == resident.id * ROW_COUNT + 1
+
+
+def test_commands_and_allocators_of_different_releases_refuse_each_other():
+    fleet = start_previous_fleet(1, allocator_count=1)
+
+    def assert_refused(directory, *command):
+        fleet.binary_directory = directory
+        output = json.dumps(fleet.try_cli(*command))
+        assert "failed_precondition" in output and UPGRADE_DOCUMENT in output
+
+    assert_refused(BINARY_DIRECTORY, "tenant", "create", "acme")
+    assert_refused(BINARY_DIRECTORY, "alloc", "create", "--request-id", make_request_id())
+    fleet.binary_directory = PREVIOUS_DIRECTORY
+    upgrade_allocators(fleet, [])
+    assert_refused(PREVIOUS_DIRECTORY, "tenant", "create", "acme")
+    assert_refused(PREVIOUS_DIRECTORY, "alloc", "list")
+    assert not fleet.connect_api().call("ListTenants").tenants
+
+
+def test_allocator_waits_while_previous_ones_run_and_can_be_downgraded():
+    fleet = start_previous_fleet(2)
+    allocation = create_filled_allocation(fleet.connect_api(), 1)
+    fleet.binary_directory = BINARY_DIRECTORY
+    restart_nodes(fleet, "a3")
+    # The second refusal is logged 5 s after the first.
+    wait_until(lambda: fleet.read_log("a3").count(UPGRADE_DOCUMENT) >= 2)
+
+    fleet.binary_directory = PREVIOUS_DIRECTORY
+    restart_nodes(fleet, "a3")
+    wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
+    assert fleet.connect_api("a3").get_allocation(allocation.id).epoch == allocation.epoch
+
+
+def test_previous_allocator_is_refused_after_the_upgrade():
+    fleet = start_previous_fleet(2)
+    upgrade_allocators(fleet, [])
+    fleet.binary_directory = PREVIOUS_DIRECTORY
+    restart_nodes(fleet, "a3")
+
+    assert fleet.processes.pop("a3").wait(60) != 0
+    assert "this program supports up to 1; upgrade it" in fleet.read_log("a3")
+    fleet.binary_directory = BINARY_DIRECTORY
+    fleet.start("a3")
+    wait_until(lambda: is_ready(fleet, "a3"), 60)
+
+
+def test_previous_allocator_that_was_paused_during_the_upgrade_changes_nothing():
+    fleet = start_previous_fleet(2)
+    allocation = create_filled_allocation(fleet.connect_api(), 1)
+    fleet.pause("a3")
+    fleet.binary_directory = BINARY_DIRECTORY
+    restart_nodes(fleet, "a1", "a2")
+    wait_until(lambda: is_ready(fleet, "a1") and is_ready(fleet, "a2"), 60)
+    fleet.resume("a3")
+
+    previous_api = fleet.connect_api("a3")
+    assert not previous_api.try_call("CreateTenant", name="acme", timeout_s=2).ok
+    assert not previous_api.try_call(
+        "DeleteAllocation", allocation_id=allocation.id, timeout_s=2
+    ).ok
+    wait_until(lambda: UPGRADE_DOCUMENT in describe_alarms(fleet, "store_problem"))
+    api = fleet.connect_api()
+    assert [tenant.name for tenant in api.call("ListTenants").tenants] == ["default"]
+    assert api.get_state(allocation.id) == "SERVING"
