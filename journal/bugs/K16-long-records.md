@@ -30,6 +30,6 @@ Many tenants together can hold as many long records, and a new leader holds them
 Reading the store in pages of about 4 MiB instead of 4,000 keys did not help (573 MiB), and was undone. Sampled once a second, a
 follower holds 120 MiB and the first leader 288 MiB before any election, so no change to the load alone can meet the test's limit.
 
-So a cell's specs are now limited to 20 MiB. Two tenants could fill that, so 4 MiB more are reserved for tenants with up to 16 KiB.
+So a cell's specs are now limited to 17 MiB, one more than a single tenant may have. At 20 MiB, one run of the test peaked at 260 MiB. Two tenants could fill that, so 4 MiB more are reserved for tenants with up to 16 KiB.
 Updates that lengthen a spec are checked against both limits, because they can add over 2 KiB to each. Loading checks nothing, so a larger ledger opens
 (`SpecLimitsTest`). The test above now accepts the refusals, and passes with its limit of 256 MiB. An allocator holds every cell, so its bound grows with their number.

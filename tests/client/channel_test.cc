@@ -216,10 +216,12 @@ TEST_F(ChannelTest, DatagramAcknowledgesTheRepliesBeforeTheOldestPendingOne) {
 }
 
 TEST_F(ChannelTest, SurplusArgumentsWithAFullPayloadAreInvalid) {
-  std::string source_text;
-  for (uint32_t index = 0; index < isa::kMaxInstructions; ++index) {
-    source_text += fmt::format("forward {}\n", index % isa::kMaxConstants);
+  std::string source_text = ".array data[6]\n";
+  for (uint32_t index = 1; index < isa::kMaxInstructions; ++index) {
+    source_text += index % 16 == 0 ? fmt::format("write data.{}[0], 0\n", index / 16)
+                                   : fmt::format("mov _, {}\n", index % isa::kMaxConstants);
   }
+  source_text += "forward 0";
   const Program longest = Program::Assemble(source_text).value();
   const std::vector<Word> arguments(kMaxArgumentWords);
   const std::string payload(wire::GetMaxPayloadBytes(longest, longest.argument_count()), 'x');

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "base/release.h"
 #include "net/connection.h"
 #include "security/crypto.h"
 #include "support/test_helpers.h"
@@ -160,6 +161,7 @@ TEST_F(MessageBusTest, DeliversMessagesFromAnotherThreadInOrder) {
 TEST_F(MessageBusTest, CarriesTheLargestMessageAndDropsALargerOne) {
   Node& node = AddNode(NodeRole::kAllocator);
   NodeMessage largest = MakeReplicaMessage(GenerateRandomBytes(kMaxMessageBytes / 2));
+  largest.set_protocol_version(kProtocolVersion);
   largest.set_sender(node.address.ToString());
   largest.mutable_replica_message()->append(kMaxMessageBytes - largest.ByteSizeLong(), 'x');
   ASSERT_EQ(largest.ByteSizeLong(), kMaxMessageBytes);

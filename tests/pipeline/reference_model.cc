@@ -170,19 +170,20 @@ std::string FormatSource(const Code& code, int array_count) {
   std::string text = ".array data[" + std::to_string(array_count) +
                      "]\n.argument r0, r1, r2, r3\n.result r4, r5, r6, r7, r8, r9, r10, r11\n"
                      ".local r12, r13, r14, r15\n";
+  std::vector<bool> is_reachable(code.size() + 1);
+  is_reachable[0] = true;
   for (size_t index = 0; index < code.size(); ++index) {
+    // The assembler refuses unreachable statements.
+    if (!is_reachable[index]) continue;
+    if (code[index].jump_target >= 0) is_reachable[code[index].jump_target] = true;
+    if (!IsEnd(code[index].mnemonic) && code[index].mnemonic != "jump")
+      is_reachable[index + 1] = true;
     text += "line_" + std::to_string(index) + ": " + FormatStatement(code[index]) + "\n";
   }
   return text + "line_" + std::to_string(code.size()) + ":\n";
 }
 
-bool IsLegal(const Code& code) {
-  // Unreachable statements have to be legal too, so a path may start anywhere.
-  for (size_t index = 0; index < code.size(); ++index) {
-    if (!IsLegalPath(code, index, 0, 0)) return false;
-  }
-  return true;
-}
+bool IsLegal(const Code& code) { return IsLegalPath(code, 0, 0, 0); }
 
 Outcome Execute(const Code& code, const Values& arguments, uint64_t time_us,
                 Allocation& allocation) {

@@ -391,7 +391,10 @@ TEST_F(StoreOperationsTest, CarriesOnWhileOneDiskIsFullAndRejoinsAfterwards) {
   ASSERT_TRUE(WaitForLog(2, "holding back the etcd member: the disk of"));
   EXPECT_TRUE(WaitForStoreProblem(2, "free some space"));
   workload.WaitForChanges();
-  EXPECT_OK(Connect("", 2)->PutTenant({.name = "alpha"}));
+  // It still answers reads, but cannot write the audit record of a change.
+  EXPECT_OK(Connect("", 2)->ListTenants());
+  EXPECT_FALSE(Connect("", 2)->PutTenant({.name = "beta"}).ok());
+  EXPECT_OK(Connect("", 1)->PutTenant({.name = "alpha"}));
   disk.Free();
   ASSERT_TRUE(WaitForLog(2, "the etcd member serves", 3));
   InjectFaultInto(FaultKind::kKill, {1});

@@ -73,10 +73,12 @@ TEST(RecordTest, PaddingRevealsNothingOfEarlierContents) {
 }
 
 TEST(RecordTest, LargestProgramAndPayloadFit) {
-  std::string source = ".argument a[32]\n.result b[32]\n";
-  for (uint32_t index = 0; index < isa::kMaxInstructions; ++index) {
-    source += fmt::format("forward {}\n", index % isa::kMaxConstants);
+  std::string source = ".argument a[32]\n.result b[32]\n.array data[6]\n";
+  for (uint32_t index = 1; index < isa::kMaxInstructions; ++index) {
+    source += index % 16 == 0 ? fmt::format("write data.{}[0], 0\n", index / 16)
+                              : fmt::format("mov b.0, {}\n", index % isa::kMaxConstants);
   }
+  source += "forward 0";
   const Program program = AssembleOrAbort(source);
   SendBuffer buffer({}, 2);
   EXPECT_TRUE(buffer.AppendCapsule(

@@ -247,7 +247,8 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       progress.resend_time = context_.now;
       Commit(record, source == nullptr ? 0 : source->move_pause_us());
     }
-  } else if (destination == Message::KIND_RECEIVING && context_.now >= progress.loss_deadline) {
+  } else if (destination == Message::KIND_RECEIVING ? context_.now >= progress.loss_deadline
+                                                    : !is_source_live) {
     lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {
@@ -265,8 +266,6 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       if (move.has_peer_cell()) next.mutable_move()->set_cancel_at_source(true);
       state_.StoreAllocation(std::move(next));
     }
-  } else if (!is_source_live) {
-    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_CANCELLED) {
     Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
   } else {

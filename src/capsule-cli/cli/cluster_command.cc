@@ -89,9 +89,10 @@ void AddUpCommand(CLI::App& app, Context& context) {
       CAPSULE_RETURN_IF_ERROR(CheckShapeMatches(*command, *fleet, options.state_directory));
       options.partitionable |= IsPartitionable(*fleet);
     }
-    if (arguments->foreground) context.EnableOutputQueues();
     context.PrintProgress("Starting the cluster in " + options.state_directory.string());
     if (arguments->foreground) {
+      // The first queued line starts a thread, which must follow EnterPrivateNetwork.
+      context.EnableOutputQueues();
       return RunLauncher(options, [&](const Json& summary) {
         PrintSummary(context, summary);
         return true;

@@ -17,6 +17,7 @@
 
 #include "base/file.h"
 #include "base/file_size_limit.h"
+#include "base/release.h"
 #include "base/scheduling.h"
 #include "base/status.h"
 #include "capsule/node.pb.h"
@@ -132,6 +133,7 @@ class ReportSender {
   void SendRequest(const proto::ProbeRequest& request) const {
     proto::NodeMessage message;
     message.set_sender(config_.node_address.ToString());
+    message.set_protocol_version(kProtocolVersion);
     *message.mutable_probe_request() = request;
     message.mutable_probe_request()->set_switch_id(config_.id);
     const std::string payload = message.SerializeAsString();

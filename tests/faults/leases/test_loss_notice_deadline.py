@@ -5,7 +5,15 @@ from functools import partial
 
 import pytest
 from cli_runner import NOTICE_TIMEOUT_S
-from harness import check_promise, known_bug, poll_until, run_in_background, start_fleet, wait_until
+from harness import (
+    check_promise,
+    known_bug,
+    make_spec,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    wait_until,
+)
 
 import capsule
 
@@ -74,17 +82,22 @@ def test_loss_is_reported_although_most_switches_die_with_their_monitors(
 
 
 def fill_switch_with_long_records(fleet):
-    """Creates 10,000 allocations on switch 1, and returns the profile of one of their tenants."""
+    """Fills the cell's limit of specs on switch 1, and returns the profile of one tenant."""
     racks = {"allowed_racks": [0, *range(2**31, 2**31 + 1023)]}
 
     def create_long_records(api):
-        for _ in range(250):
-            api.create_allocation(1, racks=racks, metadata=bytes(1024), name="n" * 128)
+        spec = make_spec(1, racks=racks, metadata=bytes(1024), name="n" * 128)
+        while (result := api.try_call("CreateAllocation", spec=spec)).ok:
+            pass
+        assert "specs of all tenants" in result.message, result
 
     profiles = [fleet.create_tenant(f"t{index}") for index in range(4)]
     tenants = [fleet.connect_api(profile=profile) for profile in profiles]
+    spare_allocation = tenants[0].create_allocation(1, racks=racks)
     for creator in [run_in_background(create_long_records, api) for api in tenants * 10]:
         creator.result()
+    # Leaves room for the allocation whose notice is timed.
+    tenants[0].call("DeleteAllocation", allocation_id=spare_allocation.id)
     return profiles[0]
 
 
