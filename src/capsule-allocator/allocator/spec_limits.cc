@@ -9,7 +9,7 @@ namespace {
 
 // For a quota of up to one switch. That is over 1,500 bytes for each allocation that it allows.
 constexpr uint64_t kMaxTenantSpecBytes = uint64_t{16} << 20;
-constexpr uint64_t kMaxCellSpecBytes = uint64_t{20} << 20;
+constexpr uint64_t kMaxCellSpecBytes = uint64_t{17} << 20;
 // A tenant with at most kSmallTenantSpecBytes may exceed that by this much, so that two large
 // tenants cannot lock the others out.
 constexpr uint64_t kReservedSpecBytes = uint64_t{4} << 20;

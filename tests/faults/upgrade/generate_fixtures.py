@@ -66,7 +66,7 @@ def read_backup(path):
 
 
 def list_move_states(values):
-    """Returns a set with the state of each moving allocation, as that of its record in each cell."""
+    """Returns the state of each moving allocation, as that of its record in each cell."""
     states = {}
     for key in sorted(key for key in values if "/allocations/" in key):
         record = load_message_type("AllocationRecord").FromString(base64.b64decode(values[key]))

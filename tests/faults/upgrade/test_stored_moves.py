@@ -101,7 +101,7 @@ def check_records(fleet):
 
 
 def check_use(fleet, has_results):
-    """The tenant's stored credential can repeat its resize, use its services and move everything."""
+    """The tenant's stored credential can repeat its resize, use its services and move them."""
     profile = write_tenant_profile(fleet)
     api = fleet.connect_api(profile=profile)
     repeat = api.try_call("ResizeAllocation", **EXPECTED["resize"])
@@ -111,9 +111,9 @@ def check_use(fleet, has_results):
     assert allocations["flows"].spec.tables[0].row_count == 600
 
     client = fleet.connect_client(profile)
-    balancer = capsule.LoadBalancer(client.get_allocation(allocations["balancer"].id), timeout=20)
+    balancer = capsule.LoadBalancer(client.open_allocation(allocations["balancer"].id), timeout=20)
     assert balancer.list_backends() == EXPECTED["backends"]
-    cache = client.get_allocation(allocations["cache"].id)
+    cache = client.open_allocation(allocations["cache"].id)
     server = capsule.CacheServer(allocations["cache"].spec.endpoints[0])
     server.serve(cache, {b"key": b"new value"})
     assert capsule.Cache(cache, timeout=20).get("key") == b"new value"

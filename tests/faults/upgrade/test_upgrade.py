@@ -66,7 +66,9 @@ def read_contents(api):
 def increment_first_word(fleet, allocation_id):
     client = fleet.connect_client()
     return (
-        capsule.Channel(timeout=20).call(client.get_allocation(allocation_id), INCREMENT).results[0]
+        capsule.Channel(timeout=20)
+        .call(client.open_allocation(allocation_id), INCREMENT)
+        .results[0]
     )
 
 
