@@ -271,7 +271,7 @@ def test_member_with_a_damaged_head_acknowledges_nothing_alone():
     fleet.terminate("a1")
     # Raises LedgerHead.term, so that a campaign from this head succeeds on this member only.
     contents, count = re.subn(
-        rb"(cells/0/head.{6,16}?\x2a.\x08\x01\x10)[\x01-\x3f]",
+        rb"(cells/0/head.{6,16}?\x2a.\x08\x02\x10)[\x01-\x3f]",
         lambda match: match[1] + b"\x7f",
         database.read_bytes(),
         flags=re.DOTALL,

@@ -132,6 +132,9 @@ def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():
         process.wait()
 
     upgrade_allocators(fleet, ["s1"])
+    # The front end's new cache needs an upgraded switch.
+    restart_nodes(fleet, "s1")
+    fleet.run_cli("switch", "add", 1, "--no-fill")
 
     origin = Connection(11211)
     origin.set_value("key", "new")
