@@ -29,3 +29,19 @@ switches, and bypasses after 100 ms. Most of these are the product's intended an
 generator makes the assertion independent of speed, and accepting them would also accept a switch that drops capsules.
 These tests now get cores of their own too, for about 15 s more. Other tests can no longer starve them, but other
 programs can.
+
+## From 40 minutes
+
+With the fault tests, `.ci/run` had grown to 2,380 s. The figures are from single runs.
+
+| Change | Before | After |
+|---|---|---|
+| Eight sources in a translation unit | 3,540 core-seconds for a build at -O1 | 1,840. Only eight names collided |
+| clang-tidy on those units | Not measured again | 172 s |
+| One ctest entry for each fault case, on any core | Eight files at a time; 7,185 s of cases in all | 180 s for 618 cases |
+| Cases that load their cores run beside the history scenarios, on four cores each | | 306 s for both |
+
+Under a load average of 140, 631 of 632 shared cases behaved as on cores of their own. The other measures a deadline under load, so its file got its own cores.
+
+**What failed.** The cases that starve a switch lose it when several run at once, although each has its own four cores. The first guess was that the version check
+refused the monitor's reports, and was wrong. They run in turn again, as they did within their file. Why they disturb each other is unknown.

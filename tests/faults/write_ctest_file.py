@@ -14,9 +14,17 @@ SHARED_PROPERTIES = "LABELS faults"
 OWN_CORES_PROPERTIES = "LABELS realtime PROCESSORS 4 PROCESSOR_AFFINITY TRUE"
 TEST_TEMPLATE = """\
 add_test([==[{name}]==] [==[{python}]==] -m pytest -q -p no:cacheprovider [==[{case}]==])
-set_tests_properties([==[{name}]==] PROPERTIES {properties} COST {cost} TIMEOUT 600
+set_tests_properties([==[{name}]==] PROPERTIES {properties} TIMEOUT 600
   SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "\\n1 skipped" ENVIRONMENT [==[{environment}]==])
 """
+
+
+def format_properties(item):
+    own_cores = item.get_closest_marker("own_cores")
+    properties = OWN_CORES_PROPERTIES if own_cores else SHARED_PROPERTIES
+    if own_cores and "lock" in own_cores.kwargs:
+        return f"{properties} RESOURCE_LOCK {own_cores.kwargs['lock']} COST 100"
+    return f"{properties} COST {100 if item.get_closest_marker('long') else 1}"
 
 
 class CaseWriter:
@@ -33,10 +41,7 @@ class CaseWriter:
                 name=item.nodeid.removeprefix("tests/"),
                 python=sys.executable,
                 case=f"{item.path}::{item.name}",
-                properties=OWN_CORES_PROPERTIES
-                if item.get_closest_marker("own_cores")
-                else SHARED_PROPERTIES,
-                cost=100 if item.get_closest_marker("long") else 1,
+                properties=format_properties(item),
                 environment=";".join(environment),
             )
             for item in session.items

@@ -13,7 +13,8 @@ from harness.processes import list_process_tree
 
 import capsule
 
-pytestmark = pytest.mark.own_cores
+# Only one case at a time starves a core. See journal/ci-time.md.
+pytestmark = pytest.mark.own_cores(lock="starved_core")
 
 PTRACE_DETACH = 17
 PTRACE_SEIZE = 0x4206

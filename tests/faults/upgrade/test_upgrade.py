@@ -143,7 +143,8 @@ def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():
     start_front_end(fleet)
     for is_upgraded in (False, True):
         if is_upgraded:
-            upgrade_switches(fleet, ["s1"])
+            fleet.run_cli("switch", "drain", 2)
+            restart_nodes(fleet, "s2")
         names = wait_until(lambda: None not in (names := query_servers(clients)) and names)
         assert set(names) == {"first"}
         assert Connection().get_value("key") == "new"
@@ -218,8 +219,9 @@ def test_previous_allocator_that_was_paused_during_the_upgrade_changes_nothing()
     fleet.pause("a3")
     fleet.binary_directory = BINARY_DIRECTORY
     restart_nodes(fleet, "a1", "a2")
-    wait_until(lambda: is_ready(fleet, "a1") and is_ready(fleet, "a2"), 60)
+    # The store starts only once the third member has answered.
     fleet.resume("a3")
+    wait_until(lambda: is_ready(fleet, "a1") and is_ready(fleet, "a2"), 60)
 
     previous_api = fleet.connect_api("a3")
     assert not previous_api.try_call("CreateTenant", name="acme", timeout_s=2).ok
