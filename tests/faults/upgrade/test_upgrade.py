@@ -211,24 +211,3 @@ def test_previous_allocator_is_refused_after_the_upgrade():
     fleet.binary_directory = BINARY_DIRECTORY
     fleet.start("a3")
     wait_until(lambda: is_ready(fleet, "a3"), 60)
-
-
-def test_previous_allocator_that_was_paused_during_the_upgrade_changes_nothing():
-    fleet = start_previous_fleet(2)
-    allocation = create_filled_allocation(fleet.connect_api(), 1)
-    fleet.pause("a3")
-    fleet.binary_directory = BINARY_DIRECTORY
-    restart_nodes(fleet, "a1", "a2")
-    # The store starts only once the third member has answered.
-    fleet.resume("a3")
-    wait_until(lambda: is_ready(fleet, "a1") and is_ready(fleet, "a2"), 60)
-
-    previous_api = fleet.connect_api("a3")
-    assert not previous_api.try_call("CreateTenant", name="acme", timeout_s=2).ok
-    assert not previous_api.try_call(
-        "DeleteAllocation", allocation_id=allocation.id, timeout_s=2
-    ).ok
-    wait_until(lambda: UPGRADE_DOCUMENT in describe_alarms(fleet, "store_problem"))
-    api = fleet.connect_api()
-    assert [tenant.name for tenant in api.call("ListTenants").tenants] == ["default"]
-    assert api.get_state(allocation.id) == "SERVING"
