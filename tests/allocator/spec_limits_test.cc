@@ -18,7 +18,7 @@ proto::CellRequest MakeLongCreate(uint32_t tenant_id, uint32_t cell = 0) {
 TEST(SpecLimitsTest, TheSpecsOfAllTenantsAreLimitedAndALedgerAboveTheLimitOpens) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const int max_count =
-      (20 << 20) / static_cast<int>(MakeLongCreate(1).create().spec().ByteSizeLong());
+      (17 << 20) / static_cast<int>(MakeLongCreate(1).create().spec().ByteSizeLong());
   proto::Allocation last;
   for (int index = 0; index < max_count; ++index)
     last = fleet.RunChange(MakeLongCreate(1 + index % 4)).allocation();
