@@ -77,7 +77,6 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   for (const proto::PlacementStatus& status : report.statuses()) {
     progress_.statuses[status.allocation_id()] = status;
   }
-  progress_.idle_estimator.HandleReport(context_->now, report);
   progress_.usage_lag.HandleReport(report, progress_.placements.empty() && IsQuiescent());
   ScheduleFlush();
   return true;

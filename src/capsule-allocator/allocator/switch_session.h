@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "allocator/context.h"
-#include "allocator/idle_estimator.h"
 #include "allocator/usage_lag.h"
 
 namespace capsule::allocator {
@@ -57,7 +56,6 @@ class SwitchSession {
   bool IsUsagePending() const { return progress_.usage_lag.IsPending(); }
 
   const proto::SwitchRecord& record() const { return record_; }
-  IdleEstimator& idle_estimator() { return progress_.idle_estimator; }
 
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   uint64_t confirmed_sequence() const { return progress_.confirmed_sequence; }
@@ -86,7 +84,6 @@ class SwitchSession {
     bool holds_lease = false;
     TimePoint revoked_grant_time;
     UsageLag usage_lag;
-    IdleEstimator idle_estimator;
   };
 
   bool IsSendDue() const;
