@@ -27,6 +27,8 @@ class NoticeChecker {
  public:
   // For each revision of an allocation.
   void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
+  // A switch has handed the allocation to `switch_id`. Without a quorum, no revision may show that.
+  void RecordRedirect(AllocationId id, SwitchId switch_id, int64_t now_ns);
   // Call it before the allocation is deleted. It needs no notice afterwards.
   void RecordLeave(AllocationId id, int64_t now_ns);
   void RecordNotice(const Notice& notice, int64_t now_ns);
@@ -48,6 +50,13 @@ class NoticeChecker {
     int64_t start_ns;
     uint32_t epoch;
     bool requires_notice;
+    SwitchId switch_id;
+  };
+  struct SwitchFault {
+    int64_t start_ns = 0;
+    // INT64_MAX while it lasts.
+    int64_t end_ns = 0;
+    bool is_crash = false;
   };
   struct History {
     SwitchId switch_id = 0;
@@ -61,6 +70,8 @@ class NoticeChecker {
   };
 
   bool IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const;
+  // The contents of the current epoch have moved to `switch_id`.
+  void RecordArrival(History& history, SwitchId switch_id, int64_t now_ns) const;
   bool WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const;
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
@@ -68,8 +79,8 @@ class NoticeChecker {
 
   mutable std::mutex mutex_;
   std::map<AllocationId, History> histories_;
-  // When the latest fault of each switch ended. INT64_MAX while it lasts.
-  std::map<SwitchId, int64_t> fault_end_ns_;
+  // The latest of each switch.
+  std::map<SwitchId, SwitchFault> faults_;
   // Alternating starts and ends.
   std::vector<int64_t> outage_edges_ns_;
 };
