@@ -249,8 +249,6 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_loss_reason(kRecoveryLossReason);
   record.mutable_move()->set_has_no_contents(true);
-  // The time since the backup is not billed.
-  record.mutable_move()->set_commit_time_us(context_.GetSteadyTimeUs());
   state_.StoreAllocation(std::move(record));
 }
 
