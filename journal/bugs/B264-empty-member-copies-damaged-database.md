@@ -55,8 +55,8 @@ waiting one, both would start and form a majority without the newest log.
 **A case that the first fix missed.** A member that is paused or cut off gets a database without any start. The supervisor now sees that by the file's inode,
 marks the directory, compares the copy, and kills the member if that fails.
 
-**Open.** etcd installs that copy in a running voter, and has no hook before it. It can confirm a read for a poll of 50 ms and the comparison. An allocator that is killed within
-that poll leaves no mark, and the periodic comparison is the only check.
+**Open.** etcd installs that copy in a running voter, and has no hook before it. It can confirm a read for a poll of 50 ms and the comparison.
+[B432](B432-copy-before-allocator-kill.md) covers an allocator that is killed within that poll.
 
 **Test.** `tests/faults/store/test_database_copies.py`, `test_store_divergence.py` and `StartPolicyTest`.
 

@@ -22,4 +22,10 @@ absl::Status MarkVerifiedCopy(const std::filesystem::path& member_directory);
 // defragmentation. No value if there is no database.
 std::optional<ino_t> FindDatabaseInode(const std::filesystem::path& member_directory);
 
+// Lets the next allocator detect a copy that etcd installs just before this one is killed.
+absl::Status SaveDatabaseInode(const std::filesystem::path& member_directory, ino_t inode);
+// Returns the saved inode, or the current one if none was saved in this directory. A copy of the
+// directory has other inodes, so it does not count as the same.
+std::optional<ino_t> LoadDatabaseInode(const std::filesystem::path& member_directory);
+
 }  // namespace capsule::store

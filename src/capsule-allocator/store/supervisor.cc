@@ -181,11 +181,19 @@ void Supervisor::ResetLogStart() {
 
 absl::Status Supervisor::DetectCopy() {
   const std::optional<ino_t> inode = FindDatabaseInode(member_directory_);
-  // Without a snapshot, etcd has just created the file.
-  if (inode != database_inode_ && ReadSnapshotPosition(member_directory_).index > 0) {
+  if (inode == database_inode_) return absl::OkStatus();
+  // A sole member receives no copy. Without a snapshot, etcd has just created the file.
+  if (inode && options_.allocators.size() > 1 &&
+      inode != (is_running_ ? database_inode_ : LoadDatabaseInode(member_directory_)) &&
+      ReadSnapshotPosition(member_directory_).index > 0) {
     ResetLogStart();
     CAPSULE_RETURN_IF_ERROR(MarkUnverifiedCopy(member_directory_));
   }
+  return RecordDatabaseInode(inode);
+}
+
+absl::Status Supervisor::RecordDatabaseInode(std::optional<ino_t> inode) {
+  if (inode) CAPSULE_RETURN_IF_ERROR(SaveDatabaseInode(member_directory_, *inode));
   database_inode_ = inode;
   return absl::OkStatus();
 }
@@ -235,6 +243,7 @@ absl::Status Supervisor::CheckFreeSpace() const {
 
 absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_RETURN_IF_ERROR(CheckFreeSpace());
+  CAPSULE_RETURN_IF_ERROR(DetectCopy());
   CAPSULE_ASSIGN_OR_RETURN(const MemberReport report, GetReport());
   CAPSULE_ASSIGN_OR_RETURN(
       const StartPlanner::Plan plan,
@@ -379,7 +388,9 @@ void Supervisor::CheckHealth() {
   absl::Status problem = CheckFreeSpace();
   const absl::Status status = admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory));
   // A defragmentation has replaced the file, and its records are the member's own.
-  if (absl::IsResourceExhausted(status)) database_inode_ = FindDatabaseInode(member_directory_);
+  if (absl::IsResourceExhausted(status)) {
+    problem.Update(RecordDatabaseInode(FindDatabaseInode(member_directory_)));
+  }
   has_leader_ = !absl::IsUnavailable(status);
   problem.Update(status);
   problem.Update(damage_status_);

@@ -56,6 +56,7 @@ class Supervisor {
   bool CheckData(DatabaseCheck& database_check);
   // Marks a database that etcd has received since the last call as an unverified copy.
   absl::Status DetectCopy();
+  absl::Status RecordDatabaseInode(std::optional<ino_t> inode);
   // Succeeds if the database is not, or no longer, an unverified copy.
   absl::Status VerifyCopy();
   // After a start or a copy, etcd has no entry from before its newest snapshot.
@@ -89,7 +90,7 @@ class Supervisor {
   StartPlanner planner_{options_, admin_};
   // Whether the other members had a quorum at the member's last start.
   bool has_joined_quorum_ = false;
-  // At the last call of DetectCopy().
+  // At the last call of RecordDatabaseInode().
   std::optional<ino_t> database_inode_;
   // From the start of an empty member until it must have a Raft log. Doubles when it expires.
   Duration log_creation_timeout_;

@@ -1,13 +1,17 @@
 """A copied database votes only after a majority, or the operator, has accepted it."""
 
 import mmap
+import os
+import signal
 import struct
 from functools import partial
+from pathlib import Path
 
 import pytest
 from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import (
     append_log_entries,
+    call_member,
     is_member_up,
     replace_disk,
     wait_for_members,
@@ -174,6 +178,36 @@ def test_running_member_keeps_an_intact_copy():
     wait_until(lambda: "has verified the copy" in fleet.read_log("a3"), 60)
 
     check_members_have_tenant(fleet)
+
+
+def test_copy_that_arrives_just_before_its_allocator_is_killed_is_verified():
+    fleet = start_with_paused_member()
+    database = fleet.directory / "a3/etcd/member/snap/db"
+    inode = database.stat().st_ino
+    # Only etcd resumes, so its allocator does not see the copy.
+    for path in Path(f"/proc/{fleet.processes['a3'].pid}/task").glob("*/children"):
+        for pid in path.read_text().split():
+            os.kill(int(pid), signal.SIGCONT)
+    wait_until(lambda: database.stat().st_ino != inode, 60)
+    fleet.kill("a3")
+    fleet.start("a3")
+
+    wait_for_members(fleet)
+
+    check_promise("has verified the copy" in fleet.read_log("a3"), "an unverified copy votes")
+
+
+def test_sole_member_does_not_take_a_defragmented_database_for_a_copy():
+    fleet = start_fleet(allocator_count=1)
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", 2 * SNAPSHOT_ENTRY_COUNT)
+    assert call_member(fleet, "a1", "Maintenance/Defragment", b"")
+    fleet.terminate("a1")
+    fleet.start("a1")
+
+    is_up = poll_until(partial(is_member_up, fleet, "a1"), 30)
+
+    check_promise(is_up, "the only member waits for the operator")
 
 
 @known_bug("B294")
