@@ -58,12 +58,19 @@ def get_program_path(name):
     return Path(os.environ["CAPSULE_TEST_BINARY_DIRECTORY"], f"fault_{name}")
 
 
+class ChildProcess(subprocess.Popen):
+    def kill(self):
+        """Returns after the exit, when the process no longer holds its ports."""
+        super().kill()
+        self.wait()
+
+
 def start_process(*command, **options):
     """Returns a Popen, by default with text pipes as standard input and output."""
     defaults = dict(
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True
     )
-    process = subprocess.Popen(
+    process = ChildProcess(
         ["setpriv", "--pdeathsig", "KILL", *map(str, command)], **(defaults | options)
     )
     _started_processes.append(process)
