@@ -43,9 +43,10 @@ bool IsServed(const wire::Target& target, Address client, const PublishedBounds&
 }
 
 // Takes a token from the tenant's bucket, if it has a limit.
-bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
+bool TryAcquireRate(const wire::RequestHeader& header, AllocationEntry& entry, TimePoint now) {
   const uint32_t rate_per_s = entry.bounds.max_packets_per_s;
-  return rate_per_s == 0 || entry.rate_limiter->capsules.TryAcquire(now, rate_per_s);
+  return rate_per_s == 0 ||
+         entry.rate_limiter->capsules.TryAcquire(now, rate_per_s, header.is_background != 0);
 }
 
 }  // namespace
@@ -206,7 +207,7 @@ void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedPr
            entry->last_group_number <= group.number;
   };
   const auto accept = [&](const wire::RequestHeader& header, const Word* arguments) {
-    if (!TryAcquireRate(*entry, now_)) [[unlikely]] {
+    if (!TryAcquireRate(header, *entry, now_)) [[unlikely]] {
       return false;
     }
     ++entry->counters.executed;
@@ -228,7 +229,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
     if (bounds.activation == nullptr || !*bounds.activation) return ReplyStatus::kBusy;
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
-  if (!TryAcquireRate(entry, now_)) return ReplyStatus::kThrottled;
+  if (!TryAcquireRate(*request.header, entry, now_)) return ReplyStatus::kThrottled;
 
   if (program == nullptr) return ReplyStatus::kInvalidProgram;
   if (!program->is_summarized) Summarize(*program);

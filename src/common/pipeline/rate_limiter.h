@@ -16,8 +16,9 @@ class RateLimiter {
  public:
   static constexpr std::chrono::nanoseconds kBurstDuration = std::chrono::milliseconds(100);
 
-  // Takes one token if there is one. Requires rate_per_s > 0.
-  bool TryAcquire(TimePoint now, uint32_t rate_per_s) {
+  // Takes one token if there is one, and with `is_background` only if 80% of the tokens are left.
+  // Requires rate_per_s > 0.
+  bool TryAcquire(TimePoint now, uint32_t rate_per_s, bool is_background = false) {
     const int64_t capacity = std::max(kBurstDuration.count() * rate_per_s, kTokenUnits);
     if (now > refilled_at_) {
       const int64_t elapsed_ns =
@@ -25,7 +26,8 @@ class RateLimiter {
       // The deficit exceeds the capacity after the rate was lowered.
       deficit_ = std::max<int64_t>(std::min(deficit_, capacity) - elapsed_ns * rate_per_s, 0);
     }
-    if (deficit_ + kTokenUnits > capacity) return false;
+    if (deficit_ + kTokenUnits > capacity || (is_background && deficit_ > capacity / 5))
+      return false;
     deficit_ += kTokenUnits;
     return true;
   }

@@ -123,7 +123,9 @@ struct RequestHeader {
   // Counts the program records that precede this one in the datagram, from 0.
   uint8_t program_index = 0;
   uint16_t payload_size = 0;
-  uint16_t reserved = 0;
+  // See Request::is_background. It is no flag, because release 0.2.0 refuses unknown flags.
+  uint8_t is_background = 0;
+  uint8_t reserved = 0;
   uint64_t request_id = 0;
 
   constexpr bool IsCapsule() const {
@@ -242,6 +244,7 @@ static_assert(sizeof(RequestHeader) == 16 && offsetof(RequestHeader, flags) == 1
               offsetof(RequestHeader, argument_count) == 2 &&
               offsetof(RequestHeader, program_index) == 3 &&
               offsetof(RequestHeader, payload_size) == 4 &&
+              offsetof(RequestHeader, is_background) == 6 &&
               offsetof(RequestHeader, request_id) == 8);
 static_assert(sizeof(ReplyHeader) == 24 && offsetof(ReplyHeader, flags) == 1 &&
               offsetof(ReplyHeader, result_count) == 2 && offsetof(ReplyHeader, status) == 3 &&
