@@ -52,6 +52,11 @@ class Program {
   // The binary encoding. Valid while any copy of this program exists.
   std::span<const std::byte> bytes() const { return bytes_; }
 
+  // Equal for copies, and otherwise unique in the process, even among destroyed programs. Never 0.
+  uint64_t id() const { return id_; }
+  // Whether any instruction is a `forward`.
+  bool can_forward() const { return can_forward_; }
+
   uint32_t instruction_count() const;
   // In words. A capsule carries exactly argument_count() arguments.
   uint32_t argument_count() const;
@@ -69,6 +74,8 @@ class Program {
 
   std::shared_ptr<const Contents> contents_;
   std::span<const std::byte> bytes_;
+  uint64_t id_ = 0;
+  bool can_forward_ = false;
 };
 
 // The `hash` instruction. Never returns 0, which marks an empty row in a keyed table.

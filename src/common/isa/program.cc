@@ -1,6 +1,7 @@
 #include "capsule/program.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "base/status.h"
@@ -33,7 +34,13 @@ Program::Program() {
 
 Program::Program(Contents contents)
     : contents_(std::make_shared<const Contents>(std::move(contents))),
-      bytes_(std::as_bytes(std::span(contents_->words))) {}
+      bytes_(std::as_bytes(std::span(contents_->words))) {
+  static std::atomic<uint64_t> program_count = 0;
+  id_ = ++program_count;
+  const isa::ProgramHeader& header = contents_->header();
+  can_forward_ = std::ranges::count(std::span(header.instructions(), header.instruction_count),
+                                    isa::Opcode::kForward, &isa::Instruction::opcode) > 0;
+}
 
 absl::StatusOr<Program> Program::Assemble(std::string_view source) {
   CAPSULE_ASSIGN_OR_RETURN(isa::Assembly assembly, isa::Assemble(source));
