@@ -31,6 +31,8 @@ enum class ReplyStatus : uint8_t {
   kThrottled = 34,
   // The switch holds no lease and serves nobody.
   kNoLease = 35,
+  // The capsule came by a lane and may forward, but one of the endpoints has no usable lane.
+  kNeedsUdp = 36,
 
   // Not executed, and the same capsule will be refused again.
   kUnknownAllocation = 48,

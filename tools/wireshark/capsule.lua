@@ -24,7 +24,7 @@ local PART_NAMES = { [0] = "whole", "first_fragment", "second_fragment" }
 local STATUS_NAMES = {
   [0] = "ok", [1] = "forwarded", [2] = "dropped",
   [16] = "index_out_of_range", [17] = "endpoint_out_of_range", [18] = "repeat_out_of_range",
-  [32] = "busy", [33] = "moved", [34] = "throttled", [35] = "no_lease",
+  [32] = "busy", [33] = "moved", [34] = "throttled", [35] = "no_lease", [36] = "needs_udp",
   [48] = "unknown_allocation", [49] = "access_denied", [50] = "wrong_epoch",
   [51] = "invalid_program", [52] = "unknown_array", [53] = "unsupported_version",
   [64] = "duplicate", [65] = "too_old", [66] = "unknown_sender",

@@ -24,6 +24,8 @@ std::string_view GetReplyStatusName(ReplyStatus status) {
       return "throttled";
     case ReplyStatus::kNoLease:
       return "no_lease";
+    case ReplyStatus::kNeedsUdp:
+      return "needs_udp";
     case ReplyStatus::kUnknownAllocation:
       return "unknown_allocation";
     case ReplyStatus::kAccessDenied:

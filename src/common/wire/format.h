@@ -61,6 +61,8 @@ inline constexpr uint8_t kDeferredFlag = 32;
 // The forward comes from the client, at the datagram's source address, or the reply answers one
 // that did.
 inline constexpr uint8_t kBypassFlag = 64;
+// The probe asks for a lane::Offer instead of a reply.
+inline constexpr uint8_t kLaneRequestFlag = 128;
 
 enum class DatagramPart : uint8_t { kWhole, kFirstFragment, kSecondFragment };
 

@@ -1,0 +1,38 @@
+#include "lane/tenant_lane.h"
+
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace capsule::lane {
+
+std::unique_ptr<TenantLane> TenantLane::Connect(const Offer& offer) {
+  FileDescriptor connection = lane::Connect(offer.socket_name, offer.ticket);
+  if (!connection.is_open()) return nullptr;
+  return std::unique_ptr<TenantLane>(new TenantLane(std::move(connection), offer.proof));
+}
+
+TenantLane::AttachResult TenantLane::Attach() {
+  std::optional<ReceivedGrant> received = ReceiveGrant(connection_);
+  if (!received) return errno == EAGAIN ? AttachResult::kPending : AttachResult::kFailed;
+  if (received->grant.proof != proof_) return AttachResult::kFailed;
+  mapping_ = Mapping(received->file, received->grant.offset_index);
+  if (!mapping_.is_mapped()) return AttachResult::kFailed;
+  doorbell_ = std::move(received->doorbell);
+  mapping_.memory().to_tenant_control.is_attached = 1;
+  return AttachResult::kAttached;
+}
+
+void TenantLane::Disconnect() const { shutdown(connection_.get(), SHUT_RDWR); }
+
+uint8_t TenantLane::AddProgram(std::span<const std::byte> program) {
+  const uint32_t index = next_segment_index_;
+  if (index >= kInlineProgram || program.size() > kMaxProgramWords * sizeof(Word)) {
+    return kInlineProgram;
+  }
+  std::memcpy(&mapping_.memory().programs[index * kSegmentWords], program.data(), program.size());
+  next_segment_index_ += (CountWords(program.size()) + kSegmentWords - 1) / kSegmentWords;
+  return index;
+}
+
+}  // namespace capsule::lane
