@@ -132,6 +132,12 @@ TEST_F(ClusterCommandTest, CommandsReachAPartitionableCluster) {
   EXPECT_THAT(Run({"status"}).output, HasSubstr("4/4"));
 }
 
+TEST_F(ClusterCommandTest, ExecKeepsTheDefaultActionOfSigxfsz) {
+  RunForJson({"up"});
+  EXPECT_NE(Run({"exec", "--", "sh", "-c", "ulimit -c 0; kill -XFSZ $$"}).exit_code, 0);
+  EXPECT_EQ(Run({"exec", "--", "sh", "-c", "kill -0 $$"}).exit_code, 0);
+}
+
 TEST_F(ClusterCommandTest, TwoHostsRunAHandWrittenFleetFile) {
   ASSERT_OK_AND_ASSIGN(const SubnetReservation subnet, ReserveRandomSubnet());
   const std::string hosts[] = {Address{subnet.first_ip + 1, 0}.FormatIp(),

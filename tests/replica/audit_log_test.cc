@@ -64,6 +64,37 @@ TEST(AuditLogTest, LeavesNoPartialLineAfterACrashOrAFailedWrite) {
   EXPECT_EQ(ReadFile(path).value(), "xx\n");
 }
 
+TEST(AuditLogTest, WritesBatchesAndLinesThatExceedTheFileSizeLimit) {
+  constexpr size_t kLineCount = 120;
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "audit.jsonl";
+  proto::CreateAllocationRequest long_request;
+  long_request.mutable_spec()->set_name(std::string(10'000, 'n'));
+  rlimit limit = {};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit low_limit = {8192, limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &low_limit);
+  {
+    const auto log = AuditLog::Open(path).value();
+    log->Append({"Call", "0", {}, AuditLog::CopyRequest(long_request), {}, 0});
+    for (size_t index = 1; index < kLineCount; ++index) {
+      log->Append({"Call", std::to_string(index), {}, nullptr, {}, 0});
+    }
+  }
+  setrlimit(RLIMIT_FSIZE, &limit);
+  std::string text;
+  for (const char* name : {"audit.3.jsonl", "audit.2.jsonl", "audit.1.jsonl", "audit.jsonl"}) {
+    text += ReadFile(directory.path() / name).value_or("");
+  }
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  ASSERT_EQ(lines.size(), kLineCount);
+  EXPECT_EQ(nlohmann::json::parse(lines[0])["request"].dump(), "{}");
+  for (size_t index = 0; index < kLineCount; ++index) {
+    EXPECT_EQ(nlohmann::json::parse(lines[index])["peer"], std::to_string(index));
+  }
+}
+
 // A busy machine can delay any one line, so the shortest delay counts.
 TEST(AuditLogTest, WritesALineWithin20Ms) {
   constexpr Duration kMaxDelay = std::chrono::milliseconds(20);

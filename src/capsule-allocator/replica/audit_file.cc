@@ -39,6 +39,8 @@ absl::Status RotateFiles(const Path& path) {
 
 }  // namespace
 
+uint64_t GetMaxAuditFileBytes() { return std::min(kMaxAuditFileBytes, GetFileSizeLimit()); }
+
 absl::Status AppendToAuditFile(const Path& path, std::string_view lines) {
   // Opened for each call, so that no line goes to a file that has been deleted.
   const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
@@ -49,7 +51,7 @@ absl::Status AppendToAuditFile(const Path& path, std::string_view lines) {
     const Path parent = std::filesystem::absolute(path).parent_path();
     const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (fsync(directory.get()) != 0) return MakeErrnoError("cannot sync {}", parent.string());
-  } else if (size + lines.size() > std::min(kMaxAuditFileBytes, GetFileSizeLimit())) {
+  } else if (size + lines.size() > GetMaxAuditFileBytes()) {
     CAPSULE_RETURN_IF_ERROR(RotateFiles(path));
     return AppendToAuditFile(path, lines);
   }

@@ -16,7 +16,9 @@
 namespace capsule::replica {
 namespace {
 
-std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omitted_count) {
+// With its newline. The request is left empty if the line would otherwise exceed `max_bytes`.
+std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omitted_count,
+                       size_t max_bytes) {
   nlohmann::ordered_json line = {
       {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone())},
       {"method", record.method},
@@ -38,9 +40,11 @@ std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omit
   std::string request_json;
   if (record.request &&
       google::protobuf::util::MessageToJsonString(*record.request, &request_json, options).ok()) {
-    text.insert(text.size() - 1, R"(,"request":)" + request_json);
+    constexpr std::string_view kKey = R"(,"request":)";
+    if (text.size() + kKey.size() + request_json.size() >= max_bytes) request_json = "{}";
+    text.insert(text.size() - 1, std::string(kKey) + request_json);
   }
-  return text;
+  return text + '\n';
 }
 
 }  // namespace
@@ -142,27 +146,43 @@ void AuditLog::WriteQueuedLines() {
     const std::vector<QueuedLine> lines = std::exchange(queued_lines_, {});
     stall_time_ = Clock::now() + kAuditStallTimeout;
     lock.unlock();
-    std::string text;
-    for (const QueuedLine& line : lines) {
-      text += FormatLine(line.record, line.time, line.omitted_count) + '\n';
-    }
-    if (!WriteWithRetries(text)) return;
-    for (const QueuedLine& line : lines) {
-      if (line.on_synced) line.on_synced();
+    for (std::span<const QueuedLine> remaining = lines; !remaining.empty();) {
+      if (!WriteWithRetries(remaining)) return;
     }
   }
 }
 
-bool AuditLog::WriteWithRetries(std::string_view text) {
-  Backoff backoff(kFirstAuditRetryDelay, kMaxAuditRetryDelay);
-  while (true) {
-    const absl::Status status = AppendToAuditFile(path_, text);
+absl::StatusOr<size_t> AuditLog::WriteFirstLines(std::span<const QueuedLine> lines) const {
+  const size_t max_bytes = GetMaxAuditFileBytes();
+  std::string text;
+  size_t line_count = 0;
+  for (const QueuedLine& line : lines) {
+    const std::string formatted = FormatLine(line.record, line.time, line.omitted_count, max_bytes);
+    if (line_count > 0 && text.size() + formatted.size() > max_bytes) break;
+    text += formatted;
+    ++line_count;
+  }
+  CAPSULE_RETURN_IF_ERROR(AppendToAuditFile(path_, text));
+  return line_count;
+}
+
+bool AuditLog::WriteWithRetries(std::span<const QueuedLine>& lines) {
+  for (Backoff backoff(kFirstAuditRetryDelay, kMaxAuditRetryDelay);;) {
+    const absl::StatusOr<size_t> line_count = WriteFirstLines(lines);
     std::unique_lock lock(mutex_);
-    if (std::exchange(write_status_, status).ok() && !status.ok()) {
-      spdlog::error("cannot write the audit log: {}", GetMessage(status));
+    if (std::exchange(write_status_, line_count.status()).ok() && !line_count.ok()) {
+      spdlog::error("cannot write the audit log: {}", GetMessage(line_count.status()));
     }
-    if (status.ok()) stall_time_ = TimePoint::max();
-    if (status.ok() || is_stopping_) return status.ok();
+    if (line_count.ok()) {
+      if (*line_count == lines.size()) stall_time_ = TimePoint::max();
+      lock.unlock();
+      for (const QueuedLine& line : lines.first(*line_count)) {
+        if (line.on_synced) line.on_synced();
+      }
+      lines = lines.subspan(*line_count);
+      return true;
+    }
+    if (is_stopping_) return false;
     state_changed_.wait_for(lock, backoff.TakeDelay(), [this] { return is_stopping_; });
   }
 }

@@ -10,6 +10,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -68,8 +69,11 @@ class AuditLog {
   void Enqueue(AuditRecord record, std::function<void()> on_synced);
   bool IsQueueFull() const;
   void WriteQueuedLines();
-  // Returns false if the log is destroyed before an attempt succeeds.
-  bool WriteWithRetries(std::string_view text);
+  // Writes as many of `lines` as fit one file, and returns their number.
+  absl::StatusOr<size_t> WriteFirstLines(std::span<const QueuedLine> lines) const;
+  // Removes the lines that it has written from `lines`. Returns false if the log is destroyed
+  // before an attempt succeeds.
+  bool WriteWithRetries(std::span<const QueuedLine>& lines);
 
   const std::filesystem::path path_;
   mutable std::mutex mutex_;

@@ -57,8 +57,9 @@ absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
 }
 
 int Run(int argc, char** argv) {
-  // A write beyond the file size limit then fails with an error.
-  std::signal(SIGXFSZ, SIG_IGN);
+  // A write beyond the file size limit then fails with an error. Unlike SIG_IGN, a handler is not
+  // inherited by the program of `capsule exec`.
+  std::signal(SIGXFSZ, [](int) {});
   CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
   app.set_version_flag("--version", CAPSULE_VERSION);
   app.require_subcommand(0, 1);
