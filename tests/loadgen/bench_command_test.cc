@@ -137,6 +137,19 @@ TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
   EXPECT_LE(result.report["faults"][0]["service_gap_max_ms"], result.report["service_gap_max_ms"]);
 }
 
+TEST(BenchCommandTest, ChecksEveryClientOfTenantsWithOwnCredentials) {
+  BenchResult result = RunBench(R"(
+    duration_s = 3.5
+    tenants = { count = 24, target_utilization = 0.3, own_credentials = true, watchers = 2 }
+    traffic = { rate_per_switch = 2000 }
+    churn = { rate = 30 }
+    faults = [{ at_s = 1, kind = "kill", target = "switch:busiest", duration_s = 1.5 }]
+  )");
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_GT(result.report["loss_notice_count"], 0);
+  EXPECT_GT(result.report["changes"]["grow"]["completed"], 0);
+}
+
 TEST(BenchCommandTest, FailsOnWrongAnswers) {
   for (const std::string mode : {"", "traffic.clients_per_tenant = 2\ngenerator.processes = 2"}) {
     BenchResult result = RunBench(mode + R"(

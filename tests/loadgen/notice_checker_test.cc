@@ -40,6 +40,17 @@ TEST_F(NoticeCheckerTest, RejectsMissingAndLateNotices) {
   EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("2001 ms")));
 }
 
+TEST_F(NoticeCheckerTest, RequiresANoticeForEveryClient) {
+  NoticeChecker checker(2);
+  checker.RecordAllocation({.id = 1, .revision = 1, .switch_id = 5}, 0);
+  checker.BeginSwitchFault({5}, true, 1000 * kMs);
+  checker.RecordNotice({NoticeKind::kLost, 1, 2}, 1100 * kMs, 0);
+  EXPECT_THAT(checker.ComputeVerdict(false).violations, ElementsAre(HasSubstr("no notice")));
+  checker.RecordNotice({NoticeKind::kLost, 1, 2}, 3001 * kMs, 1);
+  EXPECT_THAT(checker.ComputeVerdict(false).violations, ElementsAre(HasSubstr("2001 ms")));
+  EXPECT_EQ(checker.ComputeVerdict(false).loss_times_ns.size(), 1);
+}
+
 TEST_F(NoticeCheckerTest, RejectsLossWithoutFaultOfItsSwitch) {
   checker_.BeginSwitchFault({6}, true, 1000 * kMs);
   Notify(NoticeKind::kLost, 1800);

@@ -68,6 +68,7 @@ TEST(WorkloadTest, NamesTheInvalidKey) {
       {"tenants = { mix = { firewall = 1 } }", "firewall"},
       {"tenants = { mix = { custom = 1 } }", "program"},
       {"tenants = { value_bytes = [129] }", "value_bytes"},
+      {"tenants = { watchers = 2 }", "own_credentials"},
       {"custom = { program = 'jump_back' }", "program"},
       {"churn = { resize_factor = [2, 1.5] }", "resize_factor"},
       {"phases = [{ at_s = 1, churn = { rack = 4 } }]", "rack"},

@@ -97,7 +97,7 @@ class Benchmark {
   Random size_random_;
   TenantSizer sizer_;
   Measurements measurements_;
-  NoticeChecker notices_;
+  NoticeChecker notices_{state_.workload.tenants.watcher_count};
   // The flooding tenant's workers follow the first threads_.worker_count.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Population> population_;
@@ -145,11 +145,11 @@ absl::Status Benchmark::Connect() {
   options.timeout = std::max<milliseconds>(options.timeout, kControlTimeout);
   // There is no notice before the population creates an allocation.
   options.on_notice = [this](const Notice& notice) { population_->HandleNotice(notice); };
-  CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(std::move(options)));
+  CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(options));
   std::vector<Worker*> workers(threads_.worker_count);
   for (size_t index = 0; index < workers.size(); ++index) workers[index] = workers_[index].get();
-  population_ =
-      std::make_unique<Population>(state_, environment_.share, workers, *client_, notices_);
+  population_ = std::make_unique<Population>(state_, environment_.share, workers, *client_, options,
+                                             notices_);
   client_->WatchAllocations(
       [this](const AllocationInfo& info) { population_->HandleAllocation(info); },
       {.tenant_prefix = environment_.share.tenant_prefix});

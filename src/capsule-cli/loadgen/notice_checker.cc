@@ -40,9 +40,9 @@ void NoticeChecker::RecordLeave(AllocationId id, int64_t now_ns) {
   histories_[id].leave_ns = now_ns;
 }
 
-void NoticeChecker::RecordNotice(const Notice& notice, int64_t now_ns) {
+void NoticeChecker::RecordNotice(const Notice& notice, int64_t now_ns, uint32_t client_index) {
   const std::lock_guard lock(mutex_);
-  histories_[notice.allocation_id].notices.emplace_back(now_ns, notice);
+  histories_[notice.allocation_id].notices.push_back({now_ns, client_index, notice});
 }
 
 void NoticeChecker::BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bool is_crash,
@@ -77,11 +77,24 @@ bool NoticeChecker::WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) co
 
 std::optional<int64_t> NoticeChecker::FindNoticeTime(const History& history,
                                                      const Exposure& exposure) const {
+  int64_t last_ns = INT64_MIN;
+  for (uint32_t index = 0; index < client_count_; ++index) {
+    const std::optional<int64_t> time_ns = FindClientNoticeTime(history, exposure, index);
+    if (!time_ns) return std::nullopt;
+    last_ns = std::max(last_ns, *time_ns);
+  }
+  return last_ns;
+}
+
+std::optional<int64_t> NoticeChecker::FindClientNoticeTime(const History& history,
+                                                           const Exposure& exposure,
+                                                           uint32_t client_index) const {
   // Replicas that have just restarted need a moment to form a quorum.
   const bool accepts_unreachable = WasAllocatorUnavailable(exposure.start_ns - kNoticeDeadlineNs,
                                                            exposure.start_ns + kNoticeDeadlineNs);
   std::optional<int64_t> unreachable_ns;
-  for (const auto& [time_ns, notice] : history.notices) {
+  for (const auto& [time_ns, receiver_index, notice] : history.notices) {
+    if (receiver_index != client_index) continue;
     if (notice.kind == NoticeKind::kLost && notice.epoch > exposure.epoch) {
       return unreachable_ns.value_or(time_ns);
     }
@@ -95,12 +108,12 @@ std::optional<int64_t> NoticeChecker::FindNoticeTime(const History& history,
 
 void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                                  NoticeVerdict& verdict) const {
-  for (const auto& [time_ns, notice] : history.notices) {
+  for (const auto& [time_ns, client_index, notice] : history.notices) {
     if (notice.kind == NoticeKind::kDeleted && time_ns < history.leave_ns) {
       verdict.violations.push_back(fmt::format("P2: allocation {:#x} disappeared", id));
     }
     if (notice.kind != NoticeKind::kLost) continue;
-    verdict.loss_times_ns.push_back(time_ns);
+    if (client_index == 0) verdict.loss_times_ns.push_back(time_ns);
     if (history.exposures.empty() && !has_unknown_faults) {
       verdict.violations.push_back(
           fmt::format("P3: allocation {:#x} was lost at {:.3f} s with no fault of its switch: {}",

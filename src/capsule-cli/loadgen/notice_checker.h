@@ -18,18 +18,21 @@ inline constexpr int64_t kNoticeDeadlineNs = 2'000'000'000;
 struct NoticeVerdict {
   // From a fault to the last of its notices.
   double max_delay_ms = 0;
-  // When each kLost notice arrived, in order.
+  // When each kLost notice of a first client arrived, in order.
   std::vector<int64_t> loss_times_ns;
   std::vector<std::string> violations;
 };
 
 class NoticeChecker {
  public:
+  // Each allocation has `client_count` clients, and every one of them is due its notices.
+  explicit NoticeChecker(uint32_t client_count = 1) : client_count_(client_count) {}
+
   // For each revision of an allocation.
   void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
   // Call it before the allocation is deleted. It needs no notice afterwards.
   void RecordLeave(AllocationId id, int64_t now_ns);
-  void RecordNotice(const Notice& notice, int64_t now_ns);
+  void RecordNotice(const Notice& notice, int64_t now_ns, uint32_t client_index = 0);
 
   // Call it before the fault takes effect. `is_crash`: the switches lose their memory.
   void BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bool is_crash, int64_t now_ns);
@@ -49,6 +52,11 @@ class NoticeChecker {
     uint32_t epoch;
     bool requires_notice;
   };
+  struct ReceivedNotice {
+    int64_t time_ns;
+    uint32_t client_index;
+    Notice notice;
+  };
   struct History {
     SwitchId switch_id = 0;
     SwitchId move_destination = 0;
@@ -57,15 +65,19 @@ class NoticeChecker {
     uint64_t revision = 0;
     int64_t leave_ns = INT64_MAX;
     std::vector<Exposure> exposures;
-    std::vector<std::pair<int64_t, Notice>> notices;
+    std::vector<ReceivedNotice> notices;
   };
 
   bool IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const;
   bool WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const;
+  std::optional<int64_t> FindClientNoticeTime(const History& history, const Exposure& exposure,
+                                              uint32_t client_index) const;
+  // When the last client was told. Absent if one was not.
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                     NoticeVerdict& verdict) const;
 
+  const uint32_t client_count_;
   mutable std::mutex mutex_;
   std::map<AllocationId, History> histories_;
   // When the latest fault of each switch ended. INT64_MAX while it lasts.

@@ -1,7 +1,5 @@
 #include "loadgen/population.h"
 
-#include <condition_variable>
-
 #include "base/status.h"
 #include "loadgen/backend_host.h"
 
@@ -10,35 +8,6 @@ namespace {
 
 // High enough that only the flooding tenant is ever throttled.
 constexpr uint32_t kRateLimit = 1'000'000'000;
-
-// A tenant's deletion waits 0.3 s for the replicas' caches, so many must be in progress.
-constexpr size_t kMaxConcurrentDeletions = 512;
-
-// Calls `start(item, on_status)` for each item until a call fails, and waits for those it started.
-template <typename Range, typename Start>
-absl::Status CallForEach(const Range& items, Start start) {
-  std::mutex mutex;
-  std::condition_variable condition;
-  size_t pending_count = 0;
-  absl::Status first_error;
-  const auto on_status = [&](const absl::Status& status) {
-    const std::lock_guard lock(mutex);
-    first_error.Update(status);
-    --pending_count;
-    condition.notify_one();
-  };
-  std::unique_lock lock(mutex);
-  for (const auto& item : items) {
-    condition.wait(lock, [&] { return pending_count < kMaxConcurrentDeletions; });
-    if (!first_error.ok()) break;
-    ++pending_count;
-    lock.unlock();
-    start(item, on_status);
-    lock.lock();
-  }
-  condition.wait(lock, [&] { return pending_count == 0; });
-  return first_error;
-}
 
 void CreatePeers(Tenant& tenant, ServiceKind service, size_t peer_count) {
   tenant.peers = std::vector<Peer>(peer_count);
@@ -51,11 +20,12 @@ void CreatePeers(Tenant& tenant, ServiceKind service, size_t peer_count) {
 }  // namespace
 
 Population::Population(RunState& state, const FleetShare& share, std::span<Worker* const> workers,
-                       Client& client, NoticeChecker& notices)
+                       Client& client, ClientOptions client_options, NoticeChecker& notices)
     : state_(state),
       share_(share),
       workers_(workers.begin(), workers.end()),
       client_(client),
+      client_options_(std::move(client_options)),
       notices_(notices),
       tenants_by_rank_(state.tenant_count),
       assignment_(share.switches.size(), workers.size()),
@@ -98,27 +68,19 @@ void Population::HandleNotice(const Notice& notice) {
   tenant.allocation.AdoptEpoch(notice.epoch);
 }
 
-absl::Status Population::RegisterTenantName(const std::string& name, uint32_t max_packets_per_s) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (registered_names_.contains(name)) return absl::OkStatus();
-  }
-  TenantInfo info = {.name = name, .max_packets_per_s = max_packets_per_s};
-  // Otherwise the fleet's default applies.
-  if (!share_.HasRemoteBackends()) info.allowed_networks = {Address{share_.local_ip}.FormatIp()};
-  CAPSULE_RETURN_IF_ERROR(client_.PutTenant(info).status());
-  const std::lock_guard lock(mutex_);
-  registered_names_.insert(name);
-  return absl::OkStatus();
-}
-
 absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
                                                  uint32_t max_packets_per_s,
                                                  const AllocationSpec& spec,
                                                  const TenantShape& shape, size_t peer_count) {
-  CAPSULE_RETURN_IF_ERROR(RegisterTenantName(name, max_packets_per_s));
-  CAPSULE_ASSIGN_OR_RETURN(const Allocation allocation,
-                           client_.CreateAllocation(spec, {.tenant = name}));
+  CAPSULE_ASSIGN_OR_RETURN(TenantClients* const clients,
+                           RegisterTenantName(name, max_packets_per_s));
+  TenantClients::Handles handles;
+  if (clients != nullptr) {
+    CAPSULE_ASSIGN_OR_RETURN(handles, clients->CreateAllocation(spec));
+  } else {
+    CAPSULE_ASSIGN_OR_RETURN(handles.own, client_.CreateAllocation(spec, {.tenant = name}));
+  }
+  const Allocation& allocation = handles.own;
   notices_.RecordAllocation(allocation.GetInfo(), state_.GetNowNs());
   const std::lock_guard lock(mutex_);
   // Later revisions and notices find the tenant, because they need the mutex.
@@ -132,7 +94,9 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
     peer.rack.Store(info.rack);
   }
   tenant.allocation_id = info.id;
+  tenant.client = clients != nullptr ? &clients->GetFirst() : &client_;
   tenant.allocation = allocation;
+  tenant.watched_allocations = std::move(handles.others);
   tenant.shape = shape;
   tenant.tables = spec.tables;
   tenant.word_count = CountWords(spec.tables);
@@ -218,7 +182,7 @@ absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
   } else if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
     // Shared endpoints depend on where the allocator has placed the allocation.
     CAPSULE_RETURN_IF_ERROR(
-        client_.UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
+        tenant.client->UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
   }
   CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant, state_.tracked_key_count));
   lock.lock();
@@ -318,19 +282,20 @@ absl::Status Population::RemoveTenant(Tenant& tenant) {
     }
   }
   notices_.RecordLeave(tenant.allocation_id, state_.GetNowNs());
-  absl::Status status = client_.DeleteAllocation(tenant.allocation_id);
+  absl::Status status = tenant.client->DeleteAllocation(tenant.allocation_id);
 
   const std::lock_guard lock(mutex_);
   tenants_by_allocation_.erase(tenant.allocation_id);
   word_count_ -= tenant.word_count;
   tenant.allocation = {};
+  tenant.watched_allocations.clear();
   tenant.tables = std::vector<TableSpec>();
   RetireSamples(tenant);
   return status;
 }
 
 absl::StatusOr<AllocationChange> Population::MoveTenant(Tenant& tenant) {
-  absl::StatusOr<AllocationChange> change = client_.MoveAllocation(tenant.allocation_id);
+  absl::StatusOr<AllocationChange> change = tenant.client->MoveAllocation(tenant.allocation_id);
   const std::lock_guard lock(mutex_);
   EndReservation(tenant);
   return change;
@@ -348,7 +313,7 @@ absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const 
     tenant.driver->BeginShrink();
   }
   absl::StatusOr<AllocationChange> change =
-      client_.ResizeAllocation(tenant.allocation_id, row_counts);
+      tenant.client->ResizeAllocation(tenant.allocation_id, row_counts);
   acknowledged_ns = state_.GetNowNs();
   if (is_shrink) {
     const std::function<void()> end_shrink = tenant.driver->PrepareEndOfShrink(change);
@@ -390,20 +355,6 @@ std::map<AllocationId, std::vector<TableSpec>> Population::ListExpectedAllocatio
   std::map<AllocationId, std::vector<TableSpec>> allocations;
   for (const auto& [id, tenant] : tenants_by_allocation_) allocations[id] = tenant->tables;
   return allocations;
-}
-
-absl::Status Population::DeleteTenants() {
-  CAPSULE_RETURN_IF_ERROR(
-      CallForEach(ListExpectedAllocations(), [this](const auto& entry, const auto& on_status) {
-        client_.DeleteAllocationAsync(
-            entry.first, {}, [on_status](const auto& change) { on_status(change.status()); });
-      }));
-  std::unique_lock lock(mutex_);
-  const std::set<std::string> names = registered_names_;
-  lock.unlock();
-  return CallForEach(names, [this](const std::string& name, const auto& on_status) {
-    client_.DeleteTenantAsync(name, on_status);
-  });
 }
 
 const BystanderComparison& Population::CollectBystanders() {

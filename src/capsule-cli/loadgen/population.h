@@ -17,6 +17,7 @@
 #include "loadgen/notice_checker.h"
 #include "loadgen/run_state.h"
 #include "loadgen/tenant.h"
+#include "loadgen/tenant_clients.h"
 #include "loadgen/worker.h"
 
 namespace capsule::loadgen {
@@ -39,9 +40,10 @@ struct FleetShare {
 
 class Population {
  public:
-  // The arguments must outlive the population, and it must outlive the callbacks of `client`.
+  // The arguments must outlive the population, and it must outlive the callbacks of `client`,
+  // the operator's. Tenants with their own credentials connect with the rest of `client_options`.
   Population(RunState& state, const FleetShare& share, std::span<Worker* const> workers,
-             Client& client, NoticeChecker& notices);
+             Client& client, ClientOptions client_options, NoticeChecker& notices);
 
   // For the client's callbacks.
   void HandleAllocation(const AllocationInfo& info);
@@ -115,7 +117,9 @@ class Population {
 
   double GetWeight(const Tenant& tenant) const;
   double GetExpectedRate(uint32_t rank, size_t phase_index) const;
-  absl::Status RegisterTenantName(const std::string& name, uint32_t max_packets_per_s);
+  // Returns null if tenants share the operator's client.
+  absl::StatusOr<TenantClients*> RegisterTenantName(const std::string& name,
+                                                    uint32_t max_packets_per_s);
   absl::StatusOr<Tenant*> CreateTenant(const std::string& name, uint32_t max_packets_per_s,
                                        const AllocationSpec& spec, const TenantShape& shape,
                                        size_t peer_count);
@@ -149,6 +153,7 @@ class Population {
   const FleetShare& share_;
   std::vector<Worker*> workers_;
   Client& client_;
+  const ClientOptions client_options_;
   NoticeChecker& notices_;
   // Into share_.switches.
   absl::flat_hash_map<SwitchId, uint32_t> switch_indexes_;
@@ -168,10 +173,11 @@ class Population {
   ZipfSampler rank_sampler_{1, 0};
   std::pair<size_t, double> rank_sampler_parameters_;
   std::set<uint32_t> vacant_ranks_;
-  std::set<std::string> registered_names_;
   std::vector<WorkerTenants> worker_tenants_;
   uint64_t word_count_ = 0;
   BystanderComparison bystanders_;
+  // Of every registered tenant. Last, so that the clients' callbacks end first.
+  std::map<std::string, std::unique_ptr<TenantClients>> clients_by_name_;
 };
 
 }  // namespace capsule::loadgen

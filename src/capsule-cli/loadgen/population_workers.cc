@@ -266,8 +266,9 @@ void Population::FollowMove(Tenant& tenant) {
   AcceptForwards(tenant);
   // The previous endpoints keep working, so a failure costs only smaller batches.
   ++pending_update_count_;
-  client_.UpdateAllocationAsync(tenant.allocation_id, {.endpoints = std::move(endpoints)}, {},
-                                [this](const auto& /*change*/) { --pending_update_count_; });
+  tenant.client->UpdateAllocationAsync(tenant.allocation_id, {.endpoints = std::move(endpoints)},
+                                       {},
+                                       [this](const auto& /*change*/) { --pending_update_count_; });
 }
 
 std::vector<double> Population::GetSwitchLoads() const {

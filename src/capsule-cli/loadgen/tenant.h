@@ -8,7 +8,7 @@
 #include <mutex>
 #include <vector>
 
-#include "capsule/allocation.h"
+#include "capsule/client.h"
 #include "loadgen/biased_lock.h"
 #include "loadgen/bystander.h"
 #include "loadgen/driver.h"
@@ -106,12 +106,16 @@ struct Tenant {
 
   // Constant once the tenant has joined.
   AllocationId allocation_id = 0;
+  // Makes its changes.
+  Client* client = nullptr;
   uint32_t rank = kNoRank;
   // False for the tenant of another shard, whose servers a BackendHost runs here.
   bool has_clients = true;
 
   // Guarded by the mutex of the Population.
   Allocation allocation;
+  // The handles of its further clients.
+  std::vector<Allocation> watched_allocations;
   TenantShape shape;
   // As last acknowledged. Empty after a resize with an unknown outcome.
   std::vector<TableSpec> tables;

@@ -75,6 +75,11 @@ TenantConfig ReadTenants(const TomlReader& table, const FleetConfig& fleet) {
                                        is_pareto || is_bimodal ? 0.01 : 0, 1e6);
   tenants.ageing_change_count =
       table.GetInteger("ageing_changes", tenants.ageing_change_count, 0, 1'000'000);
+  tenants.has_own_credentials = table.GetBool("own_credentials", false);
+  tenants.watcher_count = table.GetInteger("watchers", tenants.watcher_count, 1, 256);
+  if (!tenants.has_own_credentials && table.Has("watchers")) {
+    table.Fail("watchers", "needs own_credentials");
+  }
   tenants.key_bytes = table.GetInteger("key_bytes", tenants.key_bytes, 8, 16);
   if (!table.Has("value_bytes")) return tenants;
   tenants.value_bytes.clear();

@@ -60,6 +60,9 @@ struct TenantConfig {
   double size_shape = 1;
   // Changes between the creation of the tenants and the start of the traffic.
   uint32_t ageing_change_count = 0;
+  // Each tenant makes its changes with its own credential, and has `watcher_count` clients.
+  bool has_own_credentials = false;
+  uint32_t watcher_count = 1;
   uint32_t key_bytes = 8;
   // Each cache tenant draws one of these.
   std::vector<uint32_t> value_bytes = {8, 16, 32, 64, 128};
