@@ -1,5 +1,6 @@
 """A plain gRPC client of the control API (docs/control-api.md), which never retries."""
 
+import ctypes
 import functools
 import random
 import subprocess
@@ -23,6 +24,12 @@ CHANNEL_OPTIONS = [
     ("grpc.max_reconnect_backoff_ms", 300),
     ("grpc.use_local_subchannel_pool", 1),
 ]
+
+
+# gRPC 1.51 locks a mutex between connect() and its check of errno. The first contended lock of a
+# process makes Abseil open a file that does not exist, and the connection then fails with ENOENT.
+# This call makes that attempt now.
+ctypes.CDLL("libabsl_base.so.20220623")["_ZN4absl7debian313base_internal19NominalCPUFrequencyEv"]()
 
 
 @functools.cache
