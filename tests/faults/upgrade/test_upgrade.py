@@ -1,6 +1,9 @@
 """The procedure of docs/deployment.md, "Upgrade", from the real programs of release 0.2.1."""
 
+import hashlib
+import ipaddress
 import json
+import socket
 from pathlib import Path
 
 import pytest
@@ -14,6 +17,8 @@ import capsule
 PREVIOUS_DIRECTORY = Path(__file__).parents[3] / "build-previous/bin"
 UPGRADE_DOCUMENT = "docs/deployment.md#upgrade"
 ROW_COUNT = 2048
+NODE_PORT = 7401
+OLD_SWITCH_ID = 9
 
 
 def start_previous_fleet(*arguments, **options):
@@ -211,3 +216,43 @@ def test_previous_allocator_is_refused_after_the_upgrade():
     fleet.binary_directory = BINARY_DIRECTORY
     fleet.start("a3")
     wait_until(lambda: is_ready(fleet, "a3"), 60)
+
+
+def encode_field(number, value):
+    """Returns a length-delimited protobuf field of less than 128 bytes."""
+    return bytes([number << 3 | 2, len(value)]) + value
+
+
+def send_heartbeat_of_0_2_0(fleet, allocator):
+    """It has a switch ID and an incarnation, but no data address and no protocol version."""
+    heartbeat = bytes([1 << 3, OLD_SWITCH_ID, 2 << 3 | 1]) + (7).to_bytes(8, "little")
+    sender = f"{fleet.get_ip(f's{OLD_SWITCH_ID}')}:{NODE_PORT}"
+    payload = encode_field(1, sender.encode()) + encode_field(3, heartbeat)
+    key = bytes.fromhex((fleet.directory / "secrets/switch/datagram.key").read_text())
+    ip = fleet.get_ip(allocator)
+    prefix = f"capsule-node-1 {int(ipaddress.ip_address(ip))} {NODE_PORT} ".encode()
+    mac = hashlib.blake2b(prefix + payload, key=key, digest_size=32).digest()
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.sendto(mac + payload, (ip, NODE_PORT))
+
+
+def test_allocator_waits_while_a_switch_of_0_2_0_runs_and_can_be_downgraded():
+    fleet = start_previous_fleet(1, allocator_count=1)
+    allocation = create_filled_allocation(fleet.connect_api(), 1)
+    fleet.binary_directory = BINARY_DIRECTORY
+    restart_nodes(fleet, "a1")
+
+    def has_logged_two_refusals():
+        send_heartbeat_of_0_2_0(fleet, "a1")
+        return fleet.read_log("a1").count(f"switch {OLD_SWITCH_ID} runs release 0.2.0") >= 2
+
+    # The second refusal is logged 5 s after the first.
+    wait_until(has_logged_two_refusals)
+    assert UPGRADE_DOCUMENT in fleet.read_log("a1")
+    assert "the store is ready" not in fleet.read_log("a1").rpartition("allocator starting")[2]
+
+    fleet.kill("a1")
+    fleet.binary_directory = PREVIOUS_DIRECTORY
+    fleet.start("a1")
+    wait_until(lambda: is_ready(fleet, "a1"), 60)
+    assert fleet.connect_api().get_allocation(allocation.id).epoch == allocation.epoch
