@@ -393,7 +393,14 @@ TEST_F(StoreOperationsTest, CarriesOnWhileOneDiskIsFullAndRejoinsAfterwards) {
   workload.WaitForChanges();
   // It still answers reads, but cannot write the audit record of a change.
   EXPECT_OK(Connect("", 2)->ListTenants());
-  EXPECT_FALSE(Connect("", 2)->PutTenant({.name = "beta"}).ok());
+  // The last page of the log may have room for some lines. A change succeeds only if it has one.
+  const auto read_log = [&] { return ReadFile(GetDataDirectory(2) / "audit.jsonl").value(); };
+  for (int index = 0;; ++index) {
+    const std::string name = fmt::format("beta-{}-", index);
+    if (!Connect("", 2)->PutTenant({.name = name}).ok()) break;
+    ASSERT_THAT(read_log(), testing::HasSubstr(name));
+    ASSERT_LT(index, 32);
+  }
   EXPECT_OK(Connect("", 1)->PutTenant({.name = "alpha"}));
   disk.Free();
   ASSERT_TRUE(WaitForLog(2, "the etcd member serves", 3));
