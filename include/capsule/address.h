@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace capsule {
 
@@ -19,6 +20,11 @@ struct Address {
 
   // Parses "127.0.0.1:7000".
   static absl::StatusOr<Address> Parse(std::string_view text);
+  // Parse, but also for a host name, as in "origin.example:7000". Blocks for the system's resolver.
+  // Fails unless the name has exactly one IPv4 address.
+  static absl::StatusOr<Address> Resolve(std::string_view text);
+  // The same for a name with any positive number of addresses.
+  static absl::StatusOr<std::vector<Address>> ResolveAll(std::string_view text);
   static Address FromSockaddr(const sockaddr_in& address) {
     return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
   }

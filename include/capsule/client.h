@@ -20,6 +20,7 @@ struct ClientOptions {
   // Reads the profile at `path`. Empty: $CAPSULE_PROFILE, else ./.capsule/profile.toml.
   static absl::StatusOr<ClientOptions> FromProfile(const std::string& path = "");
 
+  // Each is "IPv4:port" or "host:port". Connect resolves the names.
   std::vector<std::string> allocator_addresses{};
   std::string ca_certificate_pem{};
   std::string credential{};

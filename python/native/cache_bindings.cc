@@ -289,7 +289,7 @@ void BindServer(py::module_& module) {
   py::class_<ClosableServer>(module, "CacheServer")
       .def(py::init([](const std::string& address) {
              return std::make_unique<ClosableServer>(
-                 GetOrThrow(services::CacheServer::Start(GetOrThrow(Address::Parse(address)))));
+                 GetOrThrow(services::CacheServer::Start(GetOrThrow(Address::Resolve(address)))));
            }),
            "address"_a)
       .def_property_readonly(

@@ -37,12 +37,12 @@ class PythonLoadBalancer {
   }
 
   void SetBackend(const std::string& text, uint32_t weight) const {
-    const Address address = GetOrThrow(Address::Parse(text));
+    const Address address = GetOrThrow(Address::Resolve(text));
     ThrowIfError(RunWithoutGil([&] { return balancer_.SetBackend(address, weight); }));
   }
 
   void RemoveBackend(const std::string& text) const {
-    const Address address = GetOrThrow(Address::Parse(text));
+    const Address address = GetOrThrow(Address::Resolve(text));
     ThrowIfError(RunWithoutGil([&] { return balancer_.RemoveBackend(address); }));
   }
 

@@ -1,3 +1,3 @@
 capsule_add_test(base_test
-  SOURCES backoff_test.cc file_test.cc indexed_pool_test.cc output_queue_test.cc
+  SOURCES address_test.cc backoff_test.cc file_test.cc indexed_pool_test.cc output_queue_test.cc
   DEPENDS capsule_base)

@@ -35,10 +35,10 @@ struct BalancerArguments {
   udp_proxy::ProxyOptions proxy;
 };
 
-// Parses "IPv4:port" or "IPv4:port=weight".
+// Parses "HOST:PORT" or "HOST:PORT=weight".
 absl::StatusOr<services::Backend> ParseServer(std::string_view text) {
   const size_t separator = text.find('=');
-  CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Parse(text.substr(0, separator)));
+  CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Resolve(text.substr(0, separator)));
   CAPSULE_ASSIGN_OR_RETURN(
       const Word weight,
       ParseWord(separator == std::string_view::npos ? "1" : text.substr(separator + 1), "weight"));
@@ -91,7 +91,7 @@ absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context
 absl::StatusOr<udp_proxy::ProxyOptions> MakeProxyOptions(const BalancerArguments& arguments) {
   udp_proxy::ProxyOptions options = arguments.proxy;
   if (!arguments.idle_timeout_option->empty()) options.idle_timeout = arguments.idle_timeout;
-  CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));
+  CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Resolve(arguments.listen_address));
   for (const std::string& text : arguments.source_networks) {
     CAPSULE_ASSIGN_OR_RETURN(const Network network, Network::Parse(text));
     if (~network.mask > kMaxSourceHostMask)
@@ -134,7 +134,7 @@ absl::Status ServeClients(const BalancerArguments& arguments, const Allocation& 
 }
 
 void AddServeOptions(CLI::App& command, BalancerArguments& arguments) {
-  command.add_option("--listen", arguments.listen_address, "IPv4:port for clients")->required();
+  command.add_option("--listen", arguments.listen_address, "HOST:PORT for clients")->required();
   AddSecondsOption(command, "--idle-timeout", arguments.idle_timeout,
                    "A flow ends after this long without a datagram. Stored for all proxies");
   arguments.idle_timeout_option = command.get_option("--idle-timeout");
@@ -165,7 +165,7 @@ void AddBalancerCommands(CLI::App& app, Context& context) {
   create.add_option("NAME", arguments->allocation.reference, "Name of its allocation")
       ->required()
       ->check(MakeUtf8Validator());
-  create.add_option("SERVER", arguments->servers, "IPv4:port or IPv4:port=WEIGHT")->required();
+  create.add_option("SERVER", arguments->servers, "HOST:PORT or HOST:PORT=WEIGHT")->required();
   create.add_option("--tenant", arguments->allocation.call.tenant,
                     "Owner, for an operator profile");
   create
@@ -188,7 +188,7 @@ void AddBalancerCommands(CLI::App& app, Context& context) {
                                const Change& change) {
     CLI::App& command = *group.add_subcommand(name, description);
     arguments->allocation.AddTo(command);
-    if (change) command.add_option("SERVER", arguments->server, "IPv4:port")->required();
+    if (change) command.add_option("SERVER", arguments->server, "HOST:PORT")->required();
     SetAllocationAction(command, context, arguments->allocation,
                         [=, &context](Client& client, const AllocationInfo& info) -> absl::Status {
                           const Allocation allocation = client.OpenAllocation(info);
@@ -212,12 +212,12 @@ void AddBalancerCommands(CLI::App& app, Context& context) {
               });
   add_command("drain", "Give a server no new flows",
               [](const LoadBalancer& balancer, const std::string& text) {
-                const auto address = Address::Parse(text);
+                const auto address = Address::Resolve(text);
                 return address.ok() ? balancer.SetBackend(*address, 0) : address.status();
               });
   add_command("remove", "Move a server's flows to the others",
               [](const LoadBalancer& balancer, const std::string& text) {
-                const auto address = Address::Parse(text);
+                const auto address = Address::Resolve(text);
                 return address.ok() ? balancer.RemoveBackend(*address) : address.status();
               });
 }

@@ -46,8 +46,8 @@ absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context)
   context.EnableOutputQueues();
   memcached::FrontEndOptions options = arguments.options;
   options.max_age = std::chrono::seconds(arguments.max_age_s);
-  CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));
-  CAPSULE_ASSIGN_OR_RETURN(options.origin_address, Address::Parse(arguments.origin_address));
+  CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Resolve(arguments.listen_address));
+  CAPSULE_ASSIGN_OR_RETURN(options.origin_address, Address::Resolve(arguments.origin_address));
   const uint32_t value_bytes = std::min<uint32_t>(
       arguments.item_bytes + sizeof(memcached::ItemHeader), services::kMaxCacheValueBytes);
   CAPSULE_ASSIGN_OR_RETURN(options.tables, services::Cache::MakeTables(
@@ -72,9 +72,9 @@ void AddMemcachedCommand(CLI::App& app, Context& context) {
       "memcached", "Serve the memcached protocol from a switch cache in front of a memcached");
   command.option_defaults()->always_capture_default();
   command
-      .add_option("--origin", arguments->origin_address, "IPv4:port of memcached 1.6.10 or later")
+      .add_option("--origin", arguments->origin_address, "HOST:PORT of memcached 1.6.10 or later")
       ->required();
-  command.add_option("--listen", arguments->listen_address, "IPv4:port for clients");
+  command.add_option("--listen", arguments->listen_address, "HOST:PORT for clients");
   command.add_option("--tenant", arguments->tenant, "Owner of the cache, for an operator profile");
   command.add_option("--words", arguments->word_count, "Size of the cache in 64-bit words");
   command.add_option("--item-bytes", arguments->item_bytes, "Largest item that the switch holds")

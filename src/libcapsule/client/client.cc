@@ -23,9 +23,6 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   if (options.allocator_addresses.empty()) {
     return MakeInvalidArgument("allocator_addresses is empty; use ClientOptions::FromProfile");
   }
-  for (const std::string& address : options.allocator_addresses) {
-    CAPSULE_RETURN_IF_ERROR(Address::Parse(address).status());
-  }
   if (options.ca_certificate_pem.find("-----BEGIN CERTIFICATE-----") == std::string::npos) {
     return MakeInvalidArgument("the CA certificate is not in PEM format; use the fleet's profile");
   }
@@ -40,6 +37,22 @@ absl::Status ValidateOptions(const ClientOptions& options) {
         options.timeout.count(), options.probe_interval.count());
   }
   return absl::OkStatus();
+}
+
+// A name that does not resolve is left out, as an allocator that is down would be.
+absl::StatusOr<std::vector<std::string>> ResolveAllocators(const std::vector<std::string>& texts) {
+  std::vector<std::string> resolved_texts;
+  absl::Status error;
+  for (const std::string& text : texts) {
+    const absl::StatusOr<std::vector<Address>> addresses = Address::ResolveAll(text);
+    if (absl::IsInvalidArgument(addresses.status())) return addresses.status();
+    error.Update(addresses.status());
+    for (const Address address : addresses.value_or(std::vector<Address>())) {
+      resolved_texts.push_back(address.ToString());
+    }
+  }
+  if (resolved_texts.empty()) return error;
+  return resolved_texts;
 }
 
 template <typename RequestProto>
@@ -115,6 +128,8 @@ void Client::Impl::CallChange(rpc::Method<RequestProto, proto::ChangeResult> met
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
+  CAPSULE_ASSIGN_OR_RETURN(options.allocator_addresses,
+                           ResolveAllocators(options.allocator_addresses));
   options.timeout = std::min(options.timeout, client::kMaxClientDuration);
   options.probe_interval = std::min(options.probe_interval, client::kMaxClientDuration);
   const absl::StatusOr<rpc::TlsContext> tls_context =
