@@ -51,3 +51,21 @@ cmake -S consumer -B consumer/build -DCMAKE_PREFIX_PATH="$root/usr"
 cmake --build consumer/build
 "$root/usr/bin/capsule" up
 [[ $(consumer/build/consumer) == 42 ]]
+
+# The examples of the C and Go manuals, from the installed files alone.
+print_example() { sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{/^\`\`\`/!p}" "$root/usr/share/doc/capsule/$1.md"; }
+PKG_CONFIG_PATH=$(dirname "$(find "$root" -name capsule.pc)")
+export PKG_CONFIG_PATH LD_LIBRARY_PATH=$PKG_CONFIG_PATH/.. GOCACHE=$work_directory/go-cache
+print_example c >example.c
+# shellcheck disable=SC2046
+cc -std=c99 -Wall -Wextra -Wpedantic -Werror example.c $(pkg-config --cflags --libs capsule) -o example
+[[ $(./example) == "total = 2" ]]
+mkdir go-example
+cd go-example
+print_example go >main.go
+export GOPATH=$work_directory/go
+go mod init example
+go mod edit -require capsule@v0.0.0 -replace "capsule=$root/usr/share/gocode/src/capsule"
+go build -o ../example
+cd ..
+[[ $(./example) == "total = 2" ]]

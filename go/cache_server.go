@@ -1,0 +1,144 @@
+package capsule
+
+/*
+#include <capsule/capsule.h>
+
+typedef const char capsule_const_char;
+
+extern void capsuleReadStore(uintptr_t, capsule_const_char*, size_t, capsule_store_result*);
+extern void capsuleWriteStore(uintptr_t, capsule_const_char*, size_t, capsule_const_char*, size_t,
+                              int64_t, capsule_store_result*);
+extern bool capsuleFenceStore(uintptr_t);
+extern void capsuleReleaseStore(uintptr_t);
+*/
+import "C"
+
+import (
+	"context"
+	"runtime"
+	"runtime/cgo"
+	"strings"
+	"time"
+)
+
+// Item is a value of a Store.
+type Item struct {
+	Value []byte
+	// The value expires after TTL. 0: never. From Read, a negative TTL keeps it out of the switch.
+	TTL time.Duration
+}
+
+// Store is the authoritative data of a cache. Its methods may be called concurrently. After an
+// error, a write may still take effect at any later time.
+type Store interface {
+	Read(key string) (item Item, isFound bool, err error)
+	// Write must fail for an item with a TTL if the store has no expiry.
+	Write(key string, item Item) error
+	Delete(key string) error
+}
+
+// FencingStore lets an origin cache again sooner after its predecessor has died; see docs/cache.md.
+type FencingStore interface {
+	Store
+	// FenceEarlierOrigins reports that no write of an earlier origin can take effect any more.
+	FenceEarlierOrigins() bool
+}
+
+// CacheServer runs the origins of caches.
+type CacheServer struct {
+	handle  *C.capsule_cache_server
+	address string
+	guard   closeGuard
+}
+
+// StartCacheServer listens on address, where port 0 selects a free port.
+func StartCacheServer(address string) (*CacheServer, error) {
+	var handle *C.capsule_cache_server
+	if err := callWithString(address, func(text *C.char) *C.capsule_error {
+		return C.capsule_cache_server_start(text, &handle)
+	}); err != nil {
+		return nil, err
+	}
+	return &CacheServer{handle: handle,
+		address: C.GoString(C.capsule_cache_server_get_address(handle))}, nil
+}
+
+// Address must be endpoint 0 of each cache.
+func (s *CacheServer) Address() string { return s.address }
+
+// Serve makes the server the only origin of allocation, and returns. It waits up to 5.6 s for an
+// earlier origin.
+func (s *CacheServer) Serve(ctx context.Context, allocation *Allocation, store Store) error {
+	return runBlocking(ctx, func() error {
+		return s.guard.runIfOpen(func() error {
+			defer runtime.KeepAlive(allocation)
+			functions := C.capsule_store{
+				context:               C.uintptr_t(cgo.NewHandle(store)),
+				read:                  (*[0]byte)(C.capsuleReadStore),
+				write:                 (*[0]byte)(C.capsuleWriteStore),
+				fence_earlier_origins: (*[0]byte)(C.capsuleFenceStore),
+				release:               (*[0]byte)(C.capsuleReleaseStore),
+			}
+			return takeError(C.capsule_cache_server_serve(s.handle, allocation.handle, &functions))
+		})
+	})
+}
+
+// Close lets a successor of each origin start at once.
+func (s *CacheServer) Close() error {
+	s.guard.closeOnce(func() { C.capsule_cache_server_destroy(s.handle) })
+	return nil
+}
+
+func setStoreError(result *C.capsule_store_result, err error) {
+	var texts cStrings
+	defer texts.free()
+	C.capsule_store_result_set_error(result, texts.add(strings.ReplaceAll(err.Error(), "\x00", " ")))
+}
+
+//export capsuleReadStore
+func capsuleReadStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
+	result *C.capsule_store_result) {
+	item, isFound, err := cgo.Handle(store).Value().(Store).Read(C.GoStringN(key, C.int(keySize)))
+	if err != nil {
+		setStoreError(result, err)
+		return
+	}
+	if !isFound {
+		return
+	}
+	ttlMs := item.TTL.Milliseconds()
+	if item.TTL == 0 {
+		ttlMs = -1
+	} else if item.TTL < 0 {
+		ttlMs = 0
+	}
+	value, valueSize := getBytes(item.Value)
+	C.capsule_store_result_set_value(result, value, valueSize, C.int64_t(ttlMs))
+}
+
+//export capsuleWriteStore
+func capsuleWriteStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
+	value *C.capsule_const_char, valueSize C.size_t, ttlMs C.int64_t,
+	result *C.capsule_store_result) {
+	target, keyText := cgo.Handle(store).Value().(Store), C.GoStringN(key, C.int(keySize))
+	var err error
+	if value == nil {
+		err = target.Delete(keyText)
+	} else {
+		ttl := time.Duration(ttlMs) * time.Millisecond
+		err = target.Write(keyText, Item{copyBytes(value, valueSize), ttl})
+	}
+	if err != nil {
+		setStoreError(result, err)
+	}
+}
+
+//export capsuleFenceStore
+func capsuleFenceStore(store C.uintptr_t) C.bool {
+	fencing, canFence := cgo.Handle(store).Value().(FencingStore)
+	return C.bool(canFence && fencing.FenceEarlierOrigins())
+}
+
+//export capsuleReleaseStore
+func capsuleReleaseStore(store C.uintptr_t) { cgo.Handle(store).Delete() }

@@ -1,0 +1,90 @@
+#include "capsule/services/cache.h"
+
+#include "base/status.h"
+#include "c_api/operation_table.h"
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+struct capsule_cache {
+  std::shared_ptr<capsule::services::Cache> cache;
+};
+
+namespace capsule::c_api {
+namespace {
+
+using services::Cache;
+
+class CacheGet : public SteppedOperation {
+ public:
+  explicit CacheGet(services::CacheReadOperation read) : read_(std::move(read)) {}
+
+  uint32_t GetCapsuleCount() const override { return read_.GetCapsuleCount(); }
+  absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) override {
+    return read_.SubmitCapsule(channel, index, tag);
+  }
+  bool HandleCompletion(const Completion& completion) override {
+    return read_.HandleCompletion(completion);
+  }
+  absl::Status GetResult(OperationResult& result) override {
+    CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, read_.GetResult());
+    result.SetWords(read.value.has_value(), read.hit);
+    result.payload = read.value.value_or("");
+    return absl::OkStatus();
+  }
+
+ private:
+  services::CacheReadOperation read_;
+};
+
+capsule_error* StartCacheWrite(capsule_cache* cache, capsule_channel* channel, std::string_view key,
+                               std::optional<std::string_view> value, int64_t ttl_ms,
+                               uint64_t tag) {
+  return channel->table.Start(
+      tag, cache->cache,
+      [](const Completion& completion, OperationResult&) { return Cache::ParseWrite(completion); },
+      [&](Channel& target, uint64_t capsule_tag) {
+        return cache->cache->SubmitWrite(target, key, value, capsule_tag,
+                                         std::chrono::milliseconds(ttl_ms));
+      });
+}
+
+}  // namespace
+
+extern "C" {
+
+capsule_error* capsule_cache_open(const capsule_allocation* allocation, capsule_cache** cache) {
+  return StoreHandle(MakeShared(Cache::Open(allocation->allocation)), cache);
+}
+
+void capsule_cache_destroy(capsule_cache* cache) { delete cache; }
+
+capsule_error* capsule_cache_submit_get(capsule_cache* cache, capsule_channel* channel,
+                                        const char* key, size_t key_size, uint64_t tag) {
+  absl::StatusOr<services::CacheReadOperation> read = cache->cache->PrepareRead({key, key_size});
+  if (!read.ok()) return ToError(read.status());
+  return channel->table.Start(tag, cache->cache, std::make_unique<CacheGet>(*std::move(read)));
+}
+
+capsule_error* capsule_cache_submit_put(capsule_cache* cache, capsule_channel* channel,
+                                        const char* key, size_t key_size, const char* value,
+                                        size_t value_size, int64_t ttl_ms, uint64_t tag) {
+  return StartCacheWrite(cache, channel, {key, key_size}, std::string_view(value, value_size),
+                         ttl_ms, tag);
+}
+
+capsule_error* capsule_cache_submit_delete(capsule_cache* cache, capsule_channel* channel,
+                                           const char* key, size_t key_size, uint64_t tag) {
+  return StartCacheWrite(cache, channel, {key, key_size}, std::nullopt, 0, tag);
+}
+
+capsule_error* capsule_cache_submit_invalidate(capsule_cache* cache, capsule_channel* channel,
+                                               const char* key, size_t key_size, uint64_t tag) {
+  return channel->table.Start(
+      tag, cache->cache,
+      [](const Completion& completion, OperationResult&) { return ToStatus(completion); },
+      [&](Channel& target, uint64_t capsule_tag) {
+        return cache->cache->SubmitInvalidation(target, {key, key_size}, capsule_tag);
+      });
+}
+}
+
+}  // namespace capsule::c_api

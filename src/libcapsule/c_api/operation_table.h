@@ -1,0 +1,103 @@
+// The pending operations of a C channel: capsules, and the requests of the services.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "c_api/handles.h"
+#include "capsule/channel.h"
+
+namespace capsule::c_api {
+
+// What an operation's completion reports.
+struct OperationResult {
+  void SetWords(Word first, Word second) {
+    words = {first, second};
+    results = words;
+  }
+
+  std::span<const Word> results{};
+  std::string_view payload{};
+  std::array<Word, 2> words{};
+};
+
+// Sets `result` from the completion of an operation's only capsule.
+using ResultParser = absl::Status (*)(const Completion& completion, OperationResult& result);
+
+// An operation of several capsules, with the interface of services::CacheReadOperation.
+class SteppedOperation {
+ public:
+  virtual ~SteppedOperation() = default;
+
+  virtual uint32_t GetCapsuleCount() const = 0;
+  virtual absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) = 0;
+  virtual bool HandleCompletion(const Completion& completion) = 0;
+  virtual absl::Status GetResult(OperationResult& result) = 0;
+};
+
+class OperationTable {
+ public:
+  explicit OperationTable(std::unique_ptr<Channel> channel) : channel_(std::move(channel)) {}
+
+  // Calls `submit(channel, capsule_tag)`, which returns a status. Keeps `owner` until completion.
+  template <typename Submit>
+  capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner, ResultParser parse_result,
+                       Submit submit) {
+    const uint32_t index = TakeIndex();
+    if (const absl::Status status = submit(*channel_, index); !status.ok()) {
+      free_indexes_.push_back(index);
+      return ToError(status);
+    }
+    operations_[index].tag = tag;
+    operations_[index].owner = std::move(owner);
+    operations_[index].parse_result = parse_result;
+    return nullptr;
+  }
+  // The same for `steps`, which must have a capsule.
+  capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner,
+                       std::unique_ptr<SteppedOperation> steps);
+
+  // As capsule_channel_poll.
+  std::span<const capsule_completion> Poll(std::chrono::nanoseconds timeout);
+  std::optional<Channel::TimePoint> GetNextDeadline() const;
+  int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
+
+ private:
+  struct Operation {
+    uint64_t tag = 0;
+    std::shared_ptr<const void> owner;
+    ResultParser parse_result = nullptr;
+    std::unique_ptr<SteppedOperation> steps;
+    // Of the current step.
+    uint32_t submitted_count = 0;
+    OperationResult result;
+    capsule_error error{};
+  };
+
+  uint32_t TakeIndex();
+  void SubmitWaitingCapsules();
+  void HandleCompletion(const Completion& completion);
+
+  // Indexed by the tags of their capsules. Completions point into them.
+  std::deque<Operation> operations_;
+  std::vector<uint32_t> free_indexes_;
+  // The operations whose step has capsules that are not submitted yet.
+  std::vector<uint32_t> waiting_indexes_;
+  // Those of `completions_`.
+  std::vector<uint32_t> completed_indexes_;
+  std::vector<capsule_completion> completions_;
+  // Destroyed first, because it points to the operations' programs.
+  std::unique_ptr<Channel> channel_;
+};
+
+// For the result of Channel::Submit.
+absl::Status ToSubmitStatus(bool is_submitted);
+
+}  // namespace capsule::c_api
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+struct capsule_channel {
+  capsule::c_api::OperationTable table;
+};
