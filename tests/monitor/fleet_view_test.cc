@@ -8,6 +8,7 @@
 #include "capsule/limits.h"
 #include "monitor/dashboard_api.h"
 #include "monitor/metrics.h"
+#include "monitor/tenant_document.h"
 
 namespace capsule::monitor {
 namespace {
@@ -175,6 +176,70 @@ TEST_F(FleetViewTest, TablesAreFilteredSortedAndPagedWithTotalsOfAllPages) {
     EXPECT_TRUE(get_page({"absent"})["rows"].empty());
     EXPECT_TRUE(absl::IsInvalidArgument(format_table(view_, {"", "color"}).status()));
   }
+}
+
+class TenantHistoryTest : public FleetViewTest {
+ protected:
+  TenantHistoryTest() {
+    auto tenants = std::make_shared<proto::TenantList>();
+    tenants->add_tenants()->set_name("alpha");
+    observation_.tenants = tenants;
+  }
+
+  // Advances the time, and returns the tenant's document.
+  nlohmann::json Observe(Duration elapsed = seconds(10)) {
+    observation_.time += elapsed;
+    UpdateView();
+    const auto fail = [](uint64_t) { return absl::UnavailableError(""); };
+    return nlohmann::json::parse(FormatTenant(view_, "alpha", fail).value());
+  }
+
+  // Absent `executed`: the leader has no report.
+  uint64_t ObserveExecuted(std::optional<uint64_t> executed) {
+    allocation_.clear_counters();
+    if (executed) allocation_.mutable_counters()->set_executed(*executed);
+    return Observe()["intervals"].back()["executed"];
+  }
+
+  proto::Allocation& allocation_ = AddAllocation("alpha");
+};
+
+TEST_F(TenantHistoryTest, CountsNoCapsuleTwiceAcrossFailoversAndMoves) {
+  EXPECT_THAT(Observe()["intervals"], IsEmpty());
+  // These may be older than the history.
+  EXPECT_EQ(ObserveExecuted(1000), 0);
+  EXPECT_EQ(ObserveExecuted(1100), 100);
+  EXPECT_EQ(ObserveExecuted(std::nullopt), 0);
+  EXPECT_EQ(ObserveExecuted(1150), 50);
+  EXPECT_EQ(ObserveExecuted(20), 20);
+  AddAllocation("alpha").mutable_counters()->set_executed(7);
+  EXPECT_EQ(ObserveExecuted(21), 8);
+}
+
+TEST_F(TenantHistoryTest, ShowsTheDelayOfTheIntervalAlone) {
+  auto& counts = *cell_.mutable_switches(0)->mutable_residence_counts();
+  counts.Resize(80, 0);
+  counts[70] = 1000;
+  allocation_.mutable_counters();
+  Observe();
+  counts[0] = 98;
+  counts[3] = counts[50] = 1;
+  allocation_.mutable_counters()->set_executed(100);
+  EXPECT_EQ(Observe()["intervals"].back()["switch_delay_us"], 4);
+}
+
+TEST_F(TenantHistoryTest, KeepsFifteenMinutesAndTheLastLoss) {
+  Observe();
+  for (const uint32_t epoch : {2, 3}) {
+    allocation_.set_epoch(epoch);
+    EXPECT_EQ(Observe()["losses"].size(), epoch - 1);
+  }
+  for (int index = 0; index < 1000; ++index) Observe(seconds(1));
+  const nlohmann::json document = Observe(seconds(1));
+  EXPECT_EQ(document["intervals"].size(), 91);
+  ASSERT_EQ(document["losses"].size(), 1);
+  EXPECT_EQ(document["losses"][0]["epoch"], 3);
+  EXPECT_EQ(document["allocations"][0]["stages"], "unknown");
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 """The dashboard in Chromium."""
 
+import re
+
 import pytest
-from browser import open_browser, wait_for_text
+from browser import get_text, open_browser, wait_for_text
 from cli_runner import wait_until
 from monitor_client import MARKUP_NAME, get_http_address
 from selenium.webdriver.common.action_chains import ActionChains
@@ -88,3 +90,39 @@ def test_tenants_are_sorted_and_paged_while_the_page_refreshes(own_cluster, brow
     wait_for_text(browser, "#switch-3", "drained")
     ActionChains(browser).release().perform()
     wait_for_text(browser, "#map-title", "switch 3")
+
+
+def test_tenant_panel_answers_a_complaint(own_cluster, browser):
+    own_cluster.run("tenant create alpha --max-rate 50")
+    browser.get(f"http://{get_http_address(own_cluster)}/")
+    wait_for_text(browser, "#tenants tbody", "alpha")
+    browser.find_element("link text", "alpha").click()
+    wait_for_text(browser, "#tenant-limits", "Limit: 50 capsules/s")
+    wait_for_text(browser, "#tenant-executed", "Executed: 0")
+
+    created = own_cluster.run_json("alloc create Zähler --tenant alpha --rows 8 --arrays 2")
+    command = f"run count.asm --allocation {created['id']}"
+    own_cluster.run(f"{command} 0 1 --count 3")
+    wait_for_text(browser, "#tenant-executed", "Executed: 3,")
+    own_cluster.run(f"{command} 8 1", exit_code=1)
+    wait_for_text(browser, "#tenant-faulted", "Faulted: 1,")
+    own_cluster.run(f"{command} 0 1 --count 100000", exit_code=1)
+    wait_for_text(browser, "#tenant-throttled", "up to")
+    wait_for_text(browser, "#tenant-delay", "µs")
+    switch_name = f"switch {created['switch_id']}"
+    stages = get_text(browser, "#tenant-stages")
+    assert re.fullmatch(rf"Zähler\t{switch_name}\tstages \d+, \d+", stages.strip())
+
+    own_cluster.run(f"fault kill switch:{created['switch_id']}")
+    wait_for_text(browser, "#tenant-losses", f"Zähler\tepoch 2\t{switch_name}")
+    assert re.match(r"\d+ \w+,? .*\d\d:\d\d:\d\d", get_text(browser, "#tenant-losses"))
+
+    filter_input = browser.find_element("id", "filter")
+    filter_input.send_keys("absent")
+    wait_for_text(browser, "#allocations tfoot", "Total of 0")
+    filter_input.clear()
+    filter_input.send_keys("  ZÄHLER ")
+    wait_for_text(browser, "#allocations tfoot", "Total of 1")
+
+    browser.get(f"http://{get_http_address(own_cluster)}/?tenant=beta")
+    wait_for_text(browser, "#tenant-title", "Tenant beta is unknown")

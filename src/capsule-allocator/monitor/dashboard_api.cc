@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 #include <google/protobuf/util/json_util.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <cmath>
@@ -95,9 +95,12 @@ absl::StatusOr<std::string> FormatPage(const std::vector<std::string>& columns,
   if (sort_index == columns.size()) {
     return MakeInvalidArgument("the table has no column '{}' to sort by", query.sort_column);
   }
-  const auto matches_filter = [filter = absl::AsciiStrToLower(query.filter)](const Json& value) {
-    return value.is_string() &&
-           absl::StrContains(absl::AsciiStrToLower(value.get_ref<const std::string&>()), filter);
+  RE2::Options options(RE2::Quiet);
+  options.set_literal(true);
+  options.set_case_sensitive(false);
+  const RE2 filter(query.filter, options);
+  const auto matches_filter = [&filter](const Json& value) {
+    return value.is_string() && RE2::PartialMatch(value.get_ref<const std::string&>(), filter);
   };
   std::erase_if(rows, [&](const Row& row) { return std::ranges::none_of(row, matches_filter); });
   std::ranges::stable_sort(rows, [&](const Row& left, const Row& right) {

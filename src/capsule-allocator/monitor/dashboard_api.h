@@ -13,7 +13,7 @@ namespace capsule::monitor {
 inline constexpr size_t kPageRowCount = 20;
 
 struct TableQuery {
-  // Keeps the rows whose tenant, name, ID or state contains this text, ignoring ASCII case.
+  // Keeps the rows whose tenant, name, ID or state contains this text, ignoring case.
   std::string filter{};
   // Empty: the first column.
   std::string sort_column{};

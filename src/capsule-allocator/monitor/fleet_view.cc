@@ -158,6 +158,7 @@ FleetView BuildView(const FleetView& previous, Observation observation) {
   *health.mutable_switches() = SumSwitches(ListSwitches(view));
   SumAllocations(view);
   MergeCompletedMoves(previous, view);
+  view.history = previous.history.ExtendTo(view);
   for (proto::Alarm& alarm : FindAlarms(view)) *health.add_alarms() = std::move(alarm);
   return view;
 }

@@ -11,6 +11,7 @@
 #include "allocator_limits/limits.h"
 #include "base/timing.h"
 #include "capsule/control.pb.h"
+#include "monitor/tenant_history.h"
 
 namespace capsule::monitor {
 
@@ -72,6 +73,7 @@ struct FleetView : Observation {
   std::map<std::string, AllocationTotals> tenant_totals;
   // Newest first, bounded.
   std::vector<proto::CompletedMove> completed_moves;
+  TenantHistory history;
 };
 
 // `previous` supplies what `observation` lacks. It is empty for the first view.

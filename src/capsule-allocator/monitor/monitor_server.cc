@@ -14,6 +14,7 @@
 #include "monitor/dashboard_files.h"
 #include "monitor/http_listener.h"
 #include "monitor/metrics.h"
+#include "monitor/tenant_document.h"
 #include "security/crypto.h"
 
 namespace capsule::monitor {
@@ -107,6 +108,7 @@ class HttpMonitorServer final : public MonitorServer {
     server_->Get("/api/fleet", std::bind_front(&HttpMonitorServer::SendFleet, this));
     server_->Get("/api/tenants",
                  std::bind_front(&HttpMonitorServer::SendTable, this, FormatTenants));
+    server_->Get("/api/tenant", std::bind_front(&HttpMonitorServer::SendTenant, this));
     server_->Get("/api/allocations",
                  std::bind_front(&HttpMonitorServer::SendTable, this, FormatAllocations));
     server_->Get(R"(/api/switches/(\d{1,9}))",
@@ -158,6 +160,21 @@ class HttpMonitorServer final : public MonitorServer {
     SendUncompressed(response, *std::move(page), kJson);
   }
 
+  absl::StatusOr<proto::Allocation> FetchLayout(uint64_t allocation_id) {
+    proto::GetAllocationRequest request;
+    request.set_allocation_id(allocation_id);
+    request.set_include_layout(true);
+    return source_.get_allocation(request);
+  }
+
+  void SendTenant(const Request& request, Response& response) {
+    absl::StatusOr<std::string> document =
+        FormatTenant(*source_.get_view(), request.get_param_value("name"),
+                     std::bind_front(&HttpMonitorServer::FetchLayout, this));
+    if (!document.ok()) return SendText(response, 404, GetMessage(document.status()));
+    SendUncompressed(response, *std::move(document), kJson);
+  }
+
   // The allocations of a switch with their layouts, and possibly others.
   absl::StatusOr<proto::AllocationList> FetchLayouts(SwitchId switch_id) {
     const auto view = source_.get_view();
@@ -172,10 +189,7 @@ class HttpMonitorServer final : public MonitorServer {
     proto::AllocationList list;
     for (const proto::Allocation& listed : allocations) {
       if (listed.switch_id() != switch_id) continue;
-      proto::GetAllocationRequest request;
-      request.set_allocation_id(listed.id());
-      request.set_include_layout(true);
-      auto allocation = source_.get_allocation(request);
+      auto allocation = FetchLayout(listed.id());
       if (absl::IsNotFound(allocation.status())) continue;
       CAPSULE_ASSIGN_OR_RETURN(*list.add_allocations(), std::move(allocation));
     }

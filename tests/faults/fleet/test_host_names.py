@@ -22,7 +22,9 @@ def start_command(fleet, allocator_names, *arguments):
     Path("nsswitch.conf").write_text("hosts: files\n")
     Path("host.conf").write_text("multi on\n")
     addresses = [f"{name}:7400" for name in allocator_names]
-    profile = re.sub("allocators = .*", f"allocators = {addresses}", fleet.profile.read_text())
+    profile = re.sub(
+        "allocators = .*", f"allocators = {addresses}", Path(fleet.profile).read_text()
+    )
     Path("names.toml").write_text(profile)
     command = [fleet.binary_directory / "capsule", "--profile", "names.toml", *arguments]
     wrapper = ["unshare", "--mount", "sh", "-ec", MOUNT_SCRIPT, "sh"]

@@ -1,6 +1,7 @@
 // Polls the allocator and draws the fleet. The allocator computes every figure and alarm.
-import { createElement, formatCount, getElement, getSeverity, setText, updateChildren } from "./elements.js";
+import { createElement, fillTable, formatCount, formatTime, getElement, getSeverity, setText, updateChildren } from "./elements.js";
 import { PagedTable } from "./table.js";
+import { drawTenant, getSelectedTenant } from "./tenant.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SILENCE_TIMEOUT_MS = 4000;
@@ -19,17 +20,12 @@ let pointedBlock = null;
 const rateHistory = [];
 const pendingLoaders = new Set();
 
-const formatTime = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" }).format;
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
 const formatOwner = (allocation) => `${allocation.tenant}/${allocation.spec.name || formatId(allocation.id)}`;
 const getSelectedSwitchId = () => Number(location.hash.slice(1)) || (fleet.switches[0]?.id ?? 0);
 const isSelectedSwitchAbsent = () => fleet.health.is_complete && !fleet.switches.some(({ id }) => id === getSelectedSwitchId());
 // The golden angle separates the hues of consecutive IDs.
 const getColor = (allocation) => `hsl(${Number(BigInt(allocation.id) % 3600n) * 137.5} 60% 55%)`;
-
-function fillTable(id, rows) {
-  updateChildren(getElement(id), "tr", rows.length ? rows : [["None"]], (element, row) => updateChildren(element, "td", row, setText));
-}
 
 // `fractions` are bar heights from 0 to 1, drawn in `slotCount` slots. Null leaves a gap.
 function drawBars(canvas, fractions, slotCount, gap) {
@@ -162,6 +158,9 @@ async function loadDocument(getPath, onAnswer, onFailure = () => {}) {
 
 const loadMemoryMap = async () => isSelectedSwitchAbsent() ? drawMemoryMap() : loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, drawMemoryMap);
 
+const loadTenant = async () => getSelectedTenant() === null ? drawTenant() :
+  loadDocument(() => `api/tenant?${new URLSearchParams({ name: getSelectedTenant() })}`, drawTenant, drawTenant);
+
 function createTableLoader(name, columns) {
   const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page, fleet?.health.is_complete));
   const table = new PagedTable(name, columns, loadTable);
@@ -179,7 +178,7 @@ async function pollFleet() {
     await loadDocument(() => "api/fleet", drawFleet);
     if (unansweredTimeMs !== null || document.hidden) return;
     // The next poll does not wait for these, because the memory map needs a quorum.
-    for (const load of [loadTenants, loadAllocations, loadMemoryMap]) {
+    for (const load of [loadTenants, loadAllocations, loadMemoryMap, loadTenant]) {
       if (pendingLoaders.has(load)) continue;
       pendingLoaders.add(load);
       load().finally(() => pendingLoaders.delete(load));
@@ -199,5 +198,13 @@ addEventListener("hashchange", () => {
   drawRacks();
   loadMemoryMap();
 });
+// A tenant's link keeps the filter, the order and the selected switch.
+addEventListener("click", (event) => {
+  if (!event.target.matches("a.tenant") || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  history.pushState(null, "", `${location.pathname}${event.target.search}${location.hash}`);
+  loadTenant().then(() => getElement("tenant").scrollIntoView({ block: "nearest" }));
+});
+addEventListener("popstate", loadTenant);
 setInterval(drawAlarms, POLL_INTERVAL_MS);
 pollFleet();

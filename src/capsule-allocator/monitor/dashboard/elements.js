@@ -9,6 +9,7 @@ export const getSeverity = (state) => SEVERITIES[state] ?? "";
 export const getElement = (id) => document.getElementById(id);
 const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
 export const formatCount = (count) => count === null ? "unknown" : formatCompact(count);
+export const formatTime = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" }).format;
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -29,4 +30,8 @@ export function setText(element, value) {
 export function updateChildren(parent, tag, items, updateChild) {
   while (parent.children.length > items.length) parent.lastElementChild.remove();
   items.forEach((item, index) => updateChild(parent.children[index] ?? parent.appendChild(createElement(tag)), item));
+}
+
+export function fillTable(id, rows) {
+  updateChildren(getElement(id), "tr", rows.length ? rows : [["None"]], (element, row) => updateChildren(element, "td", row, setText));
 }

@@ -7,7 +7,15 @@ const NUMBER_COLUMNS = {
   lost_count: "Lost now", loss_count: "Losses", capsule_count: "Capsules", word_hours: "Word-hours",
 };
 
+function updateTenantCell(cell, name) {
+  updateChildren(cell, "a", [name], (link) => {
+    Object.assign(link, { className: "tenant", href: `?${new URLSearchParams({ tenant: name })}` });
+    setText(link, name);
+  });
+}
+
 function updateCell(cell, column, value) {
+  if (column === "tenant" && cell.closest("tbody")) return updateTenantCell(cell, value);
   const isNumber = column in NUMBER_COLUMNS;
   cell.className = isNumber ? "number" : column === "state" ? getSeverity(value) : "";
   if (column !== "switch_id") return setText(cell, isNumber && (typeof value === "number" || (value === null && column === "packets_per_s")) ? formatCount(value) : value ?? "");
@@ -50,7 +58,7 @@ export class PagedTable {
   }
 
   getPath() {
-    const query = { filter: getElement("filter").value, sort: this.#sortColumn, order: this.#getOrder(), page: this.#pageIndex };
+    const query = { filter: getElement("filter").value.trim(), sort: this.#sortColumn, order: this.#getOrder(), page: this.#pageIndex };
     return `api/${this.name}?${new URLSearchParams(query)}`;
   }
 
