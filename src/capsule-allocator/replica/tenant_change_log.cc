@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "replica/store_confirmation.h"
 #include "replica/switch_directory.h"
 #include "replica/tenant_keys.h"
@@ -60,14 +61,15 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   barrier.set_fails_while_waiting(true);
   *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
   for (const auto& holder : *holders) barrier.add_tenant_log_addresses(holder.first.ToString());
-  while (true) {
+  for (Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);;) {
     const absl::Status status = co_await WaitForCells(barrier, deadline);
     if (!absl::IsFailedPrecondition(status)) co_return status;
-    if (Clock::now() + kMaxRoutingRetryDelay >= deadline) {
+    const Duration delay = backoff.TakeDelay();
+    if (Clock::now() + delay >= deadline) {
       co_return MakeError(absl::StatusCode::kUnavailable, "the change is stored, but {}",
                           GetMessage(status));
     }
-    co_await SleepFor(kMaxRoutingRetryDelay);
+    co_await SleepFor(delay);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 #include "store/page_vote.h"
 
 namespace capsule::store {
@@ -104,7 +105,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
     // A refusal, such as for a space alarm, says more than a member that is down.
     if (last_error_.ok() || absl::IsUnavailable(last_error_)) last_error_ = result.status();
     const bool has_untried_member = attempts_.size() < client_.channels_.size();
-    ScheduleAttempt(has_untried_member ? Duration::zero() : kAttemptRetryDelay);
+    ScheduleAttempt(has_untried_member ? Duration::zero() : backoff_.TakeDelay());
   }
 
   void Finish(absl::StatusOr<Response> result) {
@@ -126,6 +127,8 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
   const std::list<std::function<void()>>::iterator repeat_function_;
   absl::InlinedVector<rpc::CallHandle, 1> attempts_;
   absl::Status last_error_;
+  // Its mean stays near kAttemptRetryDelay, so that the attempts cover an election.
+  Backoff backoff_{kAttemptRetryDelay, 3 * kAttemptRetryDelay / 2};
 };
 
 HedgingClient::HedgingClient(asio::io_context& io_context, EtcdChannels channels,

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "allocator_limits/limits.h"
+#include "base/backoff.h"
 
 namespace capsule::store {
 namespace {
@@ -94,10 +95,9 @@ class Vote : public std::enable_shared_from_this<Vote> {
 
   void HandleError(size_t endpoint_index, const absl::Status& error) {
     // Usually the member has not applied the revision yet.
-    const bool lacks_revision = absl::IsOutOfRange(error);
-    is_revision_disputed_ |= lacks_revision;
+    is_revision_disputed_ |= absl::IsOutOfRange(error);
     if (Clock::now() >= deadline_) return FinishMember();
-    ScheduleCall(endpoint_index, lacks_revision ? kRevisionPollInterval : kAttemptRetryDelay);
+    ScheduleCall(endpoint_index, backoffs_[endpoint_index].TakeDelay());
   }
 
   void CountResponse(size_t endpoint_index, TxnResponse response) {
@@ -141,6 +141,9 @@ class Vote : public std::enable_shared_from_this<Vote> {
   // One for each member that has answered.
   std::vector<TxnResponse> responses_;
   size_t pending_count_ = 0;
+  // By endpoint index.
+  std::vector<Backoff> backoffs_ =
+      std::vector(channels_.size(), Backoff(kRevisionPollInterval, 2 * kAttemptRetryDelay));
   // A member lacked the revision. A damaged record changes which transactions succeed on its
   // member.
   bool is_revision_disputed_ = false;
