@@ -52,11 +52,21 @@ itself is compared with a majority before the promotion. Comparing only the sour
 transaction, because a learner answers a plain read. The option is part of the report: if each trusting member took the other for a
 waiting one, both would start and form a majority without the newest log.
 
-**A case that the first fix missed.** A member that is paused or cut off gets a database without any start. The supervisor now sees that by the file's inode,
-marks the directory, compares the copy, and kills the member if that fails.
+**A case that the first fix missed.** A member that is paused or cut off gets a database without any start, as a voter.
 
-**Open.** etcd installs that copy in a running voter, and has no hook before it. It can confirm a read for a poll of 50 ms and the comparison. An allocator that is killed within
-that poll leaves no mark, and the periodic comparison is the only check.
+| Option | Result |
+|---|---|
+| Poll the database's inode, then compare (ec8acc21) | The copy confirms reads for 50 ms and the comparison. A kill in that time hid the copy (B432), and a defragmentation looked like one (B433) |
+| Also save the inode (58775f7e) | Ends those two, but not the interval. A copy during a space alarm passes for a defragmentation |
+| Readers ask a member's allocator whether its answer counts | Not built: a second protocol for each read, which `--backup` cannot speak. The copy would still lead and decide transactions |
+| A proxy on the peer port that refuses `/raft/snapshot` | Not built: TLS twice on every commit's path |
+| A plain seccomp filter that fails `O_EXCL` | Not built: a defragmentation creates its file with the same arguments |
+| Seccomp notification of `rename` | Chosen |
+
+etcd writes a received database to `snap/tmp*`, and renames it before Raft sees the message. The allocator fails every `rename` while such a file
+exists, unless the member is an unverified learner or has the operator's trust. If the allocator is paused the call waits, and if it is dead the call
+fails. So only a start gives a member a copy, and the detection of copies is deleted, with B432 and B433. etcd otherwise renames once for each 64 MB of log.
+A kernel that refuses the filter gets a warning and no protection: refusing to start there would cost more than this double fault.
 
 **Test.** `tests/faults/store/test_database_copies.py`, `test_store_divergence.py` and `StartPolicyTest`.
 

@@ -4,7 +4,6 @@ None has a fix or an expected-failure test.
 
 | ID | Evidence | Lead |
 |---|---|---|
-| B432, B433 | Reproduced. B433 is a regression of B264's fix | 63a4ec78 and 58775f7e have fixes and tests that are not verified |
 | B438 | 128 threads, a store of 20 ms, a timeout of 0.3 s, and two cores shared with six busy loops and five fleets: 0 reads/s. Unstarved, 15 to 48 of 50 | The clients and the store shared one Python interpreter |
 | B439 | Abseil's lock-cycle abort | A sibling of B412: a server's thread holds its mutex inside the store |
 | B440 | After such a load, an addition returned 1 instead of 1,001 | A regression of U15. A load needs the snapshot's tables to compare |

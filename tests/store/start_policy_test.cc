@@ -130,7 +130,7 @@ TEST(StartPolicyTest, AMemberNeedsACopyUnlessItCertainlyHasTheLastCompactedEntry
 }
 
 TEST(StartPolicyTest, OnlyTheOperatorAllowsACopyWithoutAQuorum) {
-  for (MemberReport own : {MemberReport(), {.position = {5, 9000}, .has_unverified_copy = true}}) {
+  for (MemberReport own : {MemberReport(), {.position = {5, 9000}, .needs_copy = true}}) {
     EXPECT_THAT(GetMessage(CheckCopyIsAllowed(own, kCompactedSource)),
                 HasSubstr("--trust-data-directory"));
     own.trusts_copy = true;

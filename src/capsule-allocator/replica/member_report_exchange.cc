@@ -23,7 +23,7 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_commit_index(report.commit_index);
   body.set_compacted_term(report.compacted_position.term);
   body.set_compacted_index(report.compacted_position.index);
-  body.set_has_unverified_copy(report.has_unverified_copy);
+  body.set_needs_copy(report.needs_copy);
   body.set_trusts_copy(report.trusts_copy);
   body.set_cluster_token(report.cluster_token);
   *body.mutable_lineage() = report.lineage;
@@ -52,7 +52,7 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()},
                              .commit_index = body.commit_index(),
                              .compacted_position = {body.compacted_term(), body.compacted_index()},
-                             .has_unverified_copy = body.has_unverified_copy(),
+                             .needs_copy = body.needs_copy(),
                              .trusts_copy = body.trusts_copy()};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
     report.checkpoints.push_back({{entry.term(), entry.index()},

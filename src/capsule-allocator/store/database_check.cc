@@ -25,6 +25,24 @@ RangeRequest MakePageRequest(const std::string& last_key, int64_t key_count) {
   return request;
 }
 
+// Waits until the own member has applied every entry that a voter knew to be committed at the call.
+// No copy of the database that it had received by then can be installed afterwards.
+absl::Status WaitForOwnMember(BlockingEtcdClient& etcd_client, size_t own_endpoint_index) {
+  uint64_t commit_index = 0;
+  for (size_t index = 0; index < etcd_client.endpoint_count(); ++index) {
+    const auto status = etcd_client.CallAndWait(index, kStatusMethod, {}, kAdminCallTimeout);
+    if (status.ok()) commit_index = std::max(commit_index, status->raft_index());
+  }
+  for (const TimePoint deadline = Clock::now() + kAdminCallTimeout; Clock::now() < deadline;) {
+    CAPSULE_ASSIGN_OR_RETURN(
+        const auto status,
+        etcd_client.CallAndWait(own_endpoint_index, kStatusMethod, {}, kAdminCallTimeout));
+    if (status.raft_applied_index() >= commit_index) return absl::OkStatus();
+    std::this_thread::sleep_for(kRevisionPollInterval);
+  }
+  return absl::UnavailableError("it has not caught up with the other members");
+}
+
 // `request` has the revision at which the other members have answered it with `expected_page`.
 absl::Status CheckOwnPage(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
                           RangeRequest request, const RangeResponse& expected_page) {
@@ -154,6 +172,7 @@ absl::Status DatabaseCheck::CheckNextKeys() {
 
 absl::Status CheckDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
                                  size_t min_member_count, bool includes_own) {
+  if (includes_own) CAPSULE_RETURN_IF_ERROR(WaitForOwnMember(etcd_client, own_endpoint_index));
   std::set<size_t> skipped_indexes = {own_endpoint_index};
   for (std::string last_key;;) {
     RangeRequest request = MakePageRequest(last_key, kPeerComparisonKeyCount);

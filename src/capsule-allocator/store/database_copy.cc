@@ -1,6 +1,5 @@
 #include "store/database_copy.h"
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/file.h"
@@ -28,14 +27,6 @@ absl::Status MarkVerifiedCopy(const fs::path& member_directory) {
   const fs::path path = GetMarkPath(member_directory);
   if (unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
   return MakeErrnoError("cannot remove {}", path.string());
-}
-
-std::optional<ino_t> FindDatabaseInode(const fs::path& member_directory) {
-  struct stat status = {};
-  if (stat((member_directory / "member" / "snap" / "db").c_str(), &status) != 0) {
-    return std::nullopt;
-  }
-  return status.st_ino;
 }
 
 }  // namespace capsule::store

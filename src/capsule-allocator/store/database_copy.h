@@ -4,10 +4,7 @@
 // original, and the two would outvote an intact member.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
-#include <optional>
 
 #include "base/status.h"
 
@@ -17,9 +14,5 @@ namespace capsule::store {
 bool HasUnverifiedCopy(const std::filesystem::path& member_directory);
 absl::Status MarkUnverifiedCopy(const std::filesystem::path& member_directory);
 absl::Status MarkVerifiedCopy(const std::filesystem::path& member_directory);
-
-// etcd installs the leader's database by renaming it, which changes this number. So does a
-// defragmentation. No value if there is no database.
-std::optional<ino_t> FindDatabaseInode(const std::filesystem::path& member_directory);
 
 }  // namespace capsule::store

@@ -100,7 +100,7 @@ std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const Member
 }
 
 bool NeedsDatabaseCopy(const MemberReport& own, const MemberReports& reports) {
-  return own.has_unverified_copy || std::ranges::any_of(reports, [&own](const auto& entry) {
+  return own.needs_copy || std::ranges::any_of(reports, [&own](const auto& entry) {
            return entry.second.is_running && !HasCompactedEntry(own, entry.second);
          });
 }

@@ -35,8 +35,8 @@ struct MemberReport {
   // As the leader, this member sends its database to one that lacks this entry. The term is 0 if it
   // is unknown.
   LogPosition compacted_position{};
-  // See store/database_copy.h.
-  bool has_unverified_copy = false;
+  // Its database is an unverified copy, or it has refused one. See store/member_process.h.
+  bool needs_copy = false;
   // The operator lets this member vote with a copy that no majority can compare.
   bool trusts_copy = false;
 

@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "store/database_copy.h"
 #include "store/lineage.h"
 #include "store/raft_campaign.h"
 
@@ -148,22 +149,22 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
     // The first scan may have read a record while etcd wrote it.
     CAPSULE_ASSIGN_OR_RETURN(log, ScanRaftLog(member_directory_, parse_progress));
   }
-  return MemberReport{
-      .is_running = is_running,
-      .is_failing = start_failed_ || !CheckFreeSpace().ok(),
-      .position = log.position,
-      .is_damaged = log.is_damaged,
-      .cluster_id = log.cluster_id,
-      .member_id = log.member_id,
-      .checkpoints = std::move(log.checkpoints),
-      .ledger_progress = log.ledger_progress,
-      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
-      .lineage = LoadLineage(member_directory_),
-      .voter_ids = std::move(log.voter_ids),
-      .commit_index = log.commit_index,
-      .compacted_position = GetCompactedPosition(),
-      .has_unverified_copy = log.position.index > 0 && HasUnverifiedCopy(member_directory_),
-      .trusts_copy = TrustsCopy()};
+  return MemberReport{.is_running = is_running,
+                      .is_failing = start_failed_ || !CheckFreeSpace().ok(),
+                      .position = log.position,
+                      .is_damaged = log.is_damaged,
+                      .cluster_id = log.cluster_id,
+                      .member_id = log.member_id,
+                      .checkpoints = std::move(log.checkpoints),
+                      .ledger_progress = log.ledger_progress,
+                      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
+                      .lineage = LoadLineage(member_directory_),
+                      .voter_ids = std::move(log.voter_ids),
+                      .commit_index = log.commit_index,
+                      .compacted_position = GetCompactedPosition(),
+                      .needs_copy = log.position.index > 0 &&
+                                    (has_refused_copy_ || HasUnverifiedCopy(member_directory_)),
+                      .trusts_copy = TrustsCopy()};
 }
 
 LogPosition Supervisor::GetCompactedPosition() const {
@@ -179,22 +180,14 @@ void Supervisor::ResetLogStart() {
   log_start_ = position;
 }
 
-absl::Status Supervisor::DetectCopy() {
-  const std::optional<ino_t> inode = FindDatabaseInode(member_directory_);
-  // Without a snapshot, etcd has just created the file.
-  if (inode != database_inode_ && ReadSnapshotPosition(member_directory_).index > 0) {
-    ResetLogStart();
-    CAPSULE_RETURN_IF_ERROR(MarkUnverifiedCopy(member_directory_));
-  }
-  database_inode_ = inode;
-  return absl::OkStatus();
-}
-
-absl::Status Supervisor::VerifyCopy() {
-  CAPSULE_RETURN_IF_ERROR(DetectCopy());
+absl::Status Supervisor::VerifyCopy(MemberProcess& member) {
   if (!HasUnverifiedCopy(member_directory_)) return absl::OkStatus();
   if (has_joined_quorum_ || !TrustsCopy()) {
+    const uint64_t copy_count = member.GetCopyCount();
     CAPSULE_RETURN_IF_ERROR(admin_.CompareDatabases(/*includes_own=*/true));
+    if (!member.RefuseCopiesIfCountIs(copy_count)) {
+      return absl::UnavailableError("it has received another copy of the database");
+    }
     spdlog::info("store: a majority has verified the copy of the database");
   }
   return MarkVerifiedCopy(member_directory_);
@@ -244,10 +237,9 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   const InitialCluster& cluster = plan.cluster;
   has_joined_quorum_ = plan.has_quorum;
   if (!HasRaftLog(member_directory_)) {
-    last_failure_.is_data_unusable = has_damaged_records_ = false;
+    has_refused_copy_ = last_failure_.is_data_unusable = has_damaged_records_ = false;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
-    // A learner can be promoted as soon as it has received a database, before etcd installs that.
     CAPSULE_RETURN_IF_ERROR(plan.has_quorum && plan.is_log_compacted
                                 ? MarkUnverifiedCopy(member_directory_)
                                 : MarkVerifiedCopy(member_directory_));
@@ -270,13 +262,15 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
   }
   // etcd does not replace the socket that a killed member has left.
   fs::remove(options_.etcd.data_directory / kMemberSocketName, error);
-  database_inode_ = FindDatabaseInode(member_directory_);
   ResetLogStart();
-  const auto process = ChildProcess::Start(command);
-  if (!process.ok()) return SetProblem(GetMessage(process.status()));
+  // With the mark, a member that joins a quorum is a learner.
+  const bool accepts_copies =
+      has_joined_quorum_ ? HasUnverifiedCopy(member_directory_) : TrustsCopy();
+  const auto member = MemberProcess::Start(command, member_directory_, accepts_copies);
+  if (!member.ok()) return SetProblem(GetMessage(member.status()));
   is_running_ = true;
   if (!start_failed_) SetProblem("the etcd member is starting");
-  if (const std::optional<int> exit_code = MonitorMember(**process)) {
+  if (const std::optional<int> exit_code = MonitorMember(**member)) {
     std::ifstream output(command.log_path);
     last_failure_ = DiagnoseFailure(output.seekg(static_cast<std::streamoff>(log_offset)));
     last_failure_.message = fmt::format("etcd exited with code {} ({}); see {}", *exit_code,
@@ -285,24 +279,20 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
     SetProblem(last_failure_.message);
     start_failed_ = !is_serving_ && *exit_code < kSignalExitCodeBase;
   } else {
-    // etcd answers reads during its shutdown.
-    (*process)->SendSignal(HasUnverifiedCopy(member_directory_) ? SIGKILL : SIGTERM);
-    (*process)->WaitForExit(kShutdownTimeout);
+    (*member)->process().SendSignal(SIGTERM);
+    (*member)->process().WaitForExit(kShutdownTimeout);
   }
-  if (const absl::Status status = DetectCopy(); !status.ok()) {
-    last_failure_ = {GetMessage(status), /*is_data_unusable=*/true};
-  }
+  has_refused_copy_ = has_refused_copy_ || (*member)->HasRefusedCopy();
   is_serving_ = false;
   is_running_ = false;
 }
 
-std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
+std::optional<int> Supervisor::MonitorMember(MemberProcess& member) {
+  ChildProcess& process = member.process();
   std::optional<int> exit_code;
   const TimePoint start_time = Clock::now();
   TimePoint space_check_time;
   TimePoint supersession_check_time;
-  // It has no vote and confirms no read.
-  bool is_learner = has_joined_quorum_ && HasUnverifiedCopy(member_directory_);
   DatabaseCheck database_check = admin_.MakeDatabaseCheck(member_directory_);
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
@@ -313,15 +303,18 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
         spdlog::warn("store: leaving the election to etcd's timeout: {}", GetMessage(status));
       }
     }
-    absl::Status status = VerifyCopy();
-    if (absl::IsDataLoss(status) || (!status.ok() && !is_learner)) {
+    if (member.HasRefusedCopy()) {
+      spdlog::warn("store: stopping the etcd member, which needs a copy of the database");
+      break;
+    }
+    absl::Status status = VerifyCopy(member);
+    if (absl::IsDataLoss(status)) {
       spdlog::error("store: stopping the etcd member, whose database is an unverified copy: {}",
                     GetMessage(status));
       break;
     }
     if (status.ok() && !is_serving_) {
-      is_learner = false;
-      status = CompleteJoin();
+      status = CompleteJoin(member);
       ShortenRetransmissionTimeouts(process.pid());
     }
     if (!status.ok()) {
@@ -378,8 +371,6 @@ bool Supervisor::CanReplaceMember() {
 void Supervisor::CheckHealth() {
   absl::Status problem = CheckFreeSpace();
   const absl::Status status = admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory));
-  // A defragmentation has replaced the file, and its records are the member's own.
-  if (absl::IsResourceExhausted(status)) database_inode_ = FindDatabaseInode(member_directory_);
   has_leader_ = !absl::IsUnavailable(status);
   problem.Update(status);
   problem.Update(damage_status_);
@@ -395,10 +386,11 @@ bool Supervisor::HasLostBootstrapRace() {
   return list.ok() && list->header().cluster_id() != log->cluster_id;
 }
 
-absl::Status Supervisor::CompleteJoin() {
+absl::Status Supervisor::CompleteJoin(MemberProcess& member) {
   CAPSULE_RETURN_IF_ERROR(admin_.CompleteJoin());
-  // A copy may have arrived during that call, and the operator's trust ends below.
-  CAPSULE_RETURN_IF_ERROR(VerifyCopy());
+  // The operator's trust ends here.
+  member.RefuseCopies();
+  ResetLogStart();
   CAPSULE_RETURN_IF_ERROR(planner_.RemoveAbsentMembers());
   spdlog::info("store: the etcd member serves");
   is_serving_ = has_leader_ = has_served_ = true;

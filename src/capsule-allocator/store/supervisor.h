@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "store/database_copy.h"
+#include "store/member_process.h"
 #include "store/start_planner.h"
 
 namespace capsule::store {
@@ -49,15 +49,13 @@ class Supervisor {
   // Returns when the member has ended or the supervisor is stopping.
   void RunMember(const InitialCluster& cluster);
   // Returns the exit code, or nothing when the member is to be stopped.
-  std::optional<int> MonitorMember(ChildProcess& process);
-  absl::Status CompleteJoin();
+  std::optional<int> MonitorMember(MemberProcess& member);
+  absl::Status CompleteJoin(MemberProcess& member);
   void CheckHealth();
   // Returns false if the member's data is damaged or superseded.
   bool CheckData(DatabaseCheck& database_check);
-  // Marks a database that etcd has received since the last call as an unverified copy.
-  absl::Status DetectCopy();
   // Succeeds if the database is not, or no longer, an unverified copy.
-  absl::Status VerifyCopy();
+  absl::Status VerifyCopy(MemberProcess& member);
   // After a start or a copy, etcd has no entry from before its newest snapshot.
   void ResetLogStart();
   // See MemberReport::compacted_position. Thread-safe.
@@ -83,14 +81,14 @@ class Supervisor {
   // The member last ended with an error of its own before it had served a read.
   std::atomic<bool> start_failed_ = false;
   std::atomic<bool> has_served_ = false;
+  // The leader has offered its database to the member with the current directory.
+  std::atomic<bool> has_refused_copy_ = false;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
   StartPlanner planner_{options_, admin_};
   // Whether the other members had a quorum at the member's last start.
   bool has_joined_quorum_ = false;
-  // At the last call of DetectCopy().
-  std::optional<ino_t> database_inode_;
   // From the start of an empty member until it must have a Raft log. Doubles when it expires.
   Duration log_creation_timeout_;
   // The last comparison of the database with those of the other members has failed.

@@ -68,8 +68,22 @@ struct SpawnRequest {
   return EXIT_FAILURE;
 }
 
+// Returns the pid, or -1 with request.error_number set. It does not fork, which would write-protect
+// all of this process's memory.
+pid_t CloneChild(SpawnRequest& request) {
+  std::vector<char> stack(kChildStackBytes);
+  sigset_t all_signals;
+  sigset_t blocked_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &blocked_signals);
+  const pid_t pid = clone(ExecuteInChild, stack.data() + stack.size(), kCloneFlags, &request);
+  if (pid < 0) request.error_number = errno;
+  pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
+  return pid;
+}
+
 // The parent-death signal fires when the creating thread ends, so one thread that never ends
-// creates every child. It does not fork, which would write-protect all of this process's memory.
+// creates the children.
 class SpawnThread {
  public:
   static SpawnThread& GetInstance() {
@@ -77,13 +91,8 @@ class SpawnThread {
     return *kInstance;
   }
 
-  // Returns the pid, or -1 with request.error_number set.
   pid_t Spawn(SpawnRequest& request) {
-    std::packaged_task<pid_t()> task([&] {
-      const pid_t pid = clone(ExecuteInChild, stack_.data() + stack_.size(), kCloneFlags, &request);
-      if (pid < 0) request.error_number = errno;
-      return pid;
-    });
+    std::packaged_task<pid_t()> task([&request] { return CloneChild(request); });
     std::future<pid_t> result = task.get_future();
     {
       const std::lock_guard lock(mutex_);
@@ -111,7 +120,6 @@ class SpawnThread {
   std::mutex mutex_;
   std::condition_variable task_added_;
   std::queue<std::packaged_task<pid_t()>> tasks_;
-  std::vector<char> stack_ = std::vector<char>(kChildStackBytes);
 };
 
 absl::StatusOr<std::string> FindProgram(const std::string& name) {
@@ -165,7 +173,8 @@ absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(const ProcessO
   // Orphaned members of the group become children of this process, so that Kill() can await them.
   if (options.new_process_group) prctl(PR_SET_CHILD_SUBREAPER, 1);
 
-  const pid_t pid = SpawnThread::GetInstance().Spawn(request);
+  const pid_t pid =
+      options.is_bound_to_thread ? CloneChild(request) : SpawnThread::GetInstance().Spawn(request);
   if (request.error_number != 0) {
     if (pid > 0) waitpid(pid, nullptr, 0);
     return absl::ErrnoToStatus(request.error_number, "cannot start " + request.program);

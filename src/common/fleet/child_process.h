@@ -31,6 +31,8 @@ struct ProcessOptions {
   bool new_session = false;
   // A descriptor of the network namespace to run in. Negative: that of this process.
   int network_namespace = -1;
+  // The child inherits the calling thread's seccomp filter, and is killed when that thread ends.
+  bool is_bound_to_thread = false;
 };
 
 // The kernel kills the child when this process ends, even by SIGKILL, whichever thread started it.

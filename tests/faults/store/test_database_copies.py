@@ -1,13 +1,17 @@
 """A copied database votes only after a majority, or the operator, has accepted it."""
 
 import mmap
+import os
+import signal
 import struct
 from functools import partial
+from pathlib import Path
 
 import pytest
 from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
 from harness.store import (
     append_log_entries,
+    call_member,
     is_member_up,
     replace_disk,
     wait_for_members,
@@ -167,13 +171,49 @@ def test_running_member_that_receives_a_damaged_database_stops():
     check_damaged_copy_is_rejected(fleet)
 
 
-def test_running_member_keeps_an_intact_copy():
+def test_running_member_gets_an_intact_copy_as_a_learner():
     fleet = start_with_paused_member()
     fleet.resume("a3")
 
-    wait_until(lambda: "has verified the copy" in fleet.read_log("a3"), 60)
+    wait_until(lambda: "now votes" in fleet.read_log("a3"), 60)
 
+    assert "has verified the copy" in fleet.read_log("a3")
     check_members_have_tenant(fleet)
+
+
+def test_running_voter_installs_no_copy_while_its_allocator_is_paused():
+    fleet = start_with_paused_member()
+    snapshot_directory = fleet.directory / "a3/etcd/member/snap"
+    inode = (snapshot_directory / "db").stat().st_ino
+    # Only etcd resumes, so its allocator can neither see the copy nor stop the member.
+    for path in Path(f"/proc/{fleet.processes['a3'].pid}/task").glob("*/children"):
+        for pid in path.read_text().split():
+            os.kill(int(pid), signal.SIGCONT)
+
+    def is_installed():
+        return (snapshot_directory / "db").stat().st_ino != inode
+
+    wait_until(lambda: is_installed() or any(snapshot_directory.glob("tmp*")), 60)
+    check_promise(not poll_until(is_installed, 2), "a voter has an unverified copy")
+    fleet.kill("a3")
+    fleet.start("a3")
+
+    wait_for_members(fleet)
+
+    check_promise("has verified the copy" in fleet.read_log("a3"), "an unverified copy votes")
+
+
+def test_sole_member_does_not_take_a_defragmented_database_for_a_copy():
+    fleet = start_fleet(allocator_count=1)
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", 2 * SNAPSHOT_ENTRY_COUNT)
+    assert call_member(fleet, "a1", "Maintenance/Defragment", b"")
+    fleet.terminate("a1")
+    fleet.start("a1")
+
+    is_up = poll_until(partial(is_member_up, fleet, "a1"), 30)
+
+    check_promise(is_up, "the only member waits for the operator")
 
 
 @known_bug("B294")
