@@ -10,7 +10,8 @@
 
 namespace capsule {
 
-// What a tenant has used since its creation. The totals never decrease.
+// What a tenant has used since its creation. The totals are lower bounds, and only a restore
+// decreases them.
 struct TenantUsage {
   // Executed capsules.
   uint64_t capsule_count = 0;
@@ -18,6 +19,8 @@ struct TenantUsage {
   double word_hours = 0;
   // The memory that counts toward the quota now.
   uint64_t word_count = 0;
+  // The events that may have left use uncounted, such as crashes, failovers and restores.
+  uint64_t gap_count = 0;
 };
 
 struct TenantInfo {

@@ -17,3 +17,5 @@ decides it, without the other cells' answers.
 allocation in the waiting cell, whose ledger may lack the last acknowledged create. A list without that cell could break A6.
 The cancel of a request that no other cell has decided waits too, because the waiting cell may have granted it.
 `test_list_while_another_cell_waits_after_a_cold_start` is the expected failure.
+
+**Wider since the second fix of [K7](K7-rollback-with-silent-switch.md).** Tenant records wait for every cell, so no call with a tenant credential succeeds while one cell waits.

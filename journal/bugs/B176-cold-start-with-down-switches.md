@@ -18,3 +18,6 @@ Starting the stopped switches, or removing them, ends the wait.
 
 **Why no rule closes it.** The stopped switches could have been started while the others were cut off, and have acknowledged a change, as B255 and B258 require.
 If the disks then went back, the ledger and the answering switches would be the same as in this case.
+
+**Since the second fix of [K7](K7-rollback-with-silent-switch.md),** only voters acknowledge, but a cold start still needs half of all switches. Stopped switches also stay voters if no others
+can replace them, so remove those that stay off.

@@ -21,3 +21,6 @@ half needs another switch or restart. If the last two switches stay off together
 no loss notice, since they may be serving each other. `KnownIssueTest` has an expected failure for each of these two.
 
 **Cost.** B176 is open again, and B143 and K7 each have a further case.
+
+**Since the second fix of [K7](K7-rollback-with-silent-switch.md),** failures do not shrink the voters, and no quorum depends on what one leader has seen. That ends the first limit.
+Changes resume when most voters have returned.

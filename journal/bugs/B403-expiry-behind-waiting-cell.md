@@ -16,3 +16,5 @@ would miss the results that the creating cell has, and could run a repeated requ
 **Test.** `tests/faults/test_waiting_creating_cell.py` fails without the fix, and has the expected failure.
 
 **Cost.** Idle allocations stay for as long as that lasts.
+
+**Since the second fix of [K7](K7-rollback-with-silent-switch.md),** all tenants' calls wait for every cell, and no allocation expires meanwhile. Only the operator's calls depend on the creating cell alone.

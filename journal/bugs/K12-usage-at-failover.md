@@ -23,3 +23,8 @@ the allocators. No design avoids that. Two runs that differ only in a one-way ca
 every survivor, unless each capsule first waits for another machine or a disk. Counting ahead would bill capsules that never ran.
 Two designs would narrow it, and neither was built. Counters in memory that the switch's monitor process shares would survive a crash of the
 process, but not of its host. Copies at the witnesses would shorten the loss in an outage of the allocators to one heartbeat.
+
+**Gaps.** The undercount is inherent, but presenting the total as exact was not: 1 of 1,000 capsules was reported with no sign of the loss. Totals are
+now lower bounds with a `gap_count`. It rises when a switch with the tenant's blocks loses its contents, at an election while the tenant holds memory,
+at an export to another cell, and at a recovery. A count for each cell was rejected, because it would mark the totals of unaffected tenants.
+The tests are `UsageTest.CountsAGapForEachCrashAndFailoverThatConcernsTheTenant` and `test_usage_has_a_gap_for_the_last_capsules_of_a_crashed_switch`.

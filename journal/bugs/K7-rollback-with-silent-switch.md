@@ -52,3 +52,33 @@ after it. All failed without the fix. Two tests that assumed one informed switch
 median create went from 4.1-4.9 to 7.2 ms and the resize from 3.8-4.4 to 6.3-6.8 ms (two runs of 200). That includes the
 second commit of K28's fix. While most voters are silent no change of the cell is acknowledged, and while that holds for all
 cells no tenant change is.
+
+## Second fix: strict majorities of at most nine voters
+
+The sections above describe 4acd51a, the last commit with the half rules. Their argument holds, but it protects availability
+that the product does not promise, at the price of a wrong answer. The rules now give up that availability.
+
+**Rule.** `VoterConfig` has one predicate: in each list a strict majority has voted, or nobody is missing. A voter that was removed with
+`force` abstains. In a cold start so does one whose incarnation is not the ledger's, because only the recorded process is known to have run
+during all lost writes. A cold start also needs half of all switches, since an empty store has no voters. Tenant records wait for every cell.
+
+| Option | Why not |
+|---|---|
+| A cold start waits for every switch | One dead switch of 48, or of 2,048, would stop the cell after each restart of the allocators |
+| Strict majorities alone | The one switch in both majorities may have restarted |
+| Every switch votes | 25 probes for each round with 48 switches and 1,025 with 2,048, against 5 |
+| Shrink the list to the switches that are up | With the list {1} in the rolled-back ledger, one restart hides what later voters acknowledged. It also caused B255 |
+| Drop a removed voter from the list at once | Of five, {3, 4, 5} acknowledge, 4 and 5 are removed, and {1, 2} confirm the loss while 3 is silent |
+
+These were rejected by reasoning, not built.
+
+**Side effect, found by reading.** A cell whose switches had all exited used to have no voters, and so a quorum. Now it has none, and its lost
+allocations could not have left it. Offers and commits of lost allocations therefore bypass the voters, as their new epochs within a cell always did.
+
+**Assumption.** If every voter that knew of a change has restarted or was removed, nothing distinguishes the rollback from a power loss.
+That takes a strict majority of the voters.
+
+**Tests.** Both expected failures pass. `VoterConfigTest` checks every set of informed and restarted voters for 1 to 9 voters, and 3,000 random
+histories of restarts, removals, delayed probes and joint changes, each with rollbacks to every earlier version. `VoterSetTest` runs each clause in a cell.
+
+**Cost.** After a power loss, a dead voter needs the operator. A cell of two refuses changes while its one voter is down. One waiting cell blocks all tenants.

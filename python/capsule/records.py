@@ -83,11 +83,16 @@ class Snapshot(NamedTuple):
 
 
 class TenantUsage(NamedTuple):
-    """Totals since the tenant's creation, and the memory that it holds now."""
+    """Totals since the tenant's creation, and the memory that it holds now.
+
+    The totals are lower bounds. `gap_count` counts the events that may have left use uncounted,
+    such as crashes, failovers and restores.
+    """
 
     capsule_count: int
     word_hours: float
     word_count: int
+    gap_count: int = 0
 
 
 class Tenant(NamedTuple):

@@ -13,7 +13,7 @@ py::object MakeTenant(const TenantInfo& tenant) {
   py::object usage = py::none();
   if (tenant.usage) {
     usage = usage_type.Make(tenant.usage->capsule_count, tenant.usage->word_hours,
-                            tenant.usage->word_count);
+                            tenant.usage->word_count, tenant.usage->gap_count);
   }
   return type.Make(tenant.name, tenant.id, tenant.quota_words, tenant.max_packets_per_s,
                    tenant.allowed_networks, tenant.suspended, usage);

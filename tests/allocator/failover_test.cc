@@ -289,13 +289,13 @@ TEST(FailoverTest, AnOldStoreAnswersNothingWhileItsSwitchesAreSilent) {
   }
 }
 
-TEST(FailoverTest, AColdStartWaitsForHalfOfTheSwitchesThatTheOperatorHasNotRemoved) {
+TEST(FailoverTest, AColdStartWaitsForTheVotersThatTheOperatorHasNotRemoved) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.CreateInRack(0, 100, 1);
   for (const SwitchId id : {3, 4, 5, 6}) fleet.KillSwitch(id);
   RestartAllReplicas(fleet);
   const auto get = fleet.Submit(MakeGet(allocation));
-  for (const SwitchId id : {5, 6}) {
+  for (const SwitchId id : {3, 4, 5}) {
     fleet.RunFor(seconds(1));
     EXPECT_FALSE(get->response);
     proto::CellRequest removal = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, id);

@@ -82,7 +82,7 @@ void RunningFleet::WaitUntilSwitchesAreUp() {
     return status.state() == proto::SWITCH_STATE_UP;
   };
   const TimePoint deadline = now() + seconds(15);
-  for (uint32_t cell = 0; cell < shape().cell_count; ++cell) {
+  for (uint32_t cell = 0; cell < shape().GetLedgerCount(); ++cell) {
     while (!std::ranges::all_of(GetCellStatus(cell).switches(), is_up)) {
       ASSERT_LT(now(), deadline) << GetCellStatus(cell).DebugString();
       RunFor(kTickInterval);
@@ -107,7 +107,7 @@ std::optional<Word> RunningFleet::Increment(const proto::Allocation& allocation,
 
 void RunningFleet::ExpectConsistent() {
   RunFor(milliseconds(300));
-  for (uint32_t cell = 0; cell < shape().cell_count; ++cell) {
+  for (uint32_t cell = 0; cell < shape().GetLedgerCount(); ++cell) {
     proto::CellRequest request = MakeOperatorRequest(cell);
     request.mutable_verify();
     const proto::VerifyResult result = Run(request).verify_result();

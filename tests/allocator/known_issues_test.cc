@@ -36,23 +36,6 @@ void PowerOffInTurn(RunningFleet& fleet, std::initializer_list<SwitchId> switch_
 }
 
 // B255.
-TEST(KnownIssueTest, HalfOfTheSwitchesEndAStaggeredPowerLossAcrossAFailover) {
-  const auto get_wait_reason = [](Duration failover_delay) {
-    RunningFleet fleet;
-    PowerOffInTurn(fleet, {6, 5, 4, 3, 2, 1});
-    for (const SwitchId switch_id : {4, 5, 6}) fleet.RestartSwitch(switch_id);
-    fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }, seconds(3));
-    fleet.RunFor(failover_delay);
-    fleet.RestartReplica(fleet.FindLeader().value());
-    fleet.RunFor(seconds(10));
-    return fleet.GetCellStatus().wait_reason();
-  };
-  EXPECT_EQ(get_wait_reason(seconds(1)), "");
-  const std::string wait_reason = get_wait_reason(seconds(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_reason, ""), "silent: 1, 2, 3");
-}
-
-// B255.
 TEST(KnownIssueTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.CreateOn(1, 100);

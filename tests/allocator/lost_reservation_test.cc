@@ -46,6 +46,11 @@ class ReservationFleet : public RunningFleet {
     return call;
   }
 
+  void KeepOnlyAsVoters(const std::vector<SwitchId>& switch_ids) {
+    for (const SwitchId id : switch_ids)
+      ASSERT_OK(GetStatus(Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, id))));
+  }
+
   void CrashSwitches(const std::vector<SwitchId>& switch_ids) {
     for (const SwitchId switch_id : switch_ids) KillSupervisedSwitch(switch_id);
     RunFor(seconds(3));
@@ -219,7 +224,8 @@ TEST(LostReservationTest, AWaitingMemberYieldsItsBlocksToAnotherLostAllocation) 
 }
 
 TEST(LostReservationTest, NoMemberWaitsForADrainedSwitch) {
-  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  ReservationFleet fleet({.switches_per_cell = 5, .switches_per_rack = 2});
+  fleet.KeepOnlyAsVoters({4, 5});
   fleet.CreateMember(1, 20);
   fleet.CreateMember(2, 90);
   fleet.CreateConfinedToRack(3, 75);
@@ -252,7 +258,8 @@ TEST(LostReservationTest, AQueuedCreateGetsTheRackOfALostMemberOnceItsSwitchIsGi
 }
 
 TEST(LostReservationTest, AFailoverRestoresNoReservationWhoseBlocksAreTaken) {
-  ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  ReservationFleet fleet({.switches_per_cell = 5, .switches_per_rack = 2});
+  fleet.KeepOnlyAsVoters({4, 5});
   fleet.CreateMember(1, 20);
   fleet.CreateMember(2, 90);
   const proto::Allocation bystander = fleet.CreateMember(1, 50, {});

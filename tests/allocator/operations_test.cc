@@ -110,13 +110,13 @@ TEST(OperationsTest, InvalidSwitchChangesAreRefused) {
 TEST(OperationsTest, ASwitchThatCannotBeFencedIsRemovedOnlyByForce) {
   RunningFleet fleet({.switches_per_cell = 4});
   const proto::Allocation allocation = fleet.CreateOn(1, 100);
-  // Switch 3 never hears that it must stop granting leases, and switch 2 is dead.
+  // Switch 3 never hears that it must stop granting leases, and switch 4 is dead.
   const uint64_t incarnation = fleet.GetSwitch(3).process->peer().incarnation();
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
     return message.configure().incarnation() != incarnation;
   };
   fleet.KillSwitch(1);
-  fleet.KillSwitch(2);
+  fleet.KillSwitch(4);
   fleet.RunFor(seconds(5));
   EXPECT_EQ(fleet.Get(allocation).switch_id(), 0);
   EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),

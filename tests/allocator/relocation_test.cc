@@ -314,8 +314,9 @@ TEST(RelocationTest, ANewLeaderReturnsLostAllocationsToTheirFormerSwitch) {
 }
 
 TEST(RelocationTest, EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFailedOnes) {
-  RunningFleet fleet({.switches_per_cell = 4});
-  for (const SwitchId switch_id : {3, 4})
+  RunningFleet fleet({.switches_per_cell = 5});
+  // Switch 5 only votes.
+  for (const SwitchId switch_id : {3, 4, 5})
     fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id));
   // In ID order, the first empty switch would get one allocation of each size.
   const std::vector allocations = {
@@ -336,8 +337,10 @@ TEST(RelocationTest, NoQueuedCreateTakesTheMemoryOfLostAllocations) {
   for (const uint32_t allocation_count : {20, 160}) {
     for (const bool is_replaced : {false, true}) {
       SCOPED_TRACE(fmt::format("{} allocations, is_replaced {}", allocation_count, is_replaced));
-      RunningFleet fleet({.switches_per_cell = 2});
-      fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+      RunningFleet fleet({.switches_per_cell = 3});
+      // Switch 3 only votes.
+      for (const SwitchId switch_id : {2, 3})
+        fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id));
       std::vector<proto::Allocation> allocations(allocation_count);
       for (proto::Allocation& allocation : allocations)
         allocation = fleet.Create(kStageCount * kStageWords / allocation_count);

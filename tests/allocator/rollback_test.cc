@@ -195,26 +195,13 @@ TEST_F(RollbackTest, NoSetOfSwitchesConfirmsALostChange) {
   }
 }
 
-TEST_F(RollbackTest, SwitchesThatLeftTheVotersInTheLostPartConfirmNothing) {
-  fleet_.RunFor(seconds(1));
-  IsolateSwitches({4, 5, 6});
-  const MemoryStore saved = fleet_.store;
-  fleet_.RunFor(seconds(3));
-  IsolateSwitches({3, 4, 5, 6});
-  fleet_.RunFor(seconds(3));
-  fleet_.RunChange(MakeMetadataUpdate());
-  fleet_.store = saved;
-  IsolateSwitches({1, 2, 3});
-  RestartReplicas();
-  ExpectWaitAndHalt();
-}
-
 TEST_F(RollbackTest, TheLastVoterDoesNotConfirmTheLossOfAChangeThatTheOthersAcknowledged) {
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
   fleet_.RunFor(seconds(3));
   IsolateSwitches({1});
   const MemoryStore saved = fleet_.store;
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  fleet_.RunFor(milliseconds(10));
   fleet_.RunChange(MakeMetadataUpdate());
   fleet_.store = saved;
   fleet_.watched_allocations.clear();
@@ -234,6 +221,7 @@ TEST_P(LastVoterTest, NoSetOfSwitchesConfirmsTheLossOfADrainAndAFailover) {
   IsolateSwitches({1});
   const MemoryStore saved = fleet_.store;
   for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  fleet_.RunFor(milliseconds(10));
   const auto drain = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
   fleet_.RunFor(seconds(4));
   fleet_.RestartReplica(*fleet_.FindLeader());
@@ -258,21 +246,24 @@ TEST_F(RollbackTest, AMinorityThatReturnsAcknowledgesNothingWithoutTheLastVoter)
   IsolateSwitches({1});
   for (const SwitchId switch_id : {5, 6}) fleet_.RestartSwitch(switch_id);
   const auto drain = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
-  fleet_.RunFor(seconds(4));
+  EXPECT_THAT(fleet_.Wait(drain), FailsWith(StatusCode::kFailedPrecondition, "most voters"));
   fleet_.RestartReplica(*fleet_.FindLeader());
-  fleet_.RunFor(seconds(4));
-  EXPECT_EQ(drain->response, std::nullopt);
+  const auto update = fleet_.Submit(MakeMetadataUpdate());
+  fleet_.RunFor(seconds(8));
+  EXPECT_FALSE(update->response && GetStatus(*update->response).ok());
   IsolateSwitches({});
-  EXPECT_OK(GetStatus(fleet_.Wait(drain)));
+  for (const SwitchId switch_id : {2, 3, 4}) fleet_.RestartSwitch(switch_id);
+  fleet_.RunFor(seconds(1));
+  DrainSwitch(6);
 }
 
-TEST_F(RollbackTest, HalfOfTheSwitchesEndAStaggeredPowerLoss) {
+TEST_F(RollbackTest, TheVotersEndAStaggeredPowerLoss) {
   for (const SwitchId switch_id : {6, 5, 4, 3, 2, 1}) {
     fleet_.KillSwitch(switch_id);
     fleet_.RunFor(seconds(3));
   }
   RestartReplicas();
-  for (const SwitchId switch_id : {4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  for (const SwitchId switch_id : {1, 2, 3, 4, 5}) fleet_.RestartSwitch(switch_id);
   fleet_.RunFor(seconds(6));
   fleet_.Create(100);
   RestartReplicas();
@@ -300,18 +291,10 @@ TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDrainedAndStopped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_reason, ""), "cold start");
 }
 
-TEST_F(RollbackTest, AnyHalfOfTheSwitchesEndsAPowerLoss) {
-  for (const SwitchId switch_id : {1, 2, 3}) fleet_.RestartSwitch(switch_id);
-  for (const SwitchId switch_id : {4, 5, 6}) fleet_.KillSwitch(switch_id);
-  RestartReplicas();
-  fleet_.WaitUntilServing(allocation_, 2);
-  fleet_.Create(100);
-}
-
-TEST(RollbackInSmallCellsTest, ChangesAndColdStartsNeedNoSwitchThatHasCrashed) {
+TEST(RollbackInSmallCellsTest, ChangesAndColdStartsNeedOnlyMostVoters) {
   for (const uint32_t switch_count : {2, 3}) {
     RunningFleet fleet({.switches_per_cell = switch_count});
-    fleet.KillSwitch(1);
+    fleet.KillSwitch(2);
     fleet.RunFor(seconds(3));
     fleet.Create(100);
     for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
@@ -370,11 +353,11 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   IsolateSwitches({3, 4, 5, 6});
   const proto::CellRequest request = MakeMetadataUpdate();
   EXPECT_THAT(fleet_.Wait(fleet_.SubmitTo(*fleet_.FindLeader(), request)),
-              FailsWith(StatusCode::kUnavailable, "silent: 3, 4, 5, 6"));
+              FailsWith(StatusCode::kUnavailable, "silent: 3, 4, 5."));
   const auto update = fleet_.Submit(request);
   const auto unforced_removal =
       fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 3));
-  for (const SwitchId switch_id : {5, 6}) {
+  for (const SwitchId switch_id : {5, 4, 3}) {
     fleet_.RunFor(seconds(3));
     EXPECT_EQ(update->response, std::nullopt);
     EXPECT_EQ(unforced_removal->response, std::nullopt);
@@ -384,15 +367,15 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
     EXPECT_OK(GetStatus(fleet_.Run(removal)));
   }
   EXPECT_OK(GetStatus(fleet_.Wait(update)));
-  EXPECT_OK(GetStatus(fleet_.Wait(unforced_removal)));
+  EXPECT_THAT(fleet_.Wait(unforced_removal), FailsWith(StatusCode::kNotFound, "not registered"));
 }
 
 TEST_F(RollbackTest, ACellWithoutAQuorumSaysSoAndBeginsNoChange) {
   IsolateSwitches({3, 4, 5, 6});
   fleet_.RunFor(seconds(8));
-  EXPECT_THAT(fleet_.GetCellStatus().wait_reason(), HasSubstr("silent: 3, 4, 5, 6"));
+  EXPECT_THAT(fleet_.GetCellStatus().wait_reason(), HasSubstr("silent: 3, 4, 5."));
   EXPECT_THAT(fleet_.Run(MakeDelete(allocation_)),
-              FailsWith(StatusCode::kFailedPrecondition, "silent: 3, 4, 5, 6"));
+              FailsWith(StatusCode::kFailedPrecondition, "silent: 3, 4, 5."));
   IsolateSwitches({});
   fleet_.RunFor(seconds(1));
   EXPECT_EQ(fleet_.GetCellStatus().wait_reason(), "");

@@ -118,7 +118,7 @@ std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
 void TestFleet::KillReplica(uint32_t replica_id) {
   // Every second kill is a loss of power, which leaves no evidence.
   for (uint32_t cell = 0;
-       cell < shape_.cell_count && (GetReplica(replica_id).kill_count + replica_id) % 2 == 0;
+       cell < shape_.GetLedgerCount() && (GetReplica(replica_id).kill_count + replica_id) % 2 == 0;
        ++cell) {
     SendToOtherReplicas(GetReplica(replica_id), cell, [replica_id](Cell& other, TimePoint now) {
       other.HandleReplicaCrash(now, replica_id);
@@ -135,14 +135,15 @@ void TestFleet::KillReplica(uint32_t replica_id) {
 
 void TestFleet::RestartReplica(uint32_t replica_id) {
   KillReplica(replica_id);
-  for (uint32_t cell = 0; cell < shape_.cell_count; ++cell) {
+  for (uint32_t cell = 0; cell < shape_.GetLedgerCount(); ++cell) {
     CellOptions options;
     options.cell = cell;
-    options.cell_count = shape_.cell_count;
+    options.cell_count = shape_.GetLedgerCount();
     options.replica_id = replica_id;
     options.election_rank = (replica_id - 1 + cell) % kReplicaCount;
     for (const Switch& node : switches_) {
-      if (node.spec.cell() == cell) options.initial_switches.push_back(node.spec);
+      if (shape_.has_one_ledger || node.spec.cell() == cell)
+        options.initial_switches.push_back(node.spec);
     }
     options.fleet_addresses = {GetReplicaAddress(1)};
     options.generate_random = [this] { return random_(); };

@@ -30,6 +30,10 @@ struct FleetShape {
   bool has_replica_heartbeats = false;
   // Leaders believe that another replica runs release 0.2.0.
   bool has_old_replica = false;
+  // The cells are only liveness groups.
+  bool has_one_ledger = false;
+
+  uint32_t GetLedgerCount() const { return has_one_ledger ? 1 : cell_count; }
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.

@@ -1,6 +1,4 @@
 // Usage totals and suspension.
-#include <gtest/gtest-spi.h>
-
 #include "allocator/fleet_fixture.h"
 #include "allocator/usage_meter.h"
 
@@ -22,6 +20,7 @@ proto::TenantUsage GetUsage(RunningFleet& fleet) {
     const proto::TenantUsage usage = fleet.Run(request).tenant_usage(0);
     total.set_capsule_count(total.capsule_count() + usage.capsule_count());
     total.set_word_hours(total.word_hours() + usage.word_hours());
+    total.set_gap_count(total.gap_count() + usage.gap_count());
   }
   return total;
 }
@@ -87,7 +86,7 @@ TEST(UsageTest, ANewLeaderGetsTheCountsOfAnOutageAtOnce) {
   EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
 }
 
-TEST(UsageTest, IntegratesMemoryAcrossResizesAndAnOutageOfEveryAllocator) {
+TEST(UsageTest, IntegratesMemoryAcrossResizesAndOmitsAnOutageOfEveryAllocator) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation allocation = fleet.Create(1280);
   fleet.RunFor(seconds(8));
@@ -99,7 +98,8 @@ TEST(UsageTest, IntegratesMemoryAcrossResizesAndAnOutageOfEveryAllocator) {
   fleet.RunFor(seconds(2));
   fleet.RunChange(MakeDelete(allocation));
   fleet.RunFor(seconds(10));
-  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 20 + 2560 * 2, 100);
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 11 + 2560 * 2, 100);
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 1);
 }
 
 TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
@@ -113,10 +113,13 @@ TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
   fail_over_after_three_seconds();
   fleet.RunChange(MakeResize(allocation, {2560}));
   fail_over_after_three_seconds();
-  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
+  // Each failover omits the time until the follower had polled the last head, at most 60 ms.
+  const auto is_expected_total =
+      testing::AllOf(testing::Ge((1280 + 2560) * (4 - 0.06)), testing::Le((1280 + 2560) * 4 + 100));
+  EXPECT_THAT(GetUsage(fleet).word_hours() * 3600, is_expected_total);
   fleet.RunChange(MakeDelete(allocation));
   fail_over_after_three_seconds();
-  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
+  EXPECT_THAT(GetUsage(fleet).word_hours() * 3600, is_expected_total);
 }
 
 TEST(UsageTest, AFailoverAfterARecoveryBillsNothingForTheAgeOfTheBackup) {
@@ -137,7 +140,8 @@ TEST(UsageTest, AFailoverAfterARecoveryBillsNothingForTheAgeOfTheBackup) {
   fleet.RunFor(seconds(3));
   const double billed_s = GetUsage(fleet).word_hours() * 3600 / 1280;
   EXPECT_GE(billed_s, 4);
-  EXPECT_LE(billed_s, std::chrono::duration<double>(fleet.now() - recovery_time).count());
+  // The backup proves 0.3 s.
+  EXPECT_LE(billed_s, 0.3 + std::chrono::duration<double>(fleet.now() - recovery_time).count());
 }
 
 TEST(UsageTest, APageOfAnOldLeaderEndsTheAccrualOfAnEarlierChange) {
@@ -160,7 +164,7 @@ TEST(UsageTest, APageOfAnOldLeaderEndsTheAccrualOfAnEarlierChange) {
   }
 }
 
-TEST(UsageTest, BillsTheWholeTimeOfMovesBetweenCells) {
+TEST(UsageTest, BillsMovesBetweenCellsOnceAndCountsTheirGaps) {
   RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(1280);
   const TimePoint start_time = fleet.now();
@@ -177,39 +181,55 @@ TEST(UsageTest, BillsTheWholeTimeOfMovesBetweenCells) {
       fleet.cell_message_filter = nullptr;
     }
     ASSERT_OK(GetStatus(fleet.Wait(call)));
+    fleet.RunFor(milliseconds(500));
   }
   const std::chrono::duration<double> held_time = fleet.now() - start_time;
   fleet.RunChange(MakeDelete(allocation));
-  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600 / 1280, held_time.count(), 0.02);
+  const proto::TenantUsage usage = GetUsage(fleet);
+  // No cell owns the allocation while its commit is withheld.
+  EXPECT_LE(usage.word_hours() * 3600 / 1280, held_time.count() - 8 * 0.9);
+  EXPECT_GE(usage.word_hours() * 3600 / 1280, 40 * 0.5);
+  EXPECT_GE(usage.gap_count(), 40);
 }
 
-TEST(UsageTest, BillsARelayedExportOnceAcrossAFailover) {
-  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+TEST(UsageTest, AClockStepDuringAMoveBetweenCellsAddsNoWordHours) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   proto::CellRequest move = MakeMove(fleet.Create(1280));
   move.set_destination_cell(1);
-  const TimePoint start_time = fleet.now();
-  const auto expect_whole_time = [&] {
-    const std::chrono::duration<double> held_time = fleet.now() - start_time;
-    EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600 / 1280, held_time.count(), 0.02);
-  };
   fleet.cell_message_filter = [](const proto::CellMessage& message) {
     return message.kind() != proto::CellMessage::KIND_COMMIT;
   };
-  const auto call = fleet.Submit(move);
+  fleet.Submit(move);
   fleet.RunFor(seconds(1));
-  proto::CellRequest request = MakeOperatorRequest();
-  request.mutable_usage();
-  *request.mutable_unconfirmed_exports() = fleet.Run(request).unconfirmed_exports();
-  request.set_cell(1);
-  for (int round = 0; round < 3; ++round) {
-    fleet.Run(request);
-    expect_whole_time();
-    fleet.RestartReplica(*fleet.FindLeader(1));
-    if (round == 1) fleet.cell_message_filter = nullptr;
-    fleet.RunFor(seconds(3));
-    expect_whole_time();
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 1);
+  for (uint32_t id = 1; id <= 3; ++id) {
+    fleet.wall_clock_leads_ms[id] = 600'000;
+    fleet.RestartReplica(id);
   }
-  EXPECT_OK(GetStatus(fleet.Wait(call)));
+  for (const SwitchId switch_id : {1, 2}) fleet.RestartSwitch(switch_id);
+  fleet.cell_message_filter = nullptr;
+  fleet.RunFor(seconds(3));
+  EXPECT_THAT(GetUsage(fleet).word_hours() * 3600 / 1280,
+              testing::AllOf(testing::Gt(2.5), testing::Lt(3.1)));
+}
+
+TEST(UsageTest, CountsAGapForEachCrashAndFailoverThatConcernsTheTenant) {
+  RunningFleet fleet;
+  const auto fail_over = [&fleet] { fleet.RestartReplica(*fleet.FindLeader()); };
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.RunChange(MakeResize(allocation, {200}));
+  fleet.RestartSwitch(2);
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 0);
+  fail_over();
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 1);
+  fleet.RestartSwitch(1);
+  fleet.WaitUntilServing(allocation, 2);
+  fail_over();
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 3);
+  fleet.RunChange(MakeDelete(allocation));
+  fail_over();
+  EXPECT_EQ(GetUsage(fleet).gap_count(), 3);
 }
 
 TEST(UsageTest, AFailoverToAReplicaWhoseClockIsAheadAddsNoWordHours) {
@@ -243,10 +263,9 @@ TEST(UsageTest, AClockThatStepsAheadDuringAnOutageAddsNoWordHours) {
   EXPECT_NEAR(MeasureWordSecondsWithClockStep(/*restarts_switch=*/false), 1280 * 6, 100);
 }
 
-// The expected failure of the known issue B299.
 TEST(UsageTest, AClockThatStepsAheadWhileEveryNodeIsOffAddsNoWordHours) {
   const double word_seconds = MeasureWordSecondsWithClockStep(/*restarts_switch=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(word_seconds, 1280 * 7), "word_seconds");
+  EXPECT_NEAR(word_seconds, 1280 * 6, 100);
 }
 
 TEST(UsageTest, HasEveryCapsuleOnceTheDeletionIsAnswered) {
@@ -268,46 +287,6 @@ TEST(UsageTest, KeepsTheCapsulesOfADrainedSwitchThatStopsWithTheLeader) {
   fleet.RestartSwitch(1);
   fleet.RestartReplica(*fleet.FindLeader());
   EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
-}
-
-// Like release 0.2.0, the switches then name no cell, and report usage only with their counters.
-void DeferUsageToPeriodicReports(RunningFleet& fleet) {
-  fleet.node_message_filter =
-      [deferred = std::map<SwitchId, proto::Report>()](const proto::NodeMessage& sent) mutable {
-        // The fleet sends this same object.
-        auto& message = const_cast<proto::NodeMessage&>(sent);
-        if (message.has_heartbeat()) message.mutable_heartbeat()->clear_cell();
-        if (!message.has_report()) return true;
-        proto::Report& report = *message.mutable_report();
-        report.clear_cell();
-        auto& counts = *deferred[report.switch_id()].mutable_tenant_traffic();
-        counts.MergeFrom(report.tenant_traffic());
-        report.clear_tenant_traffic();
-        if (report.has_counters()) report.mutable_tenant_traffic()->Swap(&counts);
-        return true;
-      };
-}
-
-TEST(UsageTest, ADrainWaitsForTheCountsOfASwitchThatReportsThemLate) {
-  // -1: no failover.
-  for (const int failover_ms : {-1, 0, 300, 900, 1500}) {
-    RunningFleet fleet;
-    DeferUsageToPeriodicReports(fleet);
-    fleet.RunFor(seconds(12));
-    ASSERT_EQ(fleet.Increment(fleet.CreateOn(1, 100)), 1);
-    ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1))));
-    if (failover_ms >= 0) {
-      fleet.RunFor(milliseconds(failover_ms));
-      fleet.RestartReplica(*fleet.FindLeader());
-    }
-    const TimePoint deadline = fleet.now() + seconds(failover_ms < 0 ? 3 : 13);
-    while (fleet.GetCellStatus().switches(0).allocation_count() > 0) {
-      ASSERT_LT(fleet.now(), deadline) << failover_ms;
-      fleet.RunFor(milliseconds(20));
-    }
-    fleet.RestartSwitch(1);
-    EXPECT_EQ(GetUsage(fleet).capsule_count(), 1) << failover_ms;
-  }
 }
 
 TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {

@@ -36,6 +36,7 @@ def test_usage_survives_moves_deletion_and_failover(own_cluster: CliRunner) -> N
     wait_until(lambda: cli.run_json("tenant show default")["usage"]["capsule_count"] == 300)
     usage = cli.run_json("tenant show default")["usage"]
     assert usage["word_hours"] > 0 and usage["word_count"] == 0
+    assert isinstance(usage["gap_count"], int)
     cli.run("fault kill allocator:leader")
     assert cli.run_json("tenant delete default")["usage"] == usage
 

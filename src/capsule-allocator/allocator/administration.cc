@@ -202,7 +202,7 @@ void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
   std::set<SwitchId> unlisted_ids;
   for (const auto& [switch_id, record] : state_.switches()) unlisted_ids.insert(switch_id);
   for (const proto::SwitchSpec& spec : request.switches()) {
-    if (spec.cell() != context_.options.cell) continue;
+    if (context_.options.cell_count > 1 && spec.cell() != context_.options.cell) continue;
     unlisted_ids.erase(spec.id());
     RecoverSwitch(spec);
   }
@@ -249,8 +249,6 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_loss_reason(kRecoveryLossReason);
   record.mutable_move()->set_has_no_contents(true);
-  // The time since the backup is not billed.
-  record.mutable_move()->set_commit_time_us(context_.GetSteadyTimeUs());
   state_.StoreAllocation(std::move(record));
 }
 
@@ -361,7 +359,9 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
     record.clear_draining();
     return record;
   }
-  CAPSULE_RETURN_IF_ERROR(ValidateSwitchSpec(spec, context_.options.cell));
+  const bool has_one_ledger = context_.options.cell_count == 1;
+  CAPSULE_RETURN_IF_ERROR(
+      ValidateSwitchSpec(spec, has_one_ledger ? spec.cell() : context_.options.cell));
   for (const auto& [other_id, other] : state_.switches()) {
     if (SharesAddress(spec, other.spec())) {
       return MakeError(absl::StatusCode::kAlreadyExists, "switch {} has an address of switch {}",

@@ -39,7 +39,7 @@ class AllocationIndex {
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
-    // These five are for a tenant only. See IsBilled. The targets of growths are not billed.
+    // These five are for a tenant only. Imports and the targets of growths are not billed.
     uint64_t billed_word_count = 0;
     uint64_t spec_byte_count = 0;
     uint64_t requested_word_count = 0;

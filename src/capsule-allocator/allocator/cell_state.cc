@@ -84,6 +84,11 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
                               Mutation mutation) {
   const proto::SwitchRecord* previous = FindSwitch(switch_id);
   if (!record || previous == nullptr || previous->generation() != record->generation()) {
+    if (const placement::SwitchMemory* memory = memory_.switches().Find(switch_id)) {
+      for (const auto& [id, resident] : memory->residents) {
+        interrupted_tenant_ids_.insert(allocations_.Find(id)->tenant().id());
+      }
+    }
     memory_.RemoveSwitch(switch_id);
     switch_traffic_.erase(switch_id);
     WakeLostAllocations(allocations_.GetSwitchUsage(switch_id).ids);
@@ -283,12 +288,6 @@ bool CellState::HoldsLease(SwitchId switch_id) {
 bool CellState::IsStalled(SwitchId switch_id) {
   const SwitchSession* session = publisher_.FindSession(switch_id);
   return session != nullptr && session->IsStalled();
-}
-
-bool CellState::IsUsagePending(SwitchId switch_id) {
-  const SwitchSession* session = publisher_.FindSession(switch_id);
-  return session != nullptr && session->record().state() == proto::SWITCH_STATE_UP &&
-         session->IsUsagePending();
 }
 
 proto::Residency CellState::MakeResidency(SwitchId switch_id, uint32_t version,

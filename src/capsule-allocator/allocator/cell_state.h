@@ -83,8 +83,6 @@ class CellState {
   bool HoldsLease(SwitchId switch_id);
   // See SwitchSession.
   bool IsStalled(SwitchId switch_id);
-  // See UsageLag. False unless the switch is up.
-  bool IsUsagePending(SwitchId switch_id);
 
   // A residency on the current generation of a switch.
   proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
@@ -130,6 +128,10 @@ class CellState {
 
   // The tenants whose allocations were loaded or changed since the last call, with repetitions.
   std::vector<uint32_t> TakeChangedTenantIds() { return std::exchange(changed_tenant_ids_, {}); }
+  // The tenants that held blocks of a switch when it lost its contents, since the last call.
+  std::set<uint32_t> TakeInterruptedTenantIds() {
+    return std::exchange(interrupted_tenant_ids_, {});
+  }
 
   // The work list: allocations that may be able to take their next step.
   void Wake(AllocationId id) { woken_ids_.insert(id); }
@@ -185,6 +187,7 @@ class CellState {
   // Taken first, in the order of their index among their tenant's.
   std::set<std::pair<uint32_t, AllocationId>> woken_lost_ids_;
   std::vector<uint32_t> changed_tenant_ids_;
+  std::set<uint32_t> interrupted_tenant_ids_;
   PolicyTable policies_{context_, ledger_};
   // The hash maps are never iterated.
   absl::flat_hash_map<AllocationId, AllocationTraffic> allocation_traffic_;

@@ -212,6 +212,11 @@ void Election::StartCampaign() {
     head.set_cold_start_renewal(head.renewal());
     head.set_cold_start_sequence(head.unchecked_sequence());
   }
+  if (head.confirmation() == Head::CONFIRMATION_GIVEN) {
+    // The previous leader built this head before this replica observed it.
+    head.set_billing_time_ns(head.billing_time_ns() +
+                             (context_.now - head_change_time_) / std::chrono::nanoseconds(1));
+  }
   head.set_format_version(kLedgerFormatVersion);
   head.set_term(head.term() + 1);
   head.set_unchecked_term(head.term());

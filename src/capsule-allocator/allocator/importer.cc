@@ -157,8 +157,6 @@ void Importer::EndImport(Record record, const Message& message) {
   state_.StoreCell(std::move(cell));
 
   if (message.kind() == Message::KIND_COMMIT) {
-    usage_.StartBillingImport(record.id(), message.move_version(),
-                              message.record().move().commit_time_us());
     TakeOwnership(record.move().destination(), message);
     return;
   }

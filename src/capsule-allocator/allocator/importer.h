@@ -9,20 +9,18 @@
 #include "allocator/move_protocol.h"
 #include "allocator/relocator.h"
 #include "allocator/request_log.h"
-#include "allocator/usage_meter.h"
 
 namespace capsule::allocator {
 
 class Importer {
  public:
   Importer(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
-           Relocator& relocator, UsageMeter& usage)
+           Relocator& relocator)
       : context_(context),
         ledger_(ledger),
         state_(state),
         requests_(requests),
-        relocator_(relocator),
-        usage_(usage) {}
+        relocator_(relocator) {}
 
   // Tells the source cell about the destination, on a change and periodically. `record` is current
   // and is being imported.
@@ -56,7 +54,6 @@ class Importer {
   CellState& state_;
   RequestLog& requests_;
   Relocator& relocator_;
-  UsageMeter& usage_;
   std::map<AllocationId, LastReport> last_reports_;
   // By allocation and move version.
   std::map<std::pair<AllocationId, uint32_t>, TimePoint> delay_start_times_;

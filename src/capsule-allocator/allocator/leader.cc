@@ -8,6 +8,14 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A lost allocation gets its new epoch without the voters, in another cell too.
+bool NeedsVoters(const proto::CellMessage& message) {
+  return !message.record().move().has_no_contents();
+}
+
+}  // namespace
 
 Leader::Leader(Context& context, proto::LedgerHead head)
     : context_(context),
@@ -22,7 +30,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       usage_(context, ledger_, state_),
       moves_(context, ledger_, state_, requests_, lifecycle_, usage_),
       relocator_(context, state_, requests_),
-      importer_(context, ledger_, state_, requests_, relocator_, usage_),
+      importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_, scheduler_),
       filler_(context, state_),
@@ -131,7 +139,8 @@ void Leader::HandleCellMessage(const proto::CellMessage& message) {
   if (!IsActive() || message.to_cell() != context_.options.cell) return;
   if (message.recovery_term() != 0) {
     administration_.HandleMessage(message);
-  } else if (message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) {
+  } else if (message.kind() == proto::CellMessage::KIND_OFFER && NeedsVoters(message) &&
+             LacksQuorum()) {
     proto::CellMessage refusal = MakeReply(proto::CellMessage::KIND_REFUSED, message);
     refusal.set_reason(barrier_.DescribeQuorumLoss());
     SendAfterCommit(context_, ledger_, std::move(refusal));
@@ -175,9 +184,9 @@ void Leader::Flush() {
 void Leader::HoldExports(size_t first_index) {
   std::vector<proto::CellMessage>& messages = context_.effects.cell_messages;
   for (size_t index = 0; proto::CellMessage & message : std::exchange(messages, {})) {
-    const bool is_new = index++ >= first_index;
-    if (is_new && message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) continue;
-    if (is_new && message.kind() == proto::CellMessage::KIND_COMMIT) {
+    const bool is_held = index++ >= first_index && NeedsVoters(message);
+    if (is_held && message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) continue;
+    if (is_held && message.kind() == proto::CellMessage::KIND_COMMIT) {
       barrier_.Send(std::move(message));
     } else {
       messages.push_back(std::move(message));
@@ -210,8 +219,8 @@ void Leader::FinishLoad(const StoreResult& result) {
                        "allocator {} leads cell {} in term {}, with {} allocations",
                        context_.options.replica_id, context_.options.cell, ledger_.head().term(),
                        snapshot->allocations.size());
-  usage_.Load(*snapshot);
   state_.Load(*snapshot);
+  usage_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
   ProbeSwitches();

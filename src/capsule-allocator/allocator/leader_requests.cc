@@ -109,7 +109,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.has_status()) return DescribeCell(request);
   if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
-    usage_.Respond(handle, request, IsActive());
+    usage_.Respond(handle, request);
     return std::nullopt;
   }
   if (request.has_verify()) {
@@ -126,6 +126,11 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_report_barrier()) {
     ForwardTenantLogEntry(request);
+    if (GetVoterConfig(state_).ids().empty() && !context_.options.initial_switches.empty()) {
+      return MakeResponse(MakeError(absl::StatusCode::kFailedPrecondition,
+                                    "cell {} has no voter; start or add a switch",
+                                    context_.options.cell));
+    }
     if (LacksQuorum())
       return MakeResponse(absl::FailedPreconditionError(barrier_.DescribeQuorumLoss()));
     state_.StoreCell(state_.cell());

@@ -34,6 +34,17 @@ void Ledger::RespondAfterCommit(RequestHandle handle, proto::CellResponse respon
   });
 }
 
+void Ledger::SetConfirmation(proto::LedgerHead::Confirmation value) {
+  billing_time_ = GetBillingTime();
+  billing_update_time_ = context_.now;
+  confirmation_ = value;
+}
+
+Duration Ledger::GetBillingTime() const {
+  if (confirmation_ != proto::LedgerHead::CONFIRMATION_GIVEN) return billing_time_;
+  return billing_time_ + (context_.now - billing_update_time_);
+}
+
 bool Ledger::IsTransactionDue() const {
   return !transaction_ && (urgent_count_ > 0 || mutations_.size() >= kMaxDeferredMutations ||
                            successor_id_ || context_.now >= renewal_time_);
@@ -94,6 +105,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
   head.set_term(std::max(head.term(), min_position_.term));
   head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_position_.sequence));
   head.set_renewal(std::max(head.renewal() + 1, min_position_.renewal));
+  head.set_billing_time_ns(GetBillingTime() / std::chrono::nanoseconds(1));
   head.set_confirmation(confirmation_);
   if (confirmation_ == proto::LedgerHead::CONFIRMATION_GIVEN) {
     head.clear_cold_start_renewal();

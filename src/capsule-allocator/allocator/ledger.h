@@ -62,7 +62,10 @@ class Ledger {
   bool IsRaisePending() const { return head_.term() < min_position_.term; }
 
   // For the transactions from now on.
-  void SetConfirmation(proto::LedgerHead::Confirmation value) { confirmation_ = value; }
+  void SetConfirmation(proto::LedgerHead::Confirmation value);
+
+  // See LedgerHead.billing_time_ns.
+  Duration GetBillingTime() const;
 
   // The next transaction clears LedgerHead.unchecked_term.
   void SetChecked() { clears_unchecked_term_ = true; }
@@ -106,6 +109,9 @@ class Ledger {
   uint64_t first_sequence_;
   LedgerPosition min_position_;
   proto::LedgerHead::Confirmation confirmation_ = head_.confirmation();
+  // GetBillingTime() was `billing_time_` at `billing_update_time_`.
+  Duration billing_time_ = std::chrono::nanoseconds(head_.billing_time_ns());
+  TimePoint billing_update_time_ = context_.now;
   bool is_loaded_ = false;
   bool clears_unchecked_term_ = false;
   std::optional<uint32_t> successor_id_;

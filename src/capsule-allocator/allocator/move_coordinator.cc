@@ -303,9 +303,9 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     record.set_forwarding_cell(record.move().peer_cell());
     record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
     *record.mutable_spec()->mutable_tables() = record.move().tables();
-    record.mutable_move()->set_commit_time_us(context_.GetSteadyTimeUs());
     state_.StoreAllocation(std::move(record));
-    usage_.StopBillingExport(owned.tenant().id());
+    // No cell bills the allocation until the other one has taken it.
+    usage_.RecordGap(owned.tenant().id());
     RecordCompletedMoves(std::move(moves));
     // After the record: without that, a later leader could still run those requests.
     return requests_.StorePendingRequests(owned);

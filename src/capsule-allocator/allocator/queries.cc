@@ -226,10 +226,8 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   const placement::SwitchMemory* memory = state.memory().switches().Find(switch_id);
   // An operator restarts a draining switch at 0, and an undecided move onto it may have the only
   // copy of the contents.
-  size_t resident_count = record.draining() && memory != nullptr ? memory->residents.size() : 0;
-  // The last allocation counts until the switch has reported its capsules.
-  if (record.draining() && resident_count == 0 && state.IsUsagePending(switch_id))
-    resident_count = 1;
+  const size_t resident_count =
+      record.draining() && memory != nullptr ? memory->residents.size() : 0;
   status.set_allocation_count(std::max<size_t>(usage.allocation_count, resident_count));
   const placement::FreeBlocks& free_blocks =
       memory == nullptr ? placement::FreeBlocks() : memory->free_blocks;

@@ -42,11 +42,6 @@ bool IsVisible(const Record& record) {
   return IsOwned(record) && record.state() != proto::ALLOCATION_STATE_DELETED;
 }
 
-bool IsBilled(const Record& record) {
-  return IsVisible(record) ||
-         (record.ownership() == Record::OWNERSHIP_IMPORTING && record.move().commit_time_us() != 0);
-}
-
 bool IsBusy(const Record& record) {
   if (!IsOwned(record)) return false;
   if (record.has_operation() || record.has_move()) return true;

@@ -31,9 +31,6 @@ inline bool IsOwned(const Record& record) { return record.ownership() == Record:
 // Owned and not being deleted.
 bool IsVisible(const Record& record);
 
-// Visible, or an import that the source cell is known to have committed.
-bool IsBilled(const Record& record);
-
 // True while a change of the allocation is in progress, so that another must wait.
 bool IsBusy(const Record& record);
 

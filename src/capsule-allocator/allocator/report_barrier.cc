@@ -10,13 +10,18 @@
 
 namespace capsule::allocator {
 
+VoterConfig GetVoterConfig(const CellState& state) {
+  if (state.cell().has_voters()) return VoterConfig(state.cell().voters());
+  proto::Voters voters;
+  for (const auto& [switch_id, record] : state.switches()) {
+    if (record.state() == proto::SWITCH_STATE_UP) voters.add_switch_ids(switch_id);
+  }
+  return VoterConfig(voters);
+}
+
 void ReportBarrier::Respond(RequestHandle handle, proto::CellResponse response) {
   const bool is_exempt = exempt_handles_.contains(handle);
   if (is_exempt && !CanSendSequence()) return context_.Respond(handle, std::move(response));
-  if (is_exempt && exempt_handles_.at(handle) && !CanReachQuorum()) {
-    RequireSequence(ledger_.head().sequence());
-    return context_.Respond(handle, std::move(response));
-  }
   AddWaiter([this, handle, is_exempt, response = std::move(response)](bool has_quorum) mutable {
     context_.Respond(handle, has_quorum || is_exempt ? std::move(response)
                                                      : MakeResponse(DescribeMissingQuorum()));
@@ -43,30 +48,26 @@ void ReportBarrier::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void ReportBarrier::Tick() {
-  if (IsVoterQuorum([this](SwitchId id) { return monitor_.IsResponsive(id); })) {
-    voter_quorum_time_ = context_.now;
-  }
-  if (HasResponsiveQuorum()) {
+  if (HasResponsiveQuorum(GetVoterConfig(state_))) {
     quorum_loss_time_.reset();
   } else if (!quorum_loss_time_) {
     quorum_loss_time_ = context_.now;
   }
   FinishRoundIfReported();
   RunCallbacks();
-  absl::erase_if(exempt_handles_, [this](const auto& entry) {
-    return !context_.unanswered_handles.contains(entry.first);
+  absl::erase_if(exempt_handles_, [this](RequestHandle handle) {
+    return !context_.unanswered_handles.contains(handle);
   });
   if (std::exchange(previous_tick_round_sequence_, round_sequence_) == round_sequence_ &&
       IsRoundInFlight() && CanSendSequence()) {
-    SendProbes(ListSwitchIds(), true);
+    SendProbes(/*is_repetition=*/true);
   }
 }
 
 void ReportBarrier::Flush() {
   if (required_sequence_ <= round_sequence_ || IsRoundInFlight() || !CanSendSequence()) return;
   round_sequence_ = ledger_.head().sequence();
-  SendProbes(state_.cell().voters().switch_ids(), false);
-  SendProbes(state_.cell().voters().previous_switch_ids(), false);
+  SendProbes(/*is_repetition=*/false);
   FinishRoundIfReported();
 }
 
@@ -89,59 +90,40 @@ bool ReportBarrier::HasReported(SwitchId switch_id) const {
   return entry != progress_.end() && entry->second.reported_sequence >= round_sequence_;
 }
 
-ReportBarrier::SwitchIds ReportBarrier::ListSwitchIds() const {
-  SwitchIds switch_ids;
-  for (const auto& [switch_id, record] : state_.switches()) switch_ids.Add(switch_id);
-  return switch_ids;
-}
-
-bool ReportBarrier::IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_member) const {
-  const auto member_count = std::ranges::count_if(voter_ids, is_member);
-  if (2 * member_count != voter_ids.size()) return 2 * member_count > voter_ids.size();
-  return std::ranges::all_of(
-      voter_ids, [&](SwitchId id) { return is_member(id) || !monitor_.IsResponsive(id); });
-}
-
-bool ReportBarrier::IsVoterQuorum(SwitchPredicate is_member) const {
-  const proto::Voters& voters = state_.cell().voters();
-  return IsQuorumOf(voters.switch_ids(), is_member) &&
-         IsQuorumOf(voters.previous_switch_ids(), is_member);
-}
-
-bool ReportBarrier::IsQuorum(SwitchPredicate is_member) const {
-  if (IsVoterQuorum(is_member)) return true;
-  const SwitchIds switch_ids = ListSwitchIds();
-  const bool has_restarted_member = std::ranges::any_of(switch_ids, [&](SwitchId id) {
-    return is_member(id) && monitor_.HasRestartedAfter(id, voter_quorum_time_);
+bool ReportBarrier::IsQuorum(const VoterConfig& config, SwitchPredicate is_member) const {
+  return config.HasQuorum([&](SwitchId id) {
+    if (state_.FindSwitch(id) == nullptr) return VoterConfig::Vote::kAbstained;
+    return is_member(id) ? VoterConfig::Vote::kGiven : VoterConfig::Vote::kMissing;
   });
-  return has_restarted_member
-             ? IsQuorumOf(switch_ids, is_member)
-             : 2 * std::ranges::count_if(switch_ids, is_member) > switch_ids.size();
 }
 
-bool ReportBarrier::HasResponsiveQuorum() const {
-  return IsQuorum([this](SwitchId id) { return monitor_.IsResponsive(id); });
+bool ReportBarrier::HasResponsiveQuorum(const VoterConfig& config) const {
+  return IsQuorum(config, [this](SwitchId id) { return monitor_.IsResponsive(id); });
 }
 
 void ReportBarrier::FinishRoundIfReported() {
   if (IsRoundInFlight() && CanSendSequence() && state_.cell().has_voters() &&
-      IsQuorum([this](SwitchId id) { return HasReported(id); })) {
+      IsQuorum(GetVoterConfig(state_), [this](SwitchId id) { return HasReported(id); })) {
     quorum_sequence_ = round_sequence_;
     RunCallbacks();
   }
 }
 
-void ReportBarrier::SendProbes(const SwitchIds& voter_ids, bool is_repetition) {
+void ReportBarrier::SendProbes(bool is_repetition) {
   proto::NodeMessage message;
   proto::Probe& probe = *message.mutable_probe();
-  // A switch of release 0.2.0 keeps one probe for each term, and remembers only the renewal.
-  probe.set_term(UINT64_MAX);
+  // The replica takes an answer with term 0 for one to its own reachability probe.
+  probe.set_term(ledger_.head().term());
   probe.set_counter(GetTermId());
   probe.set_renewal(ledger_.head().renewal());
   probe.set_sequence(ledger_.head().sequence());
-  int remaining_count = is_repetition ? voter_ids.size() : voter_ids.size() / 2 + 1;
-  for (int count = 0; count < voter_ids.size() && remaining_count > 0; ++count) {
-    const SwitchId switch_id = voter_ids[static_cast<int>(next_voter_index_++ % voter_ids.size())];
+  const VoterConfig config = GetVoterConfig(state_);
+  const VoterConfig::SwitchIds voter_ids = config.ListVoters();
+  VoterConfig::SwitchIds expected_ids;
+  const auto is_expected = [&](SwitchId id) { return std::ranges::count(expected_ids, id) > 0; };
+  for (size_t count = 0; count < voter_ids.size(); ++count) {
+    if (!is_repetition && IsQuorum(config, is_expected)) return;
+    const SwitchId switch_id = voter_ids[next_voter_index_++ % voter_ids.size()];
     const SwitchSession* session = publisher_.FindSession(switch_id);
     if (session == nullptr || session->record().has_cold_start_sequence() ||
         !monitor_.IsResponsive(switch_id) || HasReported(switch_id)) {
@@ -149,7 +131,7 @@ void ReportBarrier::SendProbes(const SwitchIds& voter_ids, bool is_repetition) {
     }
     SwitchProgress& progress = progress_[switch_id];
     // A switch that owes an answer may have failed, so another is asked as well.
-    if (progress.reported_sequence >= progress.sent_sequence) --remaining_count;
+    if (progress.reported_sequence >= progress.sent_sequence) expected_ids.push_back(switch_id);
     progress.sent_sequence = probe.sequence();
     context_.Send(session->record().spec().node_address(), message);
   }
@@ -165,13 +147,14 @@ absl::Status ReportBarrier::DescribeMissingQuorum() const {
 
 std::string ReportBarrier::DescribeQuorumLoss() const {
   std::vector<SwitchId> silent_ids;
-  for (const SwitchId id : ListSwitchIds()) {
+  for (const SwitchId id : GetVoterConfig(state_).ListVoters()) {
+    if (state_.FindSwitch(id) == nullptr) continue;
     if (!monitor_.IsResponsive(id) || (IsRoundInFlight() && !HasReported(id))) {
       silent_ids.push_back(id);
     }
   }
   return fmt::format(
-      "half of the switches of cell {} must confirm each change, and these are silent: {}. Start "
+      "most voters of cell {} must confirm each change, and these switches are silent: {}. Start "
       "them. If one is powered off for good, run `capsule switch remove ID --force`",
       context_.options.cell, fmt::join(silent_ids, ", "));
 }

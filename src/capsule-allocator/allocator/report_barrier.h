@@ -1,18 +1,12 @@
-// Holds the answer to a change until a quorum of switches has reported the change's sequence.
-//
-// The RollbackDetector notices a lost write only if it hears a switch that remembers the write. It
-// hears more than half of the voters (see VoterSet), so at least half must remember. A quorum is
-// more than half, or exactly half while the others are silent.
-//
-// The detector also hears half of all registered switches, so most of those are a quorum too. That
-// replaces voters that stay off after a power loss. Exactly half does if one of them has restarted
-// since the voters fell silent.
+// Holds the answer to a change until a quorum of the voters has recorded the change's sequence, so
+// that the RollbackDetector notices its loss. See VoterConfig.
 //
 // The sequence travels in a probe of its own. One round of those is in flight at a time, and the
 // changes that commit meanwhile share the next.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -21,8 +15,12 @@
 #include <string>
 
 #include "allocator/switch_monitor.h"
+#include "allocator/voter_config.h"
 
 namespace capsule::allocator {
+
+// Without CellRecord.voters, the switches that are up are the voters.
+VoterConfig GetVoterConfig(const CellState& state);
 
 class ReportBarrier {
  public:
@@ -40,31 +38,32 @@ class ReportBarrier {
   // Sends `message` under the same condition, or drops it.
   void Send(proto::CellMessage message);
   // Makes Respond answer `handle` even without a quorum. For the requests that restore one.
-  void Exempt(RequestHandle handle) { exempt_handles_[handle] = false; }
-  // The same, and Respond does not wait for a quorum that is known to be missing.
-  void ExemptWithoutWait(RequestHandle handle) { exempt_handles_[handle] = true; }
+  void Exempt(RequestHandle handle) { exempt_handles_.insert(handle); }
 
   // Whether a quorum knows the committed `sequence`. If not, the switches are told.
   bool RequireSequence(uint64_t sequence);
 
   // Whether the switches that answer the leader are a quorum.
-  bool CanReachQuorum() const { return !quorum_loss_time_ || HasResponsiveQuorum(); }
+  bool HasResponsiveQuorum(const VoterConfig& config) const;
+  // The same for the stored voters, now or at the last tick.
+  bool CanReachQuorum() const {
+    return !quorum_loss_time_ || HasResponsiveQuorum(GetVoterConfig(state_));
+  }
   // Requires !CanReachQuorum().
   Duration GetQuorumLossDuration() const {
     return context_.now - quorum_loss_time_.value_or(context_.now);
   }
-  // Names the silent switches and the remedy.
+  // Names the silent voters and the remedy.
   std::string DescribeQuorumLoss() const;
 
   // `heartbeat` answers a probe that has a sequence.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
-  // Applies the timeout, and repeats for all switches a round that began before the previous tick.
+  // Applies the timeout, and repeats for all voters a round that began before the previous tick.
   void Tick();
   // Starts a round if one is due.
   void Flush();
 
  private:
-  using SwitchIds = google::protobuf::RepeatedField<SwitchId>;
   using SwitchPredicate = absl::FunctionRef<bool(SwitchId)>;
 
   struct Waiter {
@@ -83,15 +82,10 @@ class ReportBarrier {
   bool CanSendSequence() const { return ledger_.is_checked() && !state_.IsHalted(); }
   bool IsRoundInFlight() const { return round_sequence_ > quorum_sequence_; }
   bool HasReported(SwitchId switch_id) const;
-  SwitchIds ListSwitchIds() const;
-  // Whether the switches that satisfy `is_member` are a quorum: of `voter_ids`, and of the cell.
-  bool IsQuorumOf(const SwitchIds& voter_ids, SwitchPredicate is_member) const;
-  bool IsQuorum(SwitchPredicate is_member) const;
-  bool IsVoterQuorum(SwitchPredicate is_member) const;
-  bool HasResponsiveQuorum() const;
+  bool IsQuorum(const VoterConfig& config, SwitchPredicate is_member) const;
   void FinishRoundIfReported();
   // To as many voters as a quorum needs, or with `is_repetition` to all that have not reported.
-  void SendProbes(const SwitchIds& voter_ids, bool is_repetition);
+  void SendProbes(bool is_repetition);
   // Differs between any two terms, also if a rollback repeats a term's number.
   uint64_t GetTermId() const { return ledger_.head().nonce() + ledger_.head().term(); }
   absl::Status DescribeMissingQuorum() const;
@@ -103,8 +97,7 @@ class ReportBarrier {
   const SwitchMonitor& monitor_;
   // In ascending order of sequence and deadline.
   std::deque<Waiter> waiters_;
-  // True for ExemptWithoutWait.
-  absl::flat_hash_map<RequestHandle, bool> exempt_handles_;
+  absl::flat_hash_set<RequestHandle> exempt_handles_;
   absl::flat_hash_map<SwitchId, SwitchProgress> progress_;
   uint64_t required_sequence_ = 0;
   uint64_t round_sequence_ = 0;
@@ -112,8 +105,6 @@ class ReportBarrier {
   uint64_t previous_tick_round_sequence_ = 0;
   // The first of the consecutive ticks without a responsive quorum.
   std::optional<TimePoint> quorum_loss_time_ = context_.now;
-  // The last tick at which a quorum of the voters was responsive.
-  TimePoint voter_quorum_time_;
   // Spreads the probes over the voters.
   size_t next_voter_index_ = 0;
 };

@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/report_barrier.h"
+
 namespace capsule::allocator {
 namespace {
 
 using Head = proto::LedgerHead;
+using Vote = VoterConfig::Vote;
 
 LedgerPosition TakeMaxima(LedgerPosition left, LedgerPosition right) {
   return {std::max(left.term, right.term), std::max(left.sequence, right.sequence),
@@ -48,10 +51,13 @@ void RollbackDetector::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (state_.IsHalted() || heartbeat.probe().term() != ledger_.head().term()) return;
   ClearColdStartSequence(*state_.FindSwitch(switch_id));
   if (!is_checking_) return;
-  answered_ids_.insert(switch_id);
-  has_restarted_switch_ |= heartbeat.sequence() == 0 && heartbeat.max_renewal() == 0;
+  // Any other process may have started after the lost writes. A change of cells clears max_renewal.
+  const bool has_full_history =
+      heartbeat.incarnation() == state_.FindSwitch(switch_id)->incarnation() &&
+      heartbeat.max_renewal() != 0;
+  votes_[switch_id] = has_full_history ? Vote::kGiven : Vote::kAbstained;
   // With fewer than all, the others get the rest of the round.
-  if (ListSilentSwitches().empty()) ConfirmIfAnswered();
+  if (votes_.size() >= state_.switches().size()) ConfirmIfAnswered();
 }
 
 void RollbackDetector::HandleReport(const proto::Report& report) {
@@ -67,11 +73,10 @@ Head::Confirmation RollbackDetector::GetConfirmation() const {
 std::string RollbackDetector::DescribeWait() const {
   if (!IsWaiting()) return "";
   return fmt::format(
-      "after a cold start of the store, half of the cell and most of the switches {} must "
-      "confirm that it is current, and these are silent: {}. Start them. If one is powered off for "
-      "good, run "
-      "`capsule switch remove ID --force`",
-      fmt::join(ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
+      "after a cold start of the store, half of the cell and its voters {} must confirm that it is "
+      "current: a majority that has not restarted, or else every voter. These switches are silent: "
+      "{}. Start them. If one is powered off for good, run `capsule switch remove ID --force`",
+      fmt::join(GetVoterConfig(state_).ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
 }
 
 void RollbackDetector::Recover(LedgerPosition minimum) {
@@ -87,19 +92,14 @@ void RollbackDetector::Recover(LedgerPosition minimum) {
 std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {
   std::vector<SwitchId> silent_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
-    if (!answered_ids_.contains(switch_id)) silent_ids.push_back(switch_id);
+    if (!votes_.contains(switch_id)) silent_ids.push_back(switch_id);
   }
   return silent_ids;
 }
 
-std::vector<SwitchId> RollbackDetector::ListVoters() const {
-  std::vector<SwitchId> voter_ids;
-  for (const SwitchId switch_id : state_.cell().voters().switch_ids()) {
-    if (state_.FindSwitch(switch_id) != nullptr) voter_ids.push_back(switch_id);
-  }
-  if (!voter_ids.empty()) return voter_ids;
-  for (const auto& [switch_id, record] : state_.switches()) voter_ids.push_back(switch_id);
-  return voter_ids;
+Vote RollbackDetector::GetVote(SwitchId switch_id) const {
+  if (const auto vote = votes_.find(switch_id); vote != votes_.end()) return vote->second;
+  return state_.FindSwitch(switch_id) == nullptr ? Vote::kAbstained : Vote::kMissing;
 }
 
 bool RollbackDetector::HasEnoughAnswers() const {
@@ -108,18 +108,9 @@ bool RollbackDetector::HasEnoughAnswers() const {
       context_.options.is_added_cell(context_.options.cell)) {
     return true;
   }
-  // Most of all switches can have acknowledged a change without the voters.
-  if (2 * ListSilentSwitches().size() > state_.switches().size()) return false;
-  const std::vector<SwitchId> voter_ids = ListVoters();
-  const size_t answer_count =
-      std::ranges::count_if(voter_ids, [this](SwitchId id) { return HasAnswered(id); });
-  if (voter_ids.empty() || 2 * answer_count > voter_ids.size()) return true;
-  // Switches that have lost power have forgotten what they knew, so no number of answers is proof.
-  // Half is then enough.
-  const bool has_removed_voter =
-      std::ranges::any_of(state_.cell().voters().switch_ids(),
-                          [this](SwitchId id) { return state_.FindSwitch(id) == nullptr; });
-  return has_restarted_switch_ || has_removed_voter;
+  // An empty store has no voters, and other switches may know more than restarted voters.
+  return 2 * ListSilentSwitches().size() <= state_.switches().size() &&
+         GetVoterConfig(state_).HasQuorum([this](SwitchId id) { return GetVote(id); });
 }
 
 void RollbackDetector::ConfirmIfAnswered() {
@@ -158,7 +149,7 @@ void RollbackDetector::ClearColdStartSequence(const proto::SwitchRecord& record)
 void RollbackDetector::EndWait() {
   is_pending_ = is_checking_ = false;
   ledger_.SetChecked();
-  answered_ids_.clear();
+  votes_.clear();
 }
 
 void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen,

@@ -1,24 +1,26 @@
 // Notices that the store has lost writes, by comparing it with what the switches remember.
 //
 // A switch remembers the term and sequence of its last Configure, and the highest renewal count and
-// sequence in a probe. Half of the voters have a change's sequence before the change is answered
+// sequence in a probe. A quorum of voters has a change's sequence before the change is answered
 // (see ReportBarrier), and every switch has a later count after 200 ms. If a switch is ahead of the
 // store, the cell halts.
 //
 // A replica that has seen the ledger advance remembers the count too, so its elections need no
 // switch. Any other campaign is a cold start: it marks the head CONFIRMATION_PENDING, and the
-// leaders of that head do nothing but ask the switches until enough of them have answered.
+// leaders of that head do nothing but ask the switches until half of them, and a quorum of the
+// voters, have answered. A voter that has restarted abstains: see VoterConfig.
 //
 // After any election, the record of each silent switch keeps the sequence from before it until that
 // switch answers, so that later changes hide no loss.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <string>
 #include <vector>
 
 #include "allocator/cell_state.h"
+#include "allocator/voter_config.h"
 
 namespace capsule::allocator {
 
@@ -44,9 +46,7 @@ class RollbackDetector {
   // The wait has lasted so long that another replica might reach the switches better.
   bool IsIsolated() const { return IsWaiting() && probe_round_count_ > kIsolationRoundCount; }
   // False outside a cold start.
-  bool HasAnswered(SwitchId switch_id) const {
-    return is_pending_ && answered_ids_.contains(switch_id);
-  }
+  bool HasAnswered(SwitchId switch_id) const { return is_pending_ && votes_.contains(switch_id); }
   // For the operator. Empty unless IsWaiting().
   std::string DescribeWait() const;
 
@@ -61,7 +61,7 @@ class RollbackDetector {
 
   void HaltIfAhead(SwitchId switch_id, LedgerPosition seen, uint64_t probe_sequence = 0);
   std::vector<SwitchId> ListSilentSwitches() const;
-  std::vector<SwitchId> ListVoters() const;
+  VoterConfig::Vote GetVote(SwitchId switch_id) const;
   bool HasEnoughAnswers() const;
   void ConfirmIfAnswered();
   void ClearColdStartSequence(const proto::SwitchRecord& record);
@@ -74,12 +74,10 @@ class RollbackDetector {
   // Until each switch has answered or has its sequence in its record.
   bool is_checking_ = true;
   bool is_commit_awaited_ = false;
-  // One of `answered_ids_` had heard no leader since its start.
-  bool has_restarted_switch_ = false;
   uint32_t probe_round_count_ = 0;
   TimePoint probe_time_;
-  // Empty unless `is_checking_`.
-  absl::btree_set<SwitchId> answered_ids_;
+  // Of each switch that has answered. Empty unless `is_checking_`.
+  absl::btree_map<SwitchId, VoterConfig::Vote> votes_;
   // The highest value of each field that any switch has reported.
   LedgerPosition max_seen_;
   // Until a head with this term is committed, the switches are known to be ahead.

@@ -1,5 +1,5 @@
-// The clock of durations that outlast a leader: grace periods, queue timeouts, the retention of
-// results, and word-hours. It begins at the wall clock of the fleet's first leader, and ignores
+// The clock of durations that outlast a leader: grace periods, queue timeouts and the retention of
+// results. It begins at the wall clock of the fleet's first leader, and ignores
 // later steps of any wall clock.
 //
 // Each replica runs it on its monotonic clock, and adopts a later time from the heartbeats of the

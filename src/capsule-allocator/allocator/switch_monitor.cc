@@ -75,7 +75,6 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   witnesses_.SetUnreachablePeers(switch_id, {unreachable_ids.begin(), unreachable_ids.end()});
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
-    if (record->state() != proto::SWITCH_STATE_JOINING) contact.restart_time = context_.now;
     proto::SwitchRecord next = *record;
     next.set_incarnation(heartbeat.incarnation());
     next.set_protocol_version(heartbeat.protocol_version());
@@ -262,11 +261,6 @@ bool SwitchMonitor::IsResponsive(SwitchId switch_id) const {
 bool SwitchMonitor::HasExited(SwitchId switch_id) const {
   const auto contact = contacts_.find(switch_id);
   return contact != contacts_.end() && contact->second.has_exited;
-}
-
-bool SwitchMonitor::HasRestartedAfter(SwitchId switch_id, TimePoint time) const {
-  const auto contact = contacts_.find(switch_id);
-  return contact != contacts_.end() && contact->second.restart_time > time;
 }
 
 bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const {

@@ -42,8 +42,6 @@ class SwitchMonitor {
   bool IsResponsive(SwitchId switch_id) const;
   // By an exit report, or by the report of its monitor process.
   bool HasExited(SwitchId switch_id) const;
-  // This leader has admitted an incarnation of the switch other than its first.
-  bool HasRestartedAfter(SwitchId switch_id, TimePoint time) const;
 
   // The switch is responsive, but has answered no probe from `probe_counter` on.
   bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
@@ -61,7 +59,6 @@ class SwitchMonitor {
   struct Contact {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
-    TimePoint restart_time;
     // A heartbeat clears it.
     bool has_exited = false;
     // See ProbeRequest.

@@ -42,7 +42,6 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
   progress_.holds_lease = heartbeat.holds_lease();
-  progress_.usage_lag.HandleHeartbeat(heartbeat);
   for (const proto::Heartbeat::SealedMove& move : heartbeat.sealed_moves()) {
     if (progress_.placements.contains(move.allocation_id()))
       progress_.sealed_move_versions[move.allocation_id()] = move.move_version();
@@ -78,7 +77,6 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
     progress_.statuses[status.allocation_id()] = status;
   }
   progress_.idle_estimator.HandleReport(context_->now, report);
-  progress_.usage_lag.HandleReport(report, progress_.placements.empty() && IsQuiescent());
   ScheduleFlush();
   return true;
 }

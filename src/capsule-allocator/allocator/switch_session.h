@@ -11,7 +11,6 @@
 
 #include "allocator/context.h"
 #include "allocator/idle_estimator.h"
-#include "allocator/usage_lag.h"
 
 namespace capsule::allocator {
 
@@ -53,8 +52,6 @@ class SwitchSession {
 
   // The switch has confirmed every change and has no work in progress.
   bool IsQuiescent() const;
-  // See UsageLag.
-  bool IsUsagePending() const { return progress_.usage_lag.IsPending(); }
 
   const proto::SwitchRecord& record() const { return record_; }
   IdleEstimator& idle_estimator() { return progress_.idle_estimator; }
@@ -85,7 +82,6 @@ class SwitchSession {
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
     TimePoint revoked_grant_time;
-    UsageLag usage_lag;
     IdleEstimator idle_estimator;
   };
 

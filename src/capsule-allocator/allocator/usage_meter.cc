@@ -17,14 +17,18 @@ double ComputeWordHours(uint64_t word_count,
 }  // namespace
 
 void UsageMeter::Load(const LedgerSnapshot& snapshot) {
-  has_loaded_stale_pages_ = !snapshot.cell.halt_reason().empty() || snapshot.cell.recovering();
   for (const proto::UsagePage& page : snapshot.usage_pages) {
     for (const proto::UsagePage::Entry& entry : page.entries()) {
       const proto::TenantUsage& usage = entry.usage();
       Totals& totals = GetTotals(usage.tenant_id());
-      totals = {
-          usage.capsule_count(), usage.word_hours(), usage.word_count(), context_.now, {}, usage,
-          PageTime(page),        page.unix_time_ms()};
+      totals = {.capsule_count = usage.capsule_count(),
+                .word_hours = usage.word_hours(),
+                .word_count = usage.word_count(),
+                .accrual_time = std::chrono::nanoseconds(page.billing_time_ns()),
+                .gap_count = usage.gap_count(),
+                .switches = {},
+                .stored = usage,
+                .page_unix_time_ms = page.unix_time_ms()};
       for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
         totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
       }
@@ -35,13 +39,16 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
     for (const proto::UsagePage::Entry& entry : page.entries()) {
       Totals& totals = GetTotals(entry.usage().tenant_id());
       if (entry.usage().word_hours() < totals.word_hours) continue;
-      if (entry.usage().word_hours() > totals.word_hours)
+      if (entry.usage().word_hours() > totals.word_hours ||
+          entry.usage().gap_count() > totals.gap_count) {
         ScheduleWrite(entry.usage().tenant_id() / kTenantsPerPage);
+      }
       totals.word_hours = entry.usage().word_hours();
-      // A later page has no more word-hours if a recovery or release 0.2.0 wrote it.
+      totals.gap_count = std::max(totals.gap_count, entry.usage().gap_count());
+      // A later page can have the same word-hours.
       if (page.base_page_unix_time_ms() != totals.page_unix_time_ms) continue;
       totals.word_count = entry.usage().word_count();
-      totals.loaded_time = PageTime(page);
+      totals.accrual_time = std::chrono::nanoseconds(page.billing_time_ns());
     }
   }
   for (const proto::UsagePage& page : snapshot.switch_usages) {
@@ -53,13 +60,24 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
       }
     }
   }
+  RecordElectionGaps();
 }
 
-TimePoint UsageMeter::GetWriteTime(const PageTime& time) const {
-  const int64_t age_ms = time.steady_time_ms != 0
-                             ? context_.GetSteadyTimeMs() - time.steady_time_ms
-                             : context_.options.get_unix_time_ms() - time.unix_time_ms;
-  return context_.now - std::chrono::milliseconds(std::max<int64_t>(age_ms, 0));
+void UsageMeter::RecordElectionGaps() {
+  for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) GetTotals(tenant_id);
+  for (auto& [page_number, page] : pages_) {
+    for (auto& [tenant_id, totals] : page.tenants) {
+      const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
+      if (word_count == 0 && totals.word_count == 0) continue;
+      // This needs no write at once: the next leader finds the same gap.
+      ++totals.gap_count;
+      ScheduleWrite(page_number);
+      if (word_count == totals.word_count) continue;
+      // A change was committed without its memory record, so its time is unknown.
+      totals.accrual_time = ledger_.GetBillingTime();
+      totals.word_count = word_count;
+    }
+  }
 }
 
 void UsageMeter::HandleReport(const proto::Report& report) {
@@ -112,7 +130,7 @@ void UsageMeter::SwitchCount::AddTo(proto::UsagePage::Entry& entry, SwitchId swi
 }
 
 void UsageMeter::StoreChanges() {
-  RestartAccrualAfterRecovery();
+  for (const uint32_t tenant_id : state_.TakeInterruptedTenantIds()) RecordGap(tenant_id);
   for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) {
     AccrueMemory(tenant_id, GetTotals(tenant_id));
     ScheduleWrite(tenant_id / kTenantsPerPage);
@@ -130,54 +148,16 @@ void UsageMeter::Tick() {
   WritePage(page_number);
 }
 
-bool UsageMeter::StartBillingImport(AllocationId id, uint32_t move_version,
-                                    int64_t commit_time_us) {
-  const RecordPointer record = state_.allocations().Find(id);
-  if (commit_time_us == 0 || !record || record->ownership() != Record::OWNERSHIP_IMPORTING ||
-      record->move().version() != move_version || IsBilled(*record)) {
-    return false;
-  }
-  // The record goes first, so that no later leader adds the same time again.
-  Record next = *record;
-  next.mutable_move()->set_commit_time_us(commit_time_us);
-  state_.StoreAllocation(std::move(next));
-  const uint32_t tenant_id = record->tenant().id();
-  const std::chrono::microseconds elapsed_time(
-      std::max<int64_t>(context_.GetSteadyTimeUs() - commit_time_us, 0));
-  AccrueMemory(tenant_id, GetTotals(tenant_id),
-               ComputeWordHours(CountGrantedWords(record->spec().tables()), elapsed_time));
-  return true;
+void UsageMeter::RecordGap(uint32_t tenant_id) {
+  Totals& totals = GetTotals(tenant_id);
+  ++totals.gap_count;
+  AccrueMemory(tenant_id, totals, /*has_gap=*/true);
+  ScheduleWrite(tenant_id / kTenantsPerPage);
 }
 
-void UsageMeter::ListOverdueExports(uint32_t tenant_id, proto::CellResponse& response) const {
-  const int64_t max_commit_time_us =
-      context_.GetSteadyTimeUs() - kCellResendInterval / std::chrono::microseconds(1);
-  for (const AllocationId id : state_.allocations().moving_ids()) {
-    const RecordPointer record = state_.allocations().Find(id);
-    const int64_t commit_time_us = record->move().commit_time_us();
-    if (record->ownership() != Record::OWNERSHIP_EXPORTED || commit_time_us == 0 ||
-        commit_time_us > max_commit_time_us ||
-        (tenant_id != 0 && record->tenant().id() != tenant_id)) {
-      continue;
-    }
-    proto::UnconfirmedExport& entry = *response.add_unconfirmed_exports();
-    entry.set_allocation_id(id);
-    entry.set_move_version(record->move().version());
-    entry.set_commit_time_us(commit_time_us);
-  }
-}
-
-void UsageMeter::Respond(RequestHandle handle, const proto::CellRequest& request, bool is_active) {
+void UsageMeter::Respond(RequestHandle handle, const proto::CellRequest& request) {
   const uint32_t tenant_id = request.tenant().id();
   proto::CellResponse response;
-  if (is_active) {
-    ListOverdueExports(tenant_id, response);
-    for (const proto::UnconfirmedExport& entry : request.unconfirmed_exports()) {
-      const AllocationId id = entry.allocation_id();
-      if (StartBillingImport(id, entry.move_version(), entry.commit_time_us()))
-        WritePage(state_.allocations().Find(id)->tenant().id() / kTenantsPerPage);
-    }
-  }
   if (tenant_id != 0) {
     const Totals& totals = GetTotals(tenant_id);
     WritePage(tenant_id / kTenantsPerPage);
@@ -194,34 +174,18 @@ UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
   return pages_[tenant_id / kTenantsPerPage].tenants[tenant_id];
 }
 
-void UsageMeter::RestartAccrualAfterRecovery() {
-  const bool is_recovering = state_.cell().recovering();
-  const bool has_begun = !std::exchange(was_recovering_, is_recovering) && is_recovering;
-  if (!std::exchange(has_loaded_stale_pages_, false) && !has_begun) return;
-  for (auto& [page_number, page] : pages_) {
-    for (auto& [tenant_id, totals] : page.tenants) {
-      totals.accrual_time = context_.now;
-      totals.loaded_time.reset();
-    }
-    urgent_page_numbers_.insert(page_number);
-  }
-}
-
-void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals, double added_word_hours) {
-  RestartAccrualAfterRecovery();
-  if (const auto time = std::exchange(totals.loaded_time, std::nullopt)) {
-    totals.accrual_time = GetWriteTime(*time);
-  }
+void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals, bool has_gap) {
+  const Duration time = ledger_.GetBillingTime();
   totals.word_hours +=
-      ComputeWordHours(totals.word_count, context_.now - totals.accrual_time) + added_word_hours;
-  totals.accrual_time = context_.now;
+      ComputeWordHours(totals.word_count, time - std::exchange(totals.accrual_time, time));
   const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
-  if (std::exchange(totals.word_count, word_count) == word_count && added_word_hours == 0) return;
+  if (std::exchange(totals.word_count, word_count) == word_count && !has_gap) return;
   proto::UsagePage page;
   proto::TenantUsage& usage = *page.add_entries()->mutable_usage();
   usage.set_tenant_id(tenant_id);
   usage.set_word_hours(totals.word_hours);
   usage.set_word_count(word_count);
+  usage.set_gap_count(totals.gap_count);
   page.set_base_page_unix_time_ms(totals.page_unix_time_ms);
   AppendPage(GetMemoryUsageKey(context_.options.cell, tenant_id), std::move(page));
 }
@@ -240,6 +204,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
     totals.stored.set_capsule_count(totals.capsule_count);
     totals.stored.set_word_hours(totals.word_hours);
     totals.stored.set_word_count(totals.word_count);
+    totals.stored.set_gap_count(totals.gap_count);
     proto::UsagePage::Entry& entry = *page.add_entries();
     *entry.mutable_usage() = totals.stored;
     for (auto& [switch_id, included] : totals.switches) {
@@ -254,7 +219,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
 
 int64_t UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
   page.set_unix_time_ms(context_.options.get_unix_time_ms());
-  page.set_steady_time_ms(context_.GetSteadyTimeMs());
+  page.set_billing_time_ns(ledger_.GetBillingTime() / std::chrono::nanoseconds(1));
   Mutation mutation;
   mutation.writes.push_back({std::move(key), page.SerializeAsString()});
   mutation.is_deferrable = true;

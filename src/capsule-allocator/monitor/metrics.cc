@@ -171,6 +171,8 @@ void AddTenant(Exposition& exposition, const proto::Tenant& tenant) {
                  tenant.usage().capsule_count());
   exposition.Add("tenant_word_seconds_total", "Memory held since the tenant's creation.", labels,
                  tenant.usage().word_hours() * 3600);
+  exposition.Add("tenant_usage_gaps_total", "Events that may have left the tenant's use uncounted.",
+                 labels, tenant.usage().gap_count());
 }
 
 }  // namespace

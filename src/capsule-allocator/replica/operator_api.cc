@@ -36,6 +36,7 @@ UsageTotals SumUsage(const std::vector<proto::CellResponse>& responses) {
       total.set_capsule_count(total.capsule_count() + usage.capsule_count());
       total.set_word_hours(total.word_hours() + usage.word_hours());
       total.set_word_count(total.word_count() + usage.word_count());
+      total.set_gap_count(total.gap_count() + usage.gap_count());
     }
   }
   return totals;
@@ -60,13 +61,14 @@ ResultTask<UsageTotals> CollectUsage(CellRouter& router, const Caller& caller, T
   request.mutable_usage();
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
                               co_await router.CollectFromEveryCell(request, deadline));
-  for (const proto::CellResponse& response : responses)
-    request.mutable_unconfirmed_exports()->MergeFrom(response.unconfirmed_exports());
-  // The leaders of two cells may be cut off from each other.
-  if (!request.unconfirmed_exports().empty()) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(responses, co_await router.CollectFromEveryCell(request, deadline));
-  }
   co_return SumUsage(responses);
+}
+
+proto::Tenant DescribeTenantWithUsage(const proto::TenantRecord& record, UsageTotals& totals) {
+  proto::Tenant tenant = record.tenant();
+  proto::TenantUsage& usage = *tenant.mutable_usage() = totals[tenant.id()];
+  usage.set_gap_count(usage.gap_count() + record.recovery_count());
+  return tenant;
 }
 
 // The cells do not answer at one instant, so their sum can lack an allocation that changes cells,
@@ -229,8 +231,7 @@ ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenant
                               co_await tenants_.Find(request.name(), caller.deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(UsageTotals totals,
                               co_await CollectUsage(router_, caller, caller.deadline));
-  proto::Tenant tenant = caller.tenant->tenant();
-  *tenant.mutable_usage() = totals[tenant.id()];
+  proto::Tenant tenant = DescribeTenantWithUsage(*caller.tenant, totals);
   if (router_.cell_count() > 1) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
     RecountWords(mirror_, tenant);
@@ -239,7 +240,9 @@ ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenant
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(proto::TenantList list, co_await tenants_.List());
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto records, co_await tenants_.ListRecords());
+  proto::TenantList list;
+  for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
   auto totals = co_await CollectUsage(router_, caller, Clock::now() + kStatusTimeout);
   if (!totals.ok()) co_return list;
   const bool has_several_cells = router_.cell_count() > 1;
@@ -247,8 +250,9 @@ ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Emp
     const absl::Status status = co_await mirror_.Synchronize();
     if (!status.ok()) co_return list;
   }
-  for (proto::Tenant& tenant : *list.mutable_tenants()) {
-    *tenant.mutable_usage() = (*totals)[tenant.id()];
+  list.clear_tenants();
+  for (const TenantRecordPointer& record : records) {
+    proto::Tenant& tenant = *list.add_tenants() = DescribeTenantWithUsage(*record, *totals);
     if (has_several_cells) RecountWords(mirror_, tenant);
   }
   co_return list;

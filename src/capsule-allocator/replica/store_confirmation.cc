@@ -1,6 +1,6 @@
 #include "replica/store_confirmation.h"
 
-#include <algorithm>
+#include <numeric>
 
 #include "rpc/grpc_format.h"
 
@@ -25,25 +25,22 @@ absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& h
                     "cell {} is halted: the store has lost writes; see `capsule status`", cell));
     }
   }
-  std::vector<uint32_t> cells = ListConfirmingCells(fleet);
-  const size_t unconfirmed_count = std::erase_if(cells, [&](uint32_t cell) {
-    return host.GetCell(cell).GetConfirmation() != Head::CONFIRMATION_GIVEN;
-  });
-  if (cells.size() >= unconfirmed_count) return cells.front();
-  return rpc::MarkDiscarded(absl::UnavailableError(
-      "the store has no quorum, or the switches have not confirmed it since its cold start; see "
-      "`capsule status`"));
+  for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
+    if (host.GetCell(cell).GetConfirmation() != Head::CONFIRMATION_GIVEN) {
+      return rpc::MarkDiscarded(
+          MakeError(absl::StatusCode::kUnavailable,
+                    "the store has no quorum, or the switches of cell {} have not confirmed it "
+                    "since its cold start; see `capsule status`",
+                    cell));
+    }
+  }
+  return ListConfirmingCells(fleet).front();
 }
 
 std::vector<uint32_t> ListBlockedCells(const Fleet& fleet, const CellHost& host) {
-  const bool accepts_credentials = FindConfirmedCell(fleet, host).ok();
-  std::vector<uint32_t> cells;
-  for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
-    if (!accepts_credentials ||
-        host.GetCell(cell).GetConfirmation() != proto::LedgerHead::CONFIRMATION_GIVEN) {
-      cells.push_back(cell);
-    }
-  }
+  if (FindConfirmedCell(fleet, host).ok()) return {};
+  std::vector<uint32_t> cells(fleet.cell_count);
+  std::iota(cells.begin(), cells.end(), 0);
   return cells;
 }
 

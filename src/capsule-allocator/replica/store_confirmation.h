@@ -10,8 +10,8 @@ namespace capsule::replica {
 // confirms any store.
 std::vector<uint32_t> ListConfirmingCells(const Fleet& fleet);
 
-// Returns the first cell that has confirmed the store, once half of ListConfirmingCells have and
-// none is halted. That is enough, because more than half know of each acknowledged tenant change.
+// Returns the first of ListConfirmingCells once every cell has confirmed the store, because the
+// voters of any one cell can acknowledge a tenant change.
 // Otherwise FAILED_PRECONDITION for a halt, or else UNAVAILABLE. Thread-safe.
 absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host);
 

@@ -359,11 +359,4 @@ ResultTask<std::vector<TenantRecordPointer>> TenantDirectory::ListRecords() {
   co_return records;
 }
 
-ResultTask<proto::TenantList> TenantDirectory::List() {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto records, co_await ListRecords());
-  proto::TenantList list;
-  for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
-  co_return list;
-}
-
 }  // namespace capsule::replica

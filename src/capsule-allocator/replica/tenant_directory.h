@@ -129,7 +129,6 @@ class TenantDirectory {
   uint64_t cache_generation() const { return cache_generation_; }
   // Both are in name order.
   ResultTask<std::vector<TenantRecordPointer>> ListRecords();
-  ResultTask<proto::TenantList> List();
   // For a store that has lost writes: another replica may reserve this replica's IDs again.
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
   // Makes later IDs exceed `max_lost_id`, and returns the stored records by name.

@@ -62,6 +62,7 @@ ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange&
     }
     byte_count += 2 * value.size();
     record.set_credential_nonce(RotateNonce(nonce));
+    if (record.has_tenant()) record.set_recovery_count(record.recovery_count() + 1);
     batches.back().puts.push_back({key, record.SerializeAsString()});
   }
   for (store::Transaction& batch : batches) {

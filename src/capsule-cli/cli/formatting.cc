@@ -89,7 +89,8 @@ Json ToJson(const TenantInfo& tenant) {
   if (tenant.usage) {
     usage = {{"capsule_count", tenant.usage->capsule_count},
              {"word_hours", tenant.usage->word_hours},
-             {"word_count", tenant.usage->word_count}};
+             {"word_count", tenant.usage->word_count},
+             {"gap_count", tenant.usage->gap_count}};
   }
   return {{"name", tenant.name},
           {"id", tenant.id},

@@ -31,7 +31,7 @@ std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
   std::vector<std::vector<std::string>> rows = {
       {"NAME", "ID", "QUOTA WORDS", "MAX CAPSULES/S", "NETWORKS", "STATE"}};
   if (!tenants.empty() && tenants.front().usage) {
-    rows.back().insert(rows.back().end(), {"WORDS", "WORD-HOURS", "CAPSULES"});
+    rows.back().insert(rows.back().end(), {"WORDS", "WORD-HOURS", "CAPSULES", "GAPS"});
   }
   for (const TenantInfo& tenant : tenants) {
     rows.push_back({tenant.name, std::to_string(tenant.id), format_limit(tenant.quota_words),
@@ -39,9 +39,10 @@ std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
                     fmt::to_string(fmt::join(tenant.allowed_networks, ",")),
                     tenant.suspended ? "suspended" : "active"});
     if (!tenant.usage) continue;
-    rows.back().insert(rows.back().end(), {std::to_string(tenant.usage->word_count),
-                                           fmt::format("{:.3f}", tenant.usage->word_hours),
-                                           std::to_string(tenant.usage->capsule_count)});
+    rows.back().insert(
+        rows.back().end(),
+        {std::to_string(tenant.usage->word_count), fmt::format("{:.3f}", tenant.usage->word_hours),
+         std::to_string(tenant.usage->capsule_count), std::to_string(tenant.usage->gap_count)});
   }
   return FormatColumns(rows);
 }

@@ -196,7 +196,7 @@ TenantInfo FromProto(const proto::Tenant& tenant) {
                   CopyToVector(tenant.allowed_networks())};
   info.suspended = tenant.suspended();
   if (const proto::TenantUsage& usage = tenant.usage(); tenant.has_usage()) {
-    info.usage = {usage.capsule_count(), usage.word_hours(), usage.word_count()};
+    info.usage = {usage.capsule_count(), usage.word_hours(), usage.word_count(), usage.gap_count()};
   }
   return info;
 }

@@ -1,7 +1,5 @@
 """A tenant whose home cell has no switch gets another, and keeps its quota and rack groups."""
 
-import time
-
 import pytest
 from harness import check_promise, known_bug, make_request_id, make_spec, start_fleet, wait_until
 
@@ -236,28 +234,3 @@ def test_allocation_that_cannot_leave_the_substitute_cell_grows_in_place(returns
     result = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[2000])
 
     check_promise(result.ok, f"switch 2 and the quota have room, but the growth got {result}")
-
-
-@known_bug("B301")
-@pytest.mark.parametrize("silent_switch", ["s1", "s3"], ids=["first_home_cell", "third_cell"])
-def test_create_in_the_substitute_cell_waits_for_no_other_cell(silent_switch):
-    fleet = start_fleet(3, cell_count=3, allocator_count=1)
-    profile = fleet.create_tenant("acme", *QUOTA_OPTIONS)
-    remove_switches(fleet, 1)
-    control_profile = fleet.create_tenant("control", *QUOTA_OPTIONS)
-    # The member of a rack group keeps the role in its cell.
-    assert fleet.connect_api(profile=profile).create_allocation(racks=GROUP).switch_id == 2
-    add_switch(fleet, 1)
-    # After a cold start, a cell answers nothing until its switches do.
-    fleet.pause(silent_switch)
-    fleet.kill("a1")
-    time.sleep(2.5)
-    fleet.start("a1")
-    control = fleet.connect_api(profile=control_profile)
-    wait_until(lambda: control.try_call("CreateAllocation", timeout_s=5, spec=make_spec()).ok)
-
-    result = fleet.connect_api(profile=profile).try_call(
-        "CreateAllocation", timeout_s=5, spec=make_spec()
-    )
-
-    check_promise(result.ok, f"the cell of switch 2 serves, but the create got {result}")

@@ -1,6 +1,5 @@
 """Usage and refusals of an allocation that has left its creating cell."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import (
@@ -36,11 +35,12 @@ def block_cell_messages(fleet, source, destination):
     add_filter_rules(f"{addresses} tcp dport 7401 drop", f"{addresses} tcp sport 7401 drop")
 
 
-def test_usage_includes_an_allocation_between_cells():
+def test_usage_has_the_words_and_the_gap_of_an_allocation_between_cells():
     fleet = start_fleet(6, 2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme"))
     target = {"allocation_id": api.create_allocation(12800).id}
     api.call("MoveAllocation", **target, switch_id=1)
+    first = fleet.connect_api().call("GetTenant", name="acme").usage
     # The copy waits until the source cell lacks the quorum that it needs to announce its commit.
     fleet.partition(["s1"], ["s4"])
     move = api.start_call("MoveAllocation", timeout_s=100, **target, switch_id=4)
@@ -53,19 +53,9 @@ def test_usage_includes_an_allocation_between_cells():
         return result.ok and result.value.switch_id == 4
 
     wait_until(is_committed)
-    operator = fleet.connect_api()
-    first = operator.call("GetTenant", name="acme").usage
-    start_time = time.monotonic()
-    # The source cell changes its leader once, which delays one call and so weakens its bound.
-    for _ in range(3):
-        time.sleep(1)
-        held_s = time.monotonic() - start_time
-        usage = operator.call("GetTenant", name="acme").usage
-        billed_s = (usage.word_hours - first.word_hours) * 3600 / 12800
-        check_promise(
-            first.word_count == usage.word_count == 12800 and billed_s >= held_s - 0.02,
-            f"the usage has {usage.word_count} words, and {billed_s} s of {held_s} s were billed",
-        )
+    usage = fleet.connect_api().call("GetTenant", name="acme").usage
+    check_promise(usage.word_count == 12800, f"the usage has {usage.word_count} words")
+    check_promise(usage.gap_count > first.gap_count, "no cell bills it, and there is no gap")
     assert not move.is_done()
 
 

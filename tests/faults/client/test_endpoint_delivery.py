@@ -45,7 +45,7 @@ def use_udp_transport(monkeypatch):
 
 
 def start_endpoint(source, address=ADDRESS):
-    fleet = start_fleet(2, allocator_count=1)
+    fleet = start_fleet(3, allocator_count=1)
     client = fleet.connect_client()
     allocation = client.create_allocation(capsule.Cache.make_tables(50_000), endpoints=[address])
     process = start_python(source, fleet.profile, allocation.id)

@@ -96,10 +96,10 @@ def test_step_during_an_outage_of_the_allocators_is_not_billed():
     time.sleep(3)
     start_allocators(fleet)
 
-    check_billed_time(fleet, 3, start_time)
+    check_billed_time(fleet, 0, start_time + 3)
 
 
-def test_outage_of_every_node_counts_after_a_corrected_step():
+def test_outage_of_every_node_is_not_billed_after_a_corrected_step():
     fleet = start_fleet_with_fake_clocks()
     set_clock_offset(0)
     time.sleep(4)
@@ -112,7 +112,7 @@ def test_outage_of_every_node_counts_after_a_corrected_step():
     fleet.start(*fleet.switches)
     start_allocators(fleet)
 
-    check_billed_time(fleet, 15, start_time)
+    check_billed_time(fleet, 0, start_time + 15)
 
 
 def test_follower_that_boots_with_a_wrong_clock_adds_no_word_hours():
@@ -136,7 +136,7 @@ def test_follower_that_boots_with_a_wrong_clock_adds_no_word_hours():
     fleet.start(*fleet.switches)
     fleet.wait_until_ready()
 
-    check_billed_time(fleet, 6, start_time)
+    check_billed_time(fleet, 2, start_time + 3)
 
 
 @pytest.mark.parametrize("is_at_start", [False, pytest.param(True, marks=known_bug("B398"))])

@@ -9,7 +9,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     known_bug,
-    make_request_id,
     poll_until,
     start_fleet,
     wait_until,
@@ -73,26 +72,16 @@ def test_list_while_another_cell_waits_after_a_cold_start():
     check_promise(api.try_call("ListAllocations", timeout_s=3).ok, "the list fails")
 
 
-def test_cancellation_while_another_cell_waits_after_a_cold_start():
+def test_tenant_records_wait_for_every_cell_after_a_cold_start():
     fleet, allocation = start_fleet_with_waiting_cell()
     api = fleet.connect_api()
     wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
-    shrink_id, growth_id = make_request_id(), make_request_id()
-    fields = {"allocation_id": allocation.id}
-    # The growth waits behind a shrink that the switch does not hear of.
-    block_commands(fleet, fleet.allocators, "s1")
-    shrink = api.start_call("ResizeAllocation", request_id=shrink_id, row_counts=[1], **fields)
-    wait_until(lambda: api.get_state(allocation.id) == "RESIZING")
-    growth = api.start_call("ResizeAllocation", request_id=growth_id, row_counts=[999], **fields)
-    time.sleep(0.5)
 
-    cancellation = api.try_call("CancelRequest", request_id=growth_id, timeout_s=3)
+    result = api.try_call("ListTenants", timeout_s=3)
 
-    check_promise(cancellation.ok, f"the cancellation got {cancellation}")
-    assert growth.wait_for_result().code == "CANCELLED"
-    fleet.heal_partitions()
-    assert shrink.wait_for_result().ok
-    assert api.try_call("CancelRequest", request_id=shrink_id).code == "FAILED_PRECONDITION"
+    check_promise(not result.ok, "the tenant records are used while a cell waits")
+    fleet.start("s4", "s5", "s6")
+    wait_until(lambda: api.try_call("ListTenants").ok)
 
 
 def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():

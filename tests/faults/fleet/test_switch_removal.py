@@ -81,9 +81,10 @@ def test_refused_rack_removal_leaves_no_switch_draining():
     fleet.start_all()
     # The witness sets settle.
     time.sleep(2)
-    # Switch 1 dies together with most of its witnesses, so it cannot be fenced.
-    witnesses = [f"s{witness_id}" for witness_id in list_witness_ids(fleet, 1) if witness_id != 2]
-    fleet.kill("s1", *witnesses)
+    # Switch 1 dies together with three of its five witnesses, so it cannot be fenced. At least five
+    # of the nine voters remain.
+    witness_ids = sorted(list_witness_ids(fleet, 1) - {2})[:3]
+    fleet.kill("s1", *(f"s{witness_id}" for witness_id in witness_ids))
     wait_until(lambda: fleet.run_cli("switch", "list")["switches"][0]["state"] == "down")
     # Longer than a fencing takes.
     time.sleep(4)

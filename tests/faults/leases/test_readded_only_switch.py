@@ -83,9 +83,12 @@ def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded,
     if is_readded:
         fleet.run_cli("switch", "remove", 1)
     if is_alone:
-        for command in ("drain", "remove"):
-            for switch_id in (2, 3):
-                fleet.run_cli("switch", command, switch_id)
+        for switch_id in (2, 3):
+            fleet.run_cli("switch", "drain", switch_id)
+        fleet.run_cli("switch", "remove", 2)
+        # The last voter has no successor while switch 1 is silent, so its removal needs force.
+        fleet.terminate("s3")
+        wait_until(lambda: "error" not in fleet.try_cli("switch", "remove", 3, "--force"))
 
     resume_senders_and_heal(fleet, senders)
     if is_readded:

@@ -26,6 +26,22 @@ def test_restore_bills_nothing_for_the_age_of_the_backup():
     assert 0 < billed_s <= time.monotonic() - start_time - 5
 
 
+def test_restore_is_a_gap_for_a_tenant_whose_allocations_the_backup_lacks():
+    fleet = start_fleet()
+    profile = fleet.create_tenant("acme")
+    save_backup(fleet)
+    fleet.connect_api(profile=profile).create_allocation()
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    fleet.create_tenant("later")
+
+    client = fleet.connect_client()
+    assert client.get_tenant("acme").usage == (0, 0, 0, 1)
+    assert client.get_tenant("later").usage == (0, 0, 0, 0)
+    wait_until(lambda: client.get_tenant("acme") in client.list_tenants())
+
+
 def test_capsules_are_billed_once_if_a_restore_returns_a_switch_to_its_former_cell():
     fleet = start_fleet(8, cell_count=2)
     client, channel = fleet.connect_client(), capsule.Channel()

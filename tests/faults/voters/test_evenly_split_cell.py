@@ -5,15 +5,12 @@ import subprocess
 import time
 
 import pytest
-from harness import check_promise, known_bug, start_fleet
+from harness import check_promise, start_fleet
 from harness.network import add_nft_rules
 from harness.store import copy_running_disks
 
 
-@pytest.mark.parametrize(
-    "restarts_during_split",
-    [False, pytest.param(True, marks=known_bug("K7", is_deterministic=False))],
-)
+@pytest.mark.parametrize("restarts_during_split", [False, True])
 def test_earlier_restart_of_a_switch_lets_no_rollback_be_served(restarts_during_split):
     fleet = start_fleet()
     api = fleet.connect_api(profile=fleet.create_tenant("acme"))

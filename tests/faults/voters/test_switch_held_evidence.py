@@ -4,14 +4,7 @@ import shutil
 import time
 
 import pytest
-from harness import (
-    INCREMENT,
-    check_promise,
-    known_bug,
-    poll_until,
-    start_fleet,
-    wait_until,
-)
+from harness import INCREMENT, check_promise, start_fleet, wait_until
 from harness.store import copy_running_disks, restore_backup, save_backup
 
 import capsule
@@ -57,7 +50,7 @@ def test_rollback_is_not_served_while_the_switches_that_know_are_silent(informed
     wait_until(lambda: any(cell["halt_reason"] for cell in fleet.list_cells()))
 
 
-@pytest.mark.parametrize("cell_count", [pytest.param(2, marks=known_bug("K7")), 3])
+@pytest.mark.parametrize("cell_count", [2, 3])
 def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
     fleet = start_fleet(cell_count, cell_count)
 
@@ -107,19 +100,21 @@ def test_recovery_keeps_a_suspension_after_a_rolling_restart_of_the_switches():
     check_promise(tenant.suspended, "the recovery lifted the suspension")
 
 
-@known_bug("K12", is_deterministic=False)
-def test_usage_includes_the_last_capsules_of_a_crashed_switch():
+def test_usage_has_a_gap_for_the_last_capsules_of_a_crashed_switch():
     fleet = start_fleet()
     client, channel = fleet.connect_client(), capsule.Channel(timeout=10)
     allocation = client.create_allocation([capsule.Table(1)])
 
-    def get_capsule_count():
-        return client.get_tenant(allocation.info.tenant).usage.capsule_count
+    def get_usage():
+        return client.get_tenant(allocation.info.tenant).usage
 
     channel.call(allocation, INCREMENT)
-    wait_until(lambda: get_capsule_count() == 1)
+    wait_until(lambda: get_usage().capsule_count == 1)
+    gap_count = get_usage().gap_count
     assert all(reply.ok for reply in channel.call_many(allocation, INCREMENT, [()] * 999))
     fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: allocation.info.epoch == 2)
 
-    is_complete = poll_until(lambda: get_capsule_count() == 1000, 12)
-    check_promise(is_complete, f"the usage has {get_capsule_count()} of 1000 capsules")
+    usage = get_usage()
+    check_promise(1 <= usage.capsule_count <= 1000, f"{usage} is no lower bound")
+    check_promise(usage.gap_count > gap_count, f"{usage} has no gap for the crash")
