@@ -80,6 +80,9 @@ struct Request {
   uint8_t bypass_endpoint_index = 0;
   // Becomes Forward::words. Copied by Submit.
   std::span<const Word> bypass_words{};
+  // For a program that replies, without any effect, only while it cannot forward yet. The channel
+  // treats that reply as ReplyStatus::kBusy: it sends the capsule again until the timeout.
+  bool retry_on_reply = false;
 };
 
 // The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.

@@ -68,6 +68,13 @@ class LoadBalancerTest : public testing::Test {
     return completion.results[kPinBackend];
   }
 
+  // Leaves the handle in epoch 2, with the record of epoch 1.
+  void AdoptEpochWithoutRecord() {
+    switch_.LoseContents(/*sends_record=*/false);
+    ASSERT_TRUE(absl::IsDataLoss(balancer_.Route(*channel_, 1).status()));
+    switch_.allocation().AdoptEpoch(2);
+  }
+
   // As in another process.
   LoadBalancer OpenBalancer() const {
     return LoadBalancer::Open(switch_.allocation(), {kIdleTimeout}).value();
@@ -312,8 +319,9 @@ TEST_F(LoadBalancerTest, RemovalContinuesAfterALaterPoolUnlessThatAddsTheBackend
     ASSERT_OK(balancer_.SetPool({{1}, {1}}));
     for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
     const auto update = PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0).value();
-    const absl::Status status =
-        RunUpdate(*update, kPoolSlotCount + 50, [&] { EXPECT_OK(other.SetPool({{weight, 1}})); });
+    const absl::Status status = RunUpdate(*update, kPoolSlotCount + 50, [&] {
+      EXPECT_OK(other.SetPool({{weight, 1}}));
+    });
     ASSERT_EQ(status.code(), weight == 0 ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
     int kept_count = 0;
     for (uint64_t flow = 0; flow < 300; ++flow) {
@@ -367,6 +375,63 @@ TEST_F(LoadBalancerTest, FirstPacketOfAnEpochFindsItsPinOrElseFollowsItsHash) {
   ASSERT_OK(balancer_.SetPool({{0, 1}}));
   EXPECT_EQ(idle_balancer.Route(*channel_, 1).value().backend, 0);
   ASSERT_TRUE(WaitUntil([&] { return idle_balancer.IsSwitchReady(); }));
+}
+
+TEST_F(LoadBalancerTest, PacketWaitsForTheRecordOfANewEpoch) {
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  AdoptEpochWithoutRecord();
+  switch_.SetFaults({.duplication = 0.5, .delay = 0.1});
+  ASSERT_TRUE(balancer_.SubmitPacket(*channel_, 1, "x", 0));
+  ASSERT_THAT(channel_->Poll(std::chrono::milliseconds(100)), testing::IsEmpty());
+  switch_.SendRecord();
+  const std::span<const Completion> completions = channel_->Poll(seconds(10));
+  ASSERT_EQ(completions.size(), 1);
+  ASSERT_OK_AND_ASSIGN(const RoutedPacket packet, LoadBalancer::ParseReply(completions[0]));
+  EXPECT_EQ(Route(packet.backend, packet.state), Route(1, PinState::kNew));
+}
+
+TEST_F(LoadBalancerTest, PacketWaitsForAPoolOnlyUntilItsTimeout) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  AdoptEpochWithoutRecord();
+  const auto channel = Channel::Open({.timeout = std::chrono::milliseconds(300)}).value();
+  EXPECT_TRUE(absl::IsUnavailable(balancer_.Route(*channel, 1).status()));
+}
+
+TEST_F(LoadBalancerTest, PacketWaitsForAPoolThatItsHandleHasNeverSeen) {
+  const Allocation outdated_handle(switch_.allocation().GetInfo());
+  ASSERT_OK_AND_ASSIGN(const LoadBalancer outdated_balancer, LoadBalancer::Open(outdated_handle));
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  switch_.LoseContents();
+  switch_.allocation().AdoptEpoch(2);
+  ASSERT_TRUE(absl::IsDataLoss(outdated_balancer.Route(*channel_, 1).status()));
+  outdated_handle.AdoptEpoch(2);
+  ASSERT_TRUE(outdated_balancer.SubmitPacket(*channel_, 1, "x", 0));
+  ASSERT_THAT(channel_->Poll(std::chrono::milliseconds(100)), testing::IsEmpty());
+  ASSERT_OK(balancer_.RestorePool());
+  const std::span<const Completion> completions = channel_->Poll(seconds(10));
+  ASSERT_EQ(completions.size(), 1);
+  ASSERT_OK_AND_ASSIGN(const RoutedPacket packet, LoadBalancer::ParseReply(completions[0]));
+  EXPECT_EQ(packet.backend, 1);
+}
+
+// AdoptEpoch runs on another thread, between the choice of a packet's program and its submission.
+TEST_F(LoadBalancerTest, PacketsThatRaceWithAdoptEpochReachABackendOrAreLost) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  for (uint32_t epoch = 2; epoch < 30; ++epoch) {
+    ASSERT_TRUE(WaitUntil([&] { return balancer_.IsSwitchReady(); }));
+    const std::jthread adopter([&] {
+      switch_.LoseContents();
+      switch_.allocation().AdoptEpoch(epoch);
+    });
+    for (uint64_t flow = 0; flow < 300; ++flow) {
+      ASSERT_TRUE(balancer_.SubmitPacket(*channel_, flow, "x", 0));
+    }
+    while (channel_->GetPendingCount() > 0) {
+      for (const Completion& completion : channel_->Poll(seconds(1))) {
+        ASSERT_THAT(completion.outcome, testing::AnyOf(Outcome::kEndpointReplied, Outcome::kLost));
+      }
+    }
+  }
 }
 
 TEST_F(LoadBalancerTest, OutdatedHandleWithoutAClientKeepsALaterPool) {

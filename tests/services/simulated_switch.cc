@@ -200,13 +200,18 @@ void SimulatedSwitch::ClearMemory() {
   ZeroBlocks();
 }
 
-void SimulatedSwitch::LoseContents() {
+void SimulatedSwitch::LoseContents(bool sends_record) {
   const std::scoped_lock lock(mutex_);
   ZeroBlocks();
   pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
   bounds.epoch = ++info_.epoch;
   pipeline_.Publish(bounds);
   ++info_.revision;
+  if (sends_record) allocation_.Update(info_);
+}
+
+void SimulatedSwitch::SendRecord() {
+  const std::scoped_lock lock(mutex_);
   allocation_.Update(info_);
 }
 

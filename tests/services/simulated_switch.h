@@ -51,7 +51,9 @@ class SimulatedSwitch {
 
   void ClearMemory();
   // Zeroes the memory and serves the next epoch, which the caller must adopt.
-  void LoseContents();
+  // Without `sends_record`, the handle learns of the epoch only from the switch, until SendRecord.
+  void LoseContents(bool sends_record = true);
+  void SendRecord();
   // As a recovery does.
   void ForgetOrigin();
   MemorySnapshot TakeSnapshot();

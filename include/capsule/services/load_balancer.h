@@ -108,7 +108,8 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // Only the switch chooses a backend, so a packet waits for it, up to the channel's timeout.
+  // Only the switch chooses a backend, so a packet waits for it, up to the channel's timeout. So it
+  // does for the pool of a new epoch, while the handle lacks the record of that epoch.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -138,6 +139,10 @@ class LoadBalancer {
 
   // RestorePool for a call that has just stored `removed_backends`, with retries after conflicts.
   absl::Status ApplyStoredPool(std::span<const uint32_t> removed_backends) const;
+  // RestorePool, if the record is of the adopted epoch and has a pool.
+  absl::Status PrepareEpoch() const;
+  // Starts the background thread unless the adopted epoch has the pool or is lost.
+  void RestorePoolIfMissing() const;
   const Program& ChoosePacketProgram(uint64_t flow) const;
 
   Allocation allocation_;

@@ -75,10 +75,13 @@ struct alignas(64) CapsuleSlot {
     bool idempotent : 1 = false;
     bool expect_reply : 1 = false;
     bool trace : 1 = false;
-    // The last refusal.
-    ReplyStatus status : 7 = ReplyStatus::kOk;
+    // The last refusal, which is below ReplyStatus::kDuplicate.
+    uint8_t status : 6 = 0;
+    bool retry_on_reply : 1 = false;
     // Bypass::kIfUnavailable.
     bool may_bypass : 1 = false;
+
+    ReplyStatus GetStatus() const { return static_cast<ReplyStatus>(status); }
   };
 
   // The bits of the request ID of an attempt that belong to the slot.

@@ -31,7 +31,7 @@ Channel::TimePoint Channel::Impl::GetBypassTime(const CapsuleSlot& slot) {
   TimePoint wait_start_time = progress.has_start_time ? slot.start_time.Expand(now) : now;
   // The wait for an endpoint does not count, because a bypass would only add to its queue.
   const bool has_waited_for_endpoint =
-      progress.unanswered_count > 0 && progress.status == ReplyStatus::kOk;
+      progress.unanswered_count > 0 && progress.GetStatus() == ReplyStatus::kOk;
   if (slot.datagram_index < CapsuleSlot::kBypassing) {
     const SentDatagram& datagram = sent_[slot.datagram_index];
     if (!datagram.is_in_flight) return TimePoint::max();

@@ -36,7 +36,7 @@ void Channel::Impl::CompleteWithoutReply(uint32_t slot_index, Outcome outcome) {
   const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
-  completion.status = slot.progress.status;
+  completion.status = slot.progress.GetStatus();
   completion.instruction_index = 0;
   completion.bypassed = false;
   completion.version = 0;
@@ -121,6 +121,13 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   }
   CapsuleSlot& slot = slots_[slot_index];
   const bool is_from_endpoint = (header.flags & wire::kEndpointFlag) != 0;
+  if (slot.progress.retry_on_reply && !is_from_endpoint && header.status == ReplyStatus::kOk)
+      [[unlikely]] {
+    wire::ReplyHeader refusal = header;
+    refusal.status = ReplyStatus::kBusy;
+    HandleRefusalOrEarlierReply(slot_index, {&refusal, {}, {}}, source, now);
+    return;
+  }
   if (WasExecuted(header.status) && slot.IsLatestAttempt(request_id)) [[likely]] {
     if ((header.flags & (wire::kRelayFlag | wire::kRelayOnlyFlag)) == wire::kRelayFlag)
         [[unlikely]] {

@@ -139,8 +139,8 @@ void Channel::Impl::HandleRefusal(uint32_t slot_index, const wire::ReplyView& re
                                   Address source) {
   const wire::ReplyHeader& header = *reply.header;
   CapsuleSlot& slot = slots_[slot_index];
-  const ReplyStatus previous_status = slot.progress.status;
-  slot.progress.status = header.status;
+  const ReplyStatus previous_status = slot.progress.GetStatus();
+  slot.progress.status = static_cast<uint8_t>(header.status);
   UpdateTracker(*slot.route, slot.route_generation, reply, source);
   switch (header.status) {
     case ReplyStatus::kMoved:
@@ -173,7 +173,7 @@ void Channel::Impl::Park(uint32_t slot_index, bool may_resend_at_once, bool is_f
   slot.progress.redirect_count += may_resend_at_once ? 1 : 0;
   const TimePoint start_time = slot.start_time.Expand(now);
   TimePoint deadline = start_time + options_.timeout;
-  if (slot.progress.status == ReplyStatus::kAccessDenied) {
+  if (slot.progress.GetStatus() == ReplyStatus::kAccessDenied) {
     deadline = std::min(deadline, (is_first_denial ? now : start_time) + kDeniedTimeout);
   }
   parked_.Add(*slot.route, {start_time, deadline, slot_index, slot.generation}, may_resend_at_once,
@@ -193,7 +193,7 @@ size_t Channel::Impl::ResendParked(TimePoint now) {
     if (now < entry.deadline) {
       Dispatch(entry.slot_index);
     } else {
-      const bool is_denied = slot.progress.status == ReplyStatus::kAccessDenied;
+      const bool is_denied = slot.progress.GetStatus() == ReplyStatus::kAccessDenied;
       CompleteWithoutReply(entry.slot_index,
                            is_denied ? Outcome::kRejected : Outcome::kUnavailable);
     }

@@ -71,7 +71,7 @@ void Channel::Impl::ParkBlockedCapsules(Destination& destination, size_t max_cou
     const uint32_t slot_index = client::Batch::GetSlotIndex(entry);
     CapsuleSlot& slot = slots_[slot_index];
     // An earlier silence, which has ended, does not count against a capsule that was never sent.
-    if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk &&
+    if (slot.progress.attempt_count == 0 && slot.progress.GetStatus() == ReplyStatus::kOk &&
         slot.start_time.Expand(now) < destination.latest_answered_send_time) {
       slot.progress.has_start_time = false;
     }

@@ -38,6 +38,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
                             .idempotent = request.idempotent,
                             .expect_reply = request.expect_reply,
                             .trace = request.trace,
+                            .retry_on_reply = request.retry_on_reply,
                             .may_bypass = request.bypass == Bypass::kIfUnavailable};
   slot.tag = request.tag;
   slot.route = &route;

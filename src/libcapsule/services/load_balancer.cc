@@ -66,12 +66,8 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
     CAPSULE_RETURN_IF_ERROR(StoreIdleTimeout(allocation, *options.idle_timeout));
   }
   LoadBalancer balancer(allocation, options);
-  if (ParseStoredPool(allocation.GetInfo().spec).weights.empty()) {
-    balancer.state_->ready_epoch = allocation.GetEpoch();
-  } else if (allocation.IsSwitchAvailable()) {
-    // After a failure, IsSwitchReady tries again.
-    balancer.RestorePool().IgnoreError();
-  }
+  // After a failure, the first packet tries again.
+  if (allocation.IsSwitchAvailable()) balancer.PrepareEpoch().IgnoreError();
   return balancer;
 }
 
@@ -85,11 +81,28 @@ std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
 
 bool LoadBalancer::IsSwitchReady() const {
   if (!allocation_.IsSwitchAvailable()) return false;
-  if (state_->ready_epoch == allocation_.GetEpoch()) [[likely]] {
-    return true;
+  RestorePoolIfMissing();
+  return state_->ready_epoch == allocation_.GetEpoch();
+}
+
+absl::Status LoadBalancer::PrepareEpoch() const {
+  const AllocationInfo info = allocation_.GetInfo();
+  if (info.epoch < allocation_.GetEpoch()) {
+    // A switch has reported the loss. The watch may be late.
+    allocation_.ConfirmRecord(Clock::now());
+    return absl::UnavailableError("the record of the adopted epoch has not arrived");
   }
-  RestorePoolInBackground();
-  return false;
+  if (!ParseStoredPool(info.spec).weights.empty()) return RestorePool();
+  state_->ready_epoch = info.epoch;
+  return absl::OkStatus();
+}
+
+void LoadBalancer::RestorePoolIfMissing() const {
+  if (state_->ready_epoch == allocation_.GetEpoch()) [[likely]] {
+    return;
+  }
+  if (state_->is_restoring || allocation_.IsLost() || allocation_.IsInherited()) return;
+  if (allocation_.GetInfo().state != AllocationState::kDeleted) RestorePoolInBackground();
 }
 
 void LoadBalancer::RestorePoolInBackground() const {
@@ -97,12 +110,14 @@ void LoadBalancer::RestorePoolInBackground() const {
   // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
   std::thread([balancer = *this] {
     Backoff& backoff = balancer.state_->restore_backoff;
-    if (balancer.RestorePool().ok()) {
+    if (balancer.PrepareEpoch().ok()) {
       backoff.Reset();
     } else {
       std::this_thread::sleep_for(backoff.TakeDelay());
     }
     balancer.state_->is_restoring = false;
+    // Packets may be waiting for the pool, and no further one need follow them.
+    if (balancer.state_.use_count() > 1) balancer.RestorePoolIfMissing();
   }).detach();
 }
 
@@ -119,42 +134,55 @@ void LoadBalancer::PoolState::ReadRecord(const Allocation& allocation) {
   }
   record_epoch = info.epoch;
   weights = pool.GetEffectivePool().weights;
+  has_pool = !weights.empty();
   slots.reset();
   revision = info.revision;
 }
 
-const Program& LoadBalancer::PoolState::GetFallbackProgram(uint64_t flow, uint32_t epoch) {
+const Program& LoadBalancer::PoolState::ChooseProgramWithoutPool(uint64_t flow, uint32_t epoch) {
   const std::scoped_lock lock(mutex);
   // A record from before the loss may have an old pool.
-  if (weights.empty() || record_epoch != epoch) return *forward_program;
+  if (record_epoch != epoch) return *forward_program;
+  if (weights.empty()) return GetFallbackProgram(idle_timeout, std::nullopt);
   if (!slots) slots = AssignPoolSlots(weights);
   const uint32_t backend = GetHashedBackend(*slots, flow);
   const Program*& program = fallback_programs[backend];
-  if (program == nullptr) program = &GetForwardProgram(idle_timeout, backend);
+  if (program == nullptr) program = &GetFallbackProgram(idle_timeout, backend);
   return *program;
 }
 
 inline const Program& LoadBalancer::ChoosePacketProgram(uint64_t flow) const {
   state_->FollowRecord(allocation_);
-  if (IsSwitchReady()) [[likely]] {
+  const uint32_t epoch = allocation_.GetEpoch();
+  if (state_->ready_epoch == epoch && state_->has_pool) [[likely]] {
     return *state_->forward_program;
   }
-  return state_->GetFallbackProgram(flow, allocation_.GetEpoch());
+  return state_->ChooseProgramWithoutPool(flow, epoch);
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
                                                  std::string_view payload) const {
   const Word hash = HashKey(flow);
-  return ParseReply(channel.Call(allocation_, ChoosePacketProgram(flow),
-                                 {.arguments = {&hash, 1}, .payload = payload}));
+  Request request = {.arguments = {&hash, 1}, .payload = payload};
+  const Completion completion = channel.Call(allocation_, ChoosePacketProgram(flow), request);
+  RestorePoolIfMissing();
+  if (completion.outcome != Outcome::kReplied) return ParseReply(completion);
+  request.retry_on_reply = true;
+  return ParseReply(channel.Call(allocation_, ChoosePacketProgram(flow), request));
 }
 
 bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
                                 uint64_t tag, bool expect_reply) const {
   const Word hash = HashKey(flow);
-  return channel.Submit(
-      allocation_, ChoosePacketProgram(flow),
-      {.arguments = {&hash, 1}, .payload = payload, .tag = tag, .expect_reply = expect_reply});
+  const bool is_accepted = channel.Submit(allocation_, ChoosePacketProgram(flow),
+                                          {.arguments = {&hash, 1},
+                                           .payload = payload,
+                                           .tag = tag,
+                                           .expect_reply = expect_reply,
+                                           .retry_on_reply = true});
+  // Afterwards, because another thread may have given the packet a new epoch.
+  RestorePoolIfMissing();
+  return is_accepted;
 }
 
 bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {

@@ -39,8 +39,8 @@ struct LoadBalancer::PoolState {
     }
   }
   void ReadRecord(const Allocation& allocation);
-  // For a switch that may not have the pool yet in `epoch`. The program carries the flow's slot.
-  const Program& GetFallbackProgram(uint64_t flow, uint32_t epoch);
+  // For a switch that may not have the pool yet in `epoch`.
+  const Program& ChooseProgramWithoutPool(uint64_t flow, uint32_t epoch);
 
   // `info` is from after the update that stored `backends` as removed. A later pool of another
   // process need not list them. Returns the new removals.
@@ -71,6 +71,7 @@ struct LoadBalancer::PoolState {
   Backoff restore_backoff{kRestoreRetryInterval, 4 * kRestoreRetryInterval};
   // Of the record that ReadRecord has applied last.
   std::atomic<uint64_t> revision = UINT64_MAX;
+  std::atomic<bool> has_pool = false;
   std::atomic<const Program*> forward_program = nullptr;
   std::atomic<const Program*> lookup_program = nullptr;
 

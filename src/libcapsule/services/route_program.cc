@@ -84,6 +84,7 @@ constexpr std::string_view kRouteSource = R"(
       mov       state, UNPINNED
       sub       backend, choice, 1
       {finish}
+    {epilogue}
 )";
 
 // The parts of kRouteSource that vary.
@@ -99,6 +100,7 @@ struct RouteVariant {
   // A live pin with this backend word gets the chosen one.
   std::string_view replaced_word = "0";
   std::string_view finish = "reply";
+  std::string_view epilogue{};
 };
 
 const Program& GetRouteProgram(const RouteVariant& variant) {
@@ -108,13 +110,22 @@ const Program& GetRouteProgram(const RouteVariant& variant) {
       fmt::arg("lifetime_us", variant.lifetime_us), fmt::arg("arguments", variant.arguments),
       fmt::arg("results", variant.results), fmt::arg("prologue", variant.prologue),
       fmt::arg("choose", variant.choose), fmt::arg("replaced_word", variant.replaced_word),
-      fmt::arg("claim_end", variant.claim_end), fmt::arg("finish", variant.finish)));
+      fmt::arg("claim_end", variant.claim_end), fmt::arg("finish", variant.finish),
+      fmt::arg("epilogue", variant.epilogue)));
 }
 
 }  // namespace
 
-const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
-                                 std::optional<uint32_t> fallback_backend) {
+const Program& GetForwardProgram(std::chrono::microseconds idle_timeout) {
+  RouteVariant variant = {.lifetime_us = std::to_string(idle_timeout.count()),
+                          .finish = "forward backend",
+                          .epilogue = "no_pool:\nreply"};
+  variant.choose += "jeq choice, 0, no_pool";
+  return GetRouteProgram(variant);
+}
+
+const Program& GetFallbackProgram(std::chrono::microseconds idle_timeout,
+                                  std::optional<uint32_t> fallback_backend) {
   RouteVariant variant = {.lifetime_us = std::to_string(idle_timeout.count()),
                           .finish = "forward backend"};
   if (fallback_backend) {

@@ -12,10 +12,13 @@ namespace capsule::services {
 // The second way uses bits of the flow hash that select neither the first row nor the pool slot.
 inline constexpr int kSecondHashShift = 22;
 
-// Forwards to the flow's backend. While the switch lacks the pool, it forwards to
-// `fallback_backend` without pinning the flow.
-const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
-                                 std::optional<uint32_t> fallback_backend = std::nullopt);
+// Each forwards to the flow's backend. They differ while the switch lacks the pool.
+//
+// Replies without any effect, for Request::retry_on_reply.
+const Program& GetForwardProgram(std::chrono::microseconds idle_timeout);
+// Forwards to `fallback_backend` without pinning the flow. Without one, it faults.
+const Program& GetFallbackProgram(std::chrono::microseconds idle_timeout,
+                                  std::optional<uint32_t> fallback_backend);
 // Replies with the words that a backend would return.
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
 
