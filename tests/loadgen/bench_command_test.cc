@@ -64,6 +64,9 @@ TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
   EXPECT_GT(report["move_count"], 0);
   EXPECT_GT(report["generator_busy_ratio"], 0);
   EXPECT_NEAR(report["start_utilization"], 0.3, 0.01);
+  EXPECT_GE(report["first_refusal_utilization"], report["start_utilization"]);
+  EXPECT_GT(report["cpu_ns_per_capsule"]["switch"], 0);
+  EXPECT_GT(report["cpu_ns_per_capsule"]["tenant"], 0);
   EXPECT_EQ(report["phases"].size(), 2);
   for (const auto& [kind, counts] : report["changes"].items()) {
     EXPECT_GT(counts["completed"], 0) << kind;
@@ -89,6 +92,30 @@ TEST(BenchCommandTest, VerifiesTenantsWithSocketsOfTheirOwn) {
     EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
     EXPECT_GT(report["cache_hit_ratio"], 0);
     EXPECT_GT(report["generator_lag_p99_us"], 0);
+  }
+}
+
+TEST(BenchCommandTest, VerifiesTenantsOnEmulatedHosts) {
+  ProcessOptions probe;
+  probe.arguments = {"unshare", "--net", "true"};
+  if (geteuid() != 0 || RunCommand(probe).value().exit_code != 0) {
+    GTEST_SKIP() << "generator.hosts needs root and network namespaces";
+  }
+  for (const bool has_containers : {false, true}) {
+    BenchResult result = RunBench(fmt::format(R"(
+      duration_s = 1.5
+      fleet = {{ allocators = 1 }}
+      tenants = {{ count = 24, target_utilization = 0.3 }}
+      traffic = {{ rate_per_switch = 1000, key_count = 200, clients_per_tenant = 2 }}
+      churn = {{ rate = 20, mix = {{ join = 1, leave = 1, grow = 1, shrink = 1, move = 1 }} }}
+      generator = {{ hosts = 2, containers = {} }}
+    )",
+                                              has_containers));
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+    nlohmann::json& report = result.report;
+    EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
+    EXPECT_EQ(report["verified_by_thread"].size(), 2);
+    EXPECT_GT(report["resources"]["agent"]["end_resident_mib"], 0);
   }
 }
 
@@ -132,6 +159,7 @@ TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
   ASSERT_EQ(result.exit_code, 0) << result.output;
   EXPECT_GT(result.report["loss_notice_count"], 0);
   EXPECT_GT(result.report["loss_notice_max_ms"], 0);
+  EXPECT_GT(result.report["lost_notice_max_ms"], 0);
   EXPECT_GT(result.report["loss_ratio"], 0);
   EXPECT_GT(result.report["faults"][0]["service_gap_max_ms"], 0);
   EXPECT_LE(result.report["faults"][0]["service_gap_max_ms"], result.report["service_gap_max_ms"]);

@@ -24,6 +24,15 @@ class NoticeCheckerTest : public testing::Test {
   NoticeChecker checker_;
 };
 
+TEST_F(NoticeCheckerTest, TimesTheLostNoticeApartFromAnAcceptedUnreachableNotice) {
+  checker_.SetAllocatorAvailable(false, 900 * kMs);
+  checker_.BeginSwitchFault({5}, true, 1000 * kMs);
+  Notify(NoticeKind::kUnreachable, 1400);
+  Notify(NoticeKind::kLost, 6000);
+  EXPECT_EQ(checker_.ComputeVerdict(false).max_delay_ms, 400);
+  EXPECT_EQ(checker_.ComputeVerdict(false).max_lost_delay_ms, 5000);
+}
+
 TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {
   checker_.BeginSwitchFault({5}, true, 1000 * kMs);
   Notify(NoticeKind::kUnreachable, 1400);

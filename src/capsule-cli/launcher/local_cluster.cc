@@ -100,6 +100,9 @@ class LocalCluster::Impl {
                                 options_.allocator_count, options_.cell_count,
                                 options_.partitionable};
     CAPSULE_ASSIGN_OR_RETURN(fleet_, MakeLocalFleet(shape, subnet_.first_ip));
+    for (SwitchConfig& config : fleet_.switches) {
+      if (options_.routes_data_addresses) config.data_address.ip = config.node_address.ip;
+    }
     fleet_.secrets_directory = options_.state_directory / "secrets";
     for (const SwitchConfig& config : fleet_.switches) unseen_switches_.insert(config.id);
     return WriteFileAtomically(fleet_path_, FormatFleet(fleet_, fleet_path_));

@@ -53,6 +53,8 @@ struct LocalClusterOptions {
   uint32_t cell_count = 0;
   // Allows FaultKind::kPartition. The process must have called EnterPrivateNetwork().
   bool partitionable = false;
+  // Requires `partitionable`. Other network namespaces can reach the first switches' data ports.
+  bool routes_data_addresses = false;
   // Holds capsule-switch and capsule-allocator. Empty: the directory of this program.
   std::filesystem::path binary_directory{};
   // Appended to each command line.

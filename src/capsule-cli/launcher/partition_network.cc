@@ -40,6 +40,10 @@ absl::Status RunIpScript(const std::string& script, int network_namespace) {
   return RunScript({"ip", "-force", "-batch"}, script, network_namespace);
 }
 
+absl::Status RunNftScript(const std::string& script, int network_namespace) {
+  return RunScript({"nft", "--file"}, script, network_namespace);
+}
+
 absl::StatusOr<FileDescriptor> CreateNetworkNamespace() {
   // Only the temporary thread enters the new namespace.
   const auto create = []() -> absl::StatusOr<FileDescriptor> {
@@ -116,7 +120,7 @@ absl::Status PartitionNetwork::SetPartitions(const std::vector<std::vector<uint3
         "{} {{\nchain partitions {{\ntype filter hook prerouting priority 0\n{}}}\n}}\n", table,
         rules);
   }
-  return RunScript({"nft", "--file"}, script);
+  return RunNftScript(script);
 }
 
 }  // namespace capsule

@@ -19,6 +19,8 @@ namespace capsule {
 
 // Runs `ip -batch`. A negative `network_namespace` is that of this process, which must be private.
 absl::Status RunIpScript(const std::string& script, int network_namespace = -1);
+// The same for `nft`.
+absl::Status RunNftScript(const std::string& script, int network_namespace = -1);
 absl::StatusOr<FileDescriptor> CreateNetworkNamespace();
 
 class PartitionNetwork {

@@ -50,16 +50,17 @@ class BalancerDriver : public Driver {
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& traffic) override {
-    if (operation.client_index == 0) {
-      packets_since_change_ += client_count_;
-      if ((packets_since_change_ >= traffic.pool_change_interval || !has_pool_) && !update_) {
-        StartPoolUpdate(channel);
-      }
+    const bool changes_pools = operation.client_index == 0;
+    if (changes_pools && (packets_since_change_ >= traffic.pool_change_interval || !has_pool_) &&
+        !update_) {
+      StartPoolUpdate(channel);
     }
     operation.may_fault = !has_pool_;
     operation.expectation =
         model_.BeginPacket(operation.key, ToMilliseconds(operation.scheduled_ns));
-    return balancer_.SubmitPacket(channel, operation.key, {}, tag);
+    if (!balancer_.SubmitPacket(channel, operation.key, {}, tag)) return false;
+    if (changes_pools) packets_since_change_ += client_count_;
+    return true;
   }
 
   Judgement Check(const Completion& completion, const Operation& operation,

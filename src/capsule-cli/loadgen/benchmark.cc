@@ -118,7 +118,8 @@ bool Benchmark::ShouldPoll(size_t worker_index) const {
   const Workload& workload = state_.workload;
   if (workload.generator.wait != WaitMode::kAuto) return workload.generator.wait == WaitMode::kPoll;
   // Polling hundreds of UDP sockets costs a system call for each.
-  const bool has_rings = workload.sockets.transport == Transport::kAuto && environment_.cluster;
+  const bool has_rings = workload.sockets.transport == Transport::kAuto && environment_.cluster &&
+                         !workload.generator.has_containers;
   return GetDedicatedCore(worker_index) && (workload.sockets.AreShared() || has_rings);
 }
 
@@ -126,7 +127,9 @@ absl::Status Benchmark::OpenWorkers() {
   const uint32_t count = threads_.worker_count;
   const SwitchAssignment assignment(state_.switch_count, count);
   for (uint32_t index = 0; index < count + state_.workload.flood.GetWorkerCount(); ++index) {
-    SocketGroupOptions options = {.local_ip = environment_.share.local_ip,
+    const TenantHost& host = environment_.share.GetHost(index);
+    const HostScope scope(host);
+    SocketGroupOptions options = {.local_ip = host.local_ip,
                                   .client_socket_count = 1,
                                   .max_batch = state_.workload.flood.max_batch};
     if (index < count) {
@@ -211,6 +214,7 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
     threads.emplace_back([=, this, &start_latch](const std::stop_token& token) {
       if (threads_.worker_core_count > 0) ConfineThread(0, GetWorkerCores());
       workers_[index]->PrepareThread(GetDedicatedCore(index));
+      const HostScope scope(environment_.share.GetHost(index));
       prepared_latch->count_down();
       start_latch.wait();
       workers_[index]->Run(token);
@@ -275,6 +279,7 @@ absl::Status Benchmark::RunTraffic() {
   backend_host_.reset();
   worker_threads.clear();
   measurements_.phase_churn = churn.GetPhaseStats();
+  measurements_.memory_events = population_->GetMemoryEvents();
   measurements_.ageing = churn.GetAgeingCounts();
   CollectWorkerStats();
   return fault_status.get();
@@ -337,6 +342,7 @@ absl::Status Benchmark::Report() {
     CheckAllocations(state_, *client_, is_first_shard ? "" : environment_.share.tenant_prefix,
                      population_->ListExpectedAllocations());
   }
+  CheckAgents(state_, environment_.host_network.get());
   measurements_.bystanders = population_->CollectBystanders().ComputeVerdicts();
   measurements_.notices = notices_.ComputeVerdict(options_.has_external_faults);
   CheckMeasurements(state_, measurements_, options_.has_external_faults);

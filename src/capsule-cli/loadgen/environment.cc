@@ -42,7 +42,9 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workl
   cluster.allocator_count = workload.fleet.allocator_count;
   cluster.cell_count = workload.fleet.cell_count;
   cluster.switch_arguments = workload.fleet.switch_arguments;
-  cluster.partitionable = std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
+  cluster.routes_data_addresses = workload.generator.host_count > 0;
+  cluster.partitionable = cluster.routes_data_addresses ||
+                          std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
   cluster.ready_timeout += std::chrono::milliseconds(200) * cluster.switch_count;
   if (cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
   return LocalCluster::Start(cluster);
@@ -80,7 +82,9 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
     share.tenant_prefix = make_prefix(options.shard_index);
     share.hosted_tenant_prefix = make_prefix(options.shard_index + options.shard_count - 1);
   }
-  CAPSULE_ASSIGN_OR_RETURN(share.local_ip, FindLocalIp(share.switches.front().data_address));
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t ip, FindLocalIp(share.switches.front().data_address));
+  share.hosts = {{ip, ip}};
+  if (!share.HasRemoteBackends()) share.allowed_networks = {Address{ip}.FormatIp()};
   if (options.running_fleet && !options.process_index)
     environment.fleet_usage = std::make_unique<FleetUsage>(std::move(client), share.switches);
   return absl::OkStatus();
@@ -99,6 +103,21 @@ void PlanCores(const Workload& workload, uint32_t switch_count, bool has_local_c
   environment.core_warning =
       "the kernel places all threads: too few cores are available and not reserved by another "
       "cluster";
+}
+
+absl::Status StartHosts(const GeneratorConfig& config, Environment& environment) {
+  const ThreadPlan& plan = environment.threads;
+  std::span<const int> cores;
+  if (plan.agent_core_count > 0) {
+    cores = std::span(environment.reservation->cores)
+                .subspan(plan.client_core_count + plan.worker_core_count, plan.agent_core_count);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(environment.host_network,
+                           HostNetwork::Create(config.host_count, config.has_containers, cores,
+                                               environment.cluster->state_directory() / "logs"));
+  environment.share.hosts = environment.host_network->GetHosts();
+  environment.share.allowed_networks = HostNetwork::ListAllowedNetworks();
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -125,6 +144,10 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
     return MakeInvalidArgument(
         "--remote-backends needs traffic.clients_per_tenant, and no generator.processes");
   }
+  const bool has_hosts = workload.generator.host_count > 0;
+  if (has_hosts && (options.running_fleet || geteuid() != 0)) {
+    return MakeInvalidArgument("generator.hosts needs root, and cannot be combined with --profile");
+  }
   ReserveFileDescriptors();
   Environment environment;
   if (!options.running_fleet) {
@@ -140,6 +163,7 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
         "and pass --external-faults");
   }
   CAPSULE_RETURN_IF_ERROR(FindShare(options, environment));
+  if (has_hosts) CAPSULE_RETURN_IF_ERROR(StartHosts(workload.generator, environment));
   if (!environment.cluster && !options.process_index)
     PlanCores(workload, environment.share.switches.size(), false, environment);
   return environment;
@@ -153,6 +177,10 @@ ResourceSample Environment::SampleResources(std::span<const pid_t> tenant_pids) 
   };
   for (const pid_t pid : tenant_pids) add("generator", ReadResourceUsage(pid));
   if (fleet_usage) sample.merge(fleet_usage->TakeSample());
+  if (host_network) {
+    for (const auto& agent : host_network->GetAgents())
+      add("agent", ReadResourceUsage(agent->pid()));
+  }
   if (!cluster) return sample;
   for (const NodeStatus& status : cluster->ListNodes()) {
     add(status.node.role == NodeRole::kSwitch ? "switch" : "allocator",

@@ -51,11 +51,14 @@ struct Environment {
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;
+  // Null without generator.hosts.
+  std::unique_ptr<HostNetwork> host_network;
   // Null for a local cluster, and in a tenant process.
   std::unique_ptr<FleetUsage> fleet_usage;
   ClientOptions client_options;
   ThreadPlan threads;
-  // For the generator: those of its client, of its workers and of a flood, in that order.
+  // For the generator: those of its client, of its workers, of the agents and of a flood, in that
+  // order.
   std::shared_ptr<const CoreReservation> reservation;
   // Why the run does not have the cores that it planned for. Usually empty.
   std::string core_warning;

@@ -66,6 +66,16 @@ bool CheckFleet(RunState& state, const LocalCluster* cluster, Client& client) {
   return true;
 }
 
+void CheckAgents(RunState& state, const HostNetwork* network) {
+  if (network == nullptr) return;
+  for (const auto& agent : network->GetAgents()) {
+    if (const std::optional<int> exit_code = agent->WaitForExit({})) {
+      state.violations.Add(
+          fmt::format("an agent exited with code {}; --state-directory keeps its log", *exit_code));
+    }
+  }
+}
+
 void CheckAllocations(RunState& state, Client& client, const std::string& tenant_prefix,
                       const std::map<AllocationId, std::vector<TableSpec>>& expected) {
   const auto ledger = client.ListAllocations(

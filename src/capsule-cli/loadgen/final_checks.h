@@ -4,6 +4,7 @@
 #include "capsule/client.h"
 #include "cli_limits/limits.h"
 #include "launcher/local_cluster.h"
+#include "loadgen/host_network.h"
 #include "loadgen/report.h"
 
 namespace capsule::loadgen {
@@ -16,5 +17,7 @@ void CheckAllocations(RunState& state, Client& client, const std::string& tenant
                       const std::map<AllocationId, std::vector<TableSpec>>& expected);
 
 void CheckMeasurements(RunState& state, const Measurements& measurements, bool has_external_faults);
+// `network` may be null.
+void CheckAgents(RunState& state, const HostNetwork* network);
 
 }  // namespace capsule::loadgen

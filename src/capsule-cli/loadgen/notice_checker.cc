@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 namespace capsule::loadgen {
 
@@ -129,6 +130,15 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
         exposure.requires_notice || (exposure.start_ns >= 0 && delay_ns <= kNoticeDeadlineNs);
     if (notice_ns && is_cause)
       verdict.max_delay_ms = std::max(verdict.max_delay_ms, delay_ns / 1e6);
+    // Each client's first notice of the loss counts.
+    std::set<uint32_t> told_clients;
+    for (const auto& [time_ns, client_index, notice] : history.notices) {
+      if (exposure.requires_notice && notice.kind == NoticeKind::kLost &&
+          notice.epoch > exposure.epoch && told_clients.insert(client_index).second) {
+        verdict.max_lost_delay_ms =
+            std::max(verdict.max_lost_delay_ms, (time_ns - exposure.start_ns) / 1e6);
+      }
+    }
     if (exposure.requires_notice && delay_ns > kNoticeDeadlineNs) {
       verdict.violations.push_back(
           fmt::format("P5: allocation {:#x} got {} after its switch crashed at {:.3f} s", id,

@@ -18,6 +18,8 @@ inline constexpr int64_t kNoticeDeadlineNs = 2'000'000'000;
 struct NoticeVerdict {
   // From a fault to the last of its notices.
   double max_delay_ms = 0;
+  // The same from a crash, and only to notices of kind kLost.
+  double max_lost_delay_ms = 0;
   // When each kLost notice of a first client arrived, in order.
   std::vector<int64_t> loss_times_ns;
   std::vector<std::string> violations;

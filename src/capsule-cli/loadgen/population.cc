@@ -103,7 +103,7 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
   tenant.switch_id = info.switch_id;
   tenant.revision = info.revision;
   tenants_by_allocation_[info.id] = &tenant;
-  word_count_ += tenant.word_count;
+  RecordMemoryEvent(tenant.word_count);
   return &tenant;
 }
 
@@ -112,6 +112,7 @@ absl::Status Population::OpenDriver(Tenant& tenant, uint32_t tracked_key_count) 
                                          OpenCustomDriver};
   const Peer& sender = tenant.peers[0].is_cache ? tenant.peers.back() : tenant.peers.front();
   const uint32_t epoch = tenant.allocation.GetEpoch();
+  const HostScope scope(share_.hosts[GetHostIndex(tenant, &sender - tenant.peers.data())]);
   // The high half of the seed differs between shards.
   const uint64_t salt = MixBits(MixBits(state_.workload.seed & UINT32_MAX) + tenant.allocation_id);
   CAPSULE_ASSIGN_OR_RETURN(tenant.driver,
@@ -143,6 +144,7 @@ absl::Status Population::AddTenant(uint32_t rank, const TenantShape& shape,
   if (!created.ok()) {
     const std::lock_guard lock(mutex_);
     vacant_ranks_.insert(rank);
+    if (absl::IsResourceExhausted(created.status())) RecordMemoryEvent(0, /*is_refusal=*/true);
     return created.status();
   }
   Tenant& tenant = **created;
@@ -286,7 +288,7 @@ absl::Status Population::RemoveTenant(Tenant& tenant) {
 
   const std::lock_guard lock(mutex_);
   tenants_by_allocation_.erase(tenant.allocation_id);
-  word_count_ -= tenant.word_count;
+  RecordMemoryEvent(-tenant.word_count);
   tenant.allocation = {};
   tenant.watched_allocations.clear();
   tenant.tables = std::vector<TableSpec>();
@@ -322,11 +324,13 @@ absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const 
   }
   const std::lock_guard lock(mutex_);
   if (change.ok()) {
-    word_count_ += CountWords(tables) - tenant.word_count;
+    RecordMemoryEvent(CountWords(tables) - tenant.word_count);
     tenant.word_count = CountWords(tables);
     tenant.shape.size = shape.size;
     tenant.tables = tables;
-  } else if (!absl::IsResourceExhausted(change.status())) {
+  } else if (absl::IsResourceExhausted(change.status())) {
+    RecordMemoryEvent(0, /*is_refusal=*/true);
+  } else {
     tenant.tables.clear();
   }
   EndReservation(tenant);
@@ -347,7 +351,17 @@ bool Population::HasUnreservedTenants(size_t min_count) const {
 
 double Population::GetUtilization() const {
   const std::lock_guard lock(mutex_);
-  return static_cast<double>(word_count_) / (kStageCount * kStageWords) / share_.switches.size();
+  return state_.ToUtilization(word_count_);
+}
+
+void Population::RecordMemoryEvent(int64_t added_word_count, bool is_refusal) {
+  word_count_ += added_word_count;
+  memory_events_.push_back({Clock::now().time_since_epoch().count(), added_word_count, is_refusal});
+}
+
+std::vector<MemoryEvent> Population::GetMemoryEvents() const {
+  const std::lock_guard lock(mutex_);
+  return memory_events_;
 }
 
 std::map<AllocationId, std::vector<TableSpec>> Population::ListExpectedAllocations() const {

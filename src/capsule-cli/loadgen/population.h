@@ -14,6 +14,8 @@
 #include <vector>
 
 #include "capsule/client.h"
+#include "loadgen/host_network.h"
+#include "loadgen/memory_history.h"
 #include "loadgen/notice_checker.h"
 #include "loadgen/run_state.h"
 #include "loadgen/tenant.h"
@@ -28,13 +30,17 @@ struct FleetShare {
   std::vector<SwitchRegistration> switches;
   // Empty: any rack.
   std::vector<uint32_t> allowed_racks;
-  // The address at which switches reach this machine.
-  uint32_t local_ip = 0;
+  // Not empty.
+  std::vector<TenantHost> hosts;
+  // Of each tenant. Empty: the fleet's default.
+  std::vector<std::string> allowed_networks;
   // Unique among the processes that drive the fleet.
   std::string tenant_prefix;
   // Of the shard whose servers this process runs. Empty: every shard runs its own.
   std::string hosted_tenant_prefix;
 
+  // Worker N runs on GetHost(N).
+  const TenantHost& GetHost(size_t index) const { return hosts[index % hosts.size()]; }
   bool HasRemoteBackends() const { return !hosted_tenant_prefix.empty(); }
 };
 
@@ -95,6 +101,7 @@ class Population {
   bool HasUnreservedTenants(size_t min_count) const;
   // Requested words over the words of the switches.
   double GetUtilization() const;
+  std::vector<MemoryEvent> GetMemoryEvents() const;
   // The tables of each allocation that must exist. They are empty when they are not known.
   std::map<AllocationId, std::vector<TableSpec>> ListExpectedAllocations() const;
   // Deletes every allocation and tenant from the fleet. Stops at the first error.
@@ -126,6 +133,8 @@ class Population {
   void AllocateSamples(Tenant& tenant, uint32_t rank) const;
   size_t CountPeers(ServiceKind service) const;
   std::span<Peer> GetClients(Tenant& tenant) const;
+  // A tenant's servers are on the host after that of its clients.
+  uint32_t GetHostIndex(const Tenant& tenant, size_t peer_index) const;
   absl::Status OpenOwnSockets(Tenant& tenant) const;
   // Releases `lock` of mutex_, and waits until every worker has its latest tenant set.
   void WaitForWorkers(std::unique_lock<std::mutex> lock);
@@ -140,6 +149,7 @@ class Population {
   uint32_t ChooseWorker(Tenant& tenant);
   // Attaches peers with sockets of their own to different workers, the least loaded first.
   void SpreadPeers(Tenant& tenant);
+  void RecordMemoryEvent(int64_t added_word_count, bool is_refusal = false);
   void UpdateLoads(Tenant& tenant);
   void AcceptForwards(Tenant& tenant);
   void FollowMove(Tenant& tenant);
@@ -175,6 +185,7 @@ class Population {
   std::set<uint32_t> vacant_ranks_;
   std::vector<WorkerTenants> worker_tenants_;
   uint64_t word_count_ = 0;
+  std::vector<MemoryEvent> memory_events_;
   BystanderComparison bystanders_;
   // Of every registered tenant. Last, so that the clients' callbacks end first.
   std::map<std::string, std::unique_ptr<TenantClients>> clients_by_name_;

@@ -46,8 +46,7 @@ absl::StatusOr<TenantClients*> Population::RegisterTenantName(const std::string&
   }
   lock.unlock();
   TenantInfo info = {.name = name, .max_packets_per_s = max_packets_per_s};
-  // Otherwise the fleet's default applies.
-  if (!share_.HasRemoteBackends()) info.allowed_networks = {Address{share_.local_ip}.FormatIp()};
+  info.allowed_networks = share_.allowed_networks;
   CAPSULE_ASSIGN_OR_RETURN(const TenantCredential registered, client_.PutTenant(info));
   absl::StatusOr<std::unique_ptr<TenantClients>> clients = nullptr;
   if (const TenantConfig& config = state_.workload.tenants; config.has_own_credentials) {

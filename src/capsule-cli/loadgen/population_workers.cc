@@ -27,19 +27,27 @@ std::span<Peer> Population::GetClients(Tenant& tenant) const {
       .first(tenant.has_clients ? state_.workload.sockets.GetClientCount() : 0);
 }
 
+uint32_t Population::GetHostIndex(const Tenant& tenant, size_t peer_index) const {
+  const bool is_server =
+      !tenant.has_clients || peer_index >= state_.workload.sockets.GetClientCount();
+  return (tenant.rank + (is_server ? 1 : 0)) % share_.hosts.size();
+}
+
 absl::Status Population::OpenOwnSockets(Tenant& tenant) const {
   const ChannelOptions options =
       MakeChannelOptions(state_.workload, state_.workload.phases[0].traffic);
   const size_t client_count = GetClients(tenant).size();
   for (size_t index = 0; index < tenant.peers.size(); ++index) {
     Peer& peer = tenant.peers[index];
+    const TenantHost& host = share_.hosts[GetHostIndex(tenant, index)];
+    const HostScope scope(host);
     // An origin has a channel for its fills and invalidations.
     if (index < client_count || peer.is_cache) {
       CAPSULE_ASSIGN_OR_RETURN(peer.own_channel.channel, Channel::Open(options));
     }
     if (index < client_count) continue;
     peer.own_endpoint.index = index - client_count;
-    CAPSULE_ASSIGN_OR_RETURN(peer.own_endpoint.endpoint, Endpoint::Open({share_.local_ip, 0}));
+    CAPSULE_ASSIGN_OR_RETURN(peer.own_endpoint.endpoint, Endpoint::Open({host.local_ip, 0}));
     peer.own_endpoint.endpoint->Accept(tenant.allocation, MakeForwardTag(peer)).IgnoreError();
   }
   return absl::OkStatus();
@@ -55,7 +63,11 @@ void Population::SpreadPeers(Tenant& tenant) {
   // The servers first, because each has more work than a client.
   for (size_t position = 0; position < tenant.peers.size(); ++position) {
     Peer& peer = tenant.peers.rbegin()[position];
-    peer.worker_index = worker_indexes[position % workers_.size()];
+    const uint32_t host_index = GetHostIndex(tenant, tenant.peers.size() - 1 - position);
+    const auto choice = std::ranges::find(
+        worker_indexes, host_index, [this](uint32_t index) { return index % share_.hosts.size(); });
+    peer.worker_index = *choice;
+    std::rotate(choice, choice + 1, worker_indexes.end());
     workers_[peer.worker_index]->AttachPeer(peer);
     if (position < server_count) PublishTenantSet(peer.worker_index);
   }
@@ -94,6 +106,7 @@ void Population::TransferServers(std::span<const std::pair<uint32_t, uint32_t>> 
   std::vector<double> budgets(workers_.size());
   std::vector<uint32_t> destination_indexes(workers_.size());
   for (const auto& [source_index, destination_index] : worker_pairs) {
+    if (&share_.GetHost(source_index) != &share_.GetHost(destination_index)) continue;
     budgets[source_index] = load_fraction * mean_load;
     destination_indexes[source_index] = destination_index;
   }
@@ -171,7 +184,8 @@ std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
     const EndpointSocket& socket = sockets.AreShared()
                                        ? shared[socket_index]
                                        : tenant.peers[client_count + socket_index].own_endpoint;
-    addresses[index] = socket.endpoint->GetAddress().ToString();
+    const TenantHost& host = share_.hosts[GetHostIndex(tenant, client_count + socket_index)];
+    addresses[index] = Address{host.public_ip, socket.endpoint->GetAddress().port}.ToString();
   }
   return addresses;
 }

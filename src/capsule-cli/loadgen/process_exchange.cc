@@ -24,8 +24,8 @@ namespace {
 constexpr size_t kMaxMessageBytes = size_t{1} << 30;
 
 template <typename Value>
-  requires std::is_trivially_copyable_v<Value>
-nlohmann::json EncodeArray(const std::vector<Value>& values) {
+requires std::is_trivially_copyable_v<Value> nlohmann::json EncodeArray(
+    const std::vector<Value>& values) {
   const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
   return nlohmann::json::binary(std::vector(bytes, bytes + std::span(values).size_bytes()));
 }
@@ -88,6 +88,7 @@ absl::Status ProcessExchange::SubmitResult(const RunState& state, const Measurem
   nlohmann::json result = {{"measurements", measurements},
                            {"traffic", EncodeArray(measurements.phase_traffic)},
                            {"churn", EncodeArray(measurements.phase_churn)},
+                           {"memory", EncodeArray(measurements.memory_events)},
                            {"pools", EncodeArray(bystanders.GetPools())},
                            {"summaries", bystanders.GetSummaries()}};
   for (const MessageLog* log : {&state.wrong_answers, &state.violations, &state.warnings}) {
@@ -128,6 +129,8 @@ absl::Status ProcessExchange::MergeResult(uint32_t process_index, RunState& stat
                            WaitForMessage(GetResultName(process_index), state));
   AddByPhase(result["traffic"], measurements.phase_traffic);
   AddByPhase(result["churn"], measurements.phase_churn);
+  std::ranges::copy(DecodeArray<MemoryEvent>(result["memory"]),
+                    std::back_inserter(measurements.memory_events));
   bystanders.AddPools(DecodeArray<PooledSamples>(result["pools"]));
   bystanders.AddSummaries(result["summaries"]);
   for (size_t index = 0;

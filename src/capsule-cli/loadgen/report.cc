@@ -27,7 +27,7 @@ Json DescribeTraffic(const TrafficStats& stats, double duration_s) {
   Json json = {
       {"offered_per_s", RoundTo(offered / duration_s, 10)},
       {"verified_per_s", RoundTo(verified / duration_s, 10)},
-      {"offered_ratio", 1 - Divide(stats[CapsuleResult::kNotSent], stats.GetScheduledCount())},
+      {"offered_ratio", 1 - Divide(stats.GetScheduledCount() - offered, stats.GetScheduledCount())},
       {"loss_ratio",
        Divide(offered - verified - stats[CapsuleResult::kWrong] - stats[CapsuleResult::kBypassed],
               offered)},
@@ -112,6 +112,23 @@ Json DescribeResources(const std::array<ResourceSample, 3>& samples) {
   return json;
 }
 
+Json DescribeEfficiency(const Json& resources, uint64_t verified_count) {
+  const auto get_cpu_s = [&](const char* kind) {
+    return resources.contains(kind) ? resources[kind]["cpu_s"].get<double>() : 0;
+  };
+  const auto get_cpu_ns = [&](const char* kind) {
+    return RoundTo(Divide(get_cpu_s(kind) * 1e9, verified_count), 10);
+  };
+  const bool has_fleet = resources.contains("switch");
+  const double fleet_cpu_s = get_cpu_s("switch") + get_cpu_s("agent");
+  return {{"verified_per_switch_cpu_s",
+           has_fleet ? Json(std::round(Divide(verified_count, fleet_cpu_s))) : Json()},
+          {"cpu_ns_per_capsule",
+           {{"switch", has_fleet ? Json(get_cpu_ns("switch")) : Json()},
+            {"agent", has_fleet ? Json(get_cpu_ns("agent")) : Json()},
+            {"tenant", get_cpu_ns("generator")}}}};
+}
+
 // Notices within half a second of the previous one form a group.
 Json DescribeNoticeGroups(const std::vector<int64_t>& times_ns) {
   Json groups = Json::array();
@@ -180,12 +197,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report.update(DescribeTraffic(traffic, workload.duration_s));
   report["switch_residence_p99_us"] = RoundTo(measurements.residence_p99s_us.back(), 10);
   const Json resources = DescribeResources(measurements.resources);
-  const double cpu_seconds = resources.value("/switch/cpu_s"_json_pointer, 0.0) +
-                             resources.value("/agent/cpu_s"_json_pointer, 0.0);
-  report["verified_per_switch_cpu_s"] =
-      resources.contains("switch")
-          ? Json(std::round(Divide(traffic[CapsuleResult::kVerified], cpu_seconds)))
-          : Json();
+  report.update(DescribeEfficiency(resources, traffic[CapsuleResult::kVerified]));
   // With those of the flooding tenant.
   report["wrong_answer_count"] = state.wrong_answers.GetCount();
   report["violation_count"] = state.violations.GetCount();
@@ -193,10 +205,13 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report["utilization"] = RoundTo(measurements.mean_utilization, 1e4);
   report["start_utilization"] = RoundTo(measurements.start_utilization, 1e4);
   report["end_utilization"] = RoundTo(measurements.end_utilization, 1e4);
+  report["first_refusal_utilization"] =
+      RoundTo(state.ToUtilization(FindWordCountAtFirstRefusal(measurements.memory_events)), 1e4);
   report.update(DescribeBystanders(measurements.bystanders.back()));
   report.update(DescribeGaps(measurements.service_gaps_ns.front()));
   report["loss_notice_count"] = measurements.notices.loss_times_ns.size();
   report["loss_notice_max_ms"] = RoundTo(measurements.notices.max_delay_ms, 10);
+  report["lost_notice_max_ms"] = RoundTo(measurements.notices.max_lost_delay_ms, 10);
   report["loss_notice_groups"] = DescribeNoticeGroups(measurements.notices.loss_times_ns);
   report["start_unix_s"] = measurements.start_unix_s;
   report["faults"] = DescribeFaults(measurements);

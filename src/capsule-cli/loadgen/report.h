@@ -10,6 +10,7 @@
 #include "launcher/core_placement.h"
 #include "loadgen/bystander.h"
 #include "loadgen/faults.h"
+#include "loadgen/memory_history.h"
 #include "loadgen/notice_checker.h"
 #include "loadgen/run_state.h"
 #include "loadgen/service_gaps.h"
@@ -24,7 +25,8 @@ struct ResourceUsage {
   uint64_t resident_bytes = 0;
 };
 
-// By kind: "generator", "switch", and "allocator" and "etcd" of a local cluster or else "agent".
+// By kind: "generator", "switch", "agent" if there may be one, and "allocator" and "etcd" of a
+// local cluster.
 // A running fleet that did not answer has only "generator".
 using ResourceSample = std::map<std::string, ResourceUsage>;
 
@@ -47,6 +49,7 @@ struct Measurements {
   double mean_utilization = 0;
   double end_utilization = 0;
   size_t end_tenant_count = 0;
+  std::vector<MemoryEvent> memory_events;
   // At the start of the traffic, halfway and at its end.
   std::array<ResourceSample, 3> resources;
   // The part of the machine's CPU time that a hypervisor withheld during the traffic.

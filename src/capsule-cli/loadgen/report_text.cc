@@ -78,9 +78,10 @@ std::string FormatDetails(const Json& report) {
   AddLine(text, "capsules", FormatCounts(report["capsules"]));
   AddLine(text, "batching", fmt::format("{} capsules in each send", get("mean_batch")));
   if (!report["verified_per_switch_cpu_s"].is_null()) {
-    AddLine(text, "efficiency",
-            fmt::format("{:.0f} verified for each CPU second of switches and agents",
-                        get("verified_per_switch_cpu_s")));
+    const Json& cpu_ns = report["cpu_ns_per_capsule"];
+    AddLine(text, "CPU time",
+            fmt::format("{} ns in switches, {} in agents and {} in tenants, for each capsule",
+                        cpu_ns["switch"].dump(), cpu_ns["agent"].dump(), cpu_ns["tenant"].dump()));
   }
   if (report.contains("flood")) AddLine(text, "flood", FormatCounts(report["flood"]["capsules"]));
   for (const auto& [kind, counts] : report["changes"].items())

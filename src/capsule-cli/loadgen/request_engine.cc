@@ -100,21 +100,44 @@ inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const Tena
   return index;
 }
 
+inline bool RequestEngine::OfferRequest(uint32_t request_index) {
+  PendingRequest& request = requests_[request_index];
+  Peer& peer = *request.peer;
+  request.epoch = peer.epoch;
+  return peer.driver->Submit(sockets_->GetChannel(peer, true), request.operation, request_index,
+                             phase_->traffic);
+}
+
 inline void RequestEngine::SubmitRequest(uint32_t request_index, int64_t now_ns) {
   PendingRequest& request = requests_[request_index];
   Peer& peer = *request.peer;
   lock_holder_.Acquire(peer.lock);
-  request.epoch = peer.epoch;
   if (peer.is_changing.Load()) request.sample_set = kNoSampleSet;
-  if (peer.driver->Submit(sockets_->GetChannel(peer, true), request.operation, request_index,
-                          phase_->traffic)) {
-    ++peer.pending_count;
-    int64_t& waiting_since_ns = peer.waiting_since_ns[GetGapKind(peer, request.operation)];
-    waiting_since_ns = std::min(waiting_since_ns, now_ns);
-    return;
+  ++peer.pending_count;
+  int64_t& waiting_since_ns = peer.waiting_since_ns[GetGapKind(peer, request.operation)];
+  waiting_since_ns = std::min(waiting_since_ns, now_ns);
+  if ((!backlogs_.empty() && backlogs_.contains(&peer)) || !OfferRequest(request_index))
+      [[unlikely]] {
+    backlogs_[&peer].push_back(request_index);
   }
-  ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
-  requests_.Release(request_index);
+}
+
+void RequestEngine::SubmitBacklogs(int64_t now_ns) {
+  if (backlogs_.empty()) return;
+  const int64_t offer_limit_ns = state_.GetOfferLimitNs(now_ns);
+  for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
+    auto& [peer, indexes] = *entry;
+    lock_holder_.Acquire(peer->lock);
+    for (; !indexes.empty(); indexes.pop_front()) {
+      if (requests_[indexes.front()].operation.scheduled_ns < offer_limit_ns) {
+        FinishRequest(indexes.front(), CapsuleResult::kBackpressure, now_ns);
+      } else if (!OfferRequest(indexes.front())) {
+        break;
+      }
+    }
+    if (const auto previous = entry++; indexes.empty()) backlogs_.erase(previous);
+  }
+  lock_holder_.Release();
 }
 
 size_t RequestEngine::HandleForwards(EndpointSocket& socket) {
@@ -187,11 +210,16 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
     return;
   }
   const PendingRequest& request = requests_[completion.tag];
-  requests_.Release(completion.tag);
+  lock_holder_.Acquire(request.peer->lock);
+  FinishRequest(completion.tag, JudgeCompletion(completion, request, now_ns), now_ns);
+}
+
+inline void RequestEngine::FinishRequest(uint32_t request_index, CapsuleResult result,
+                                         int64_t now_ns) {
+  const PendingRequest& request = requests_[request_index];
+  requests_.Release(request_index);
   Peer& peer = *request.peer;
-  lock_holder_.Acquire(peer.lock);
   --peer.pending_count;
-  const CapsuleResult result = JudgeCompletion(completion, request, now_ns);
   TrafficStats& stats = phase_stats_[request.phase_index];
   ++stats[result];
   const int64_t latency_ns = now_ns - request.operation.scheduled_ns;

@@ -1,6 +1,9 @@
 // A worker's work for each capsule: it submits requests, serves forwards and checks answers.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,6 +64,8 @@ class RequestEngine {
   // Draws a key for each arrival and submits it. Fastest when `arrivals` is ordered by tenant.
   void SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
                       uint8_t sample_set, int64_t now_ns);
+  // Offers the capsules that their channels have refused again, or gives them up.
+  void SubmitBacklogs(int64_t now_ns);
   // For arrivals whose channels have been polled since they were submitted.
   void RecordLags(std::span<const Arrival> arrivals, size_t phase_index, int64_t now_ns);
   // Counts scheduled capsules that will not be submitted.
@@ -100,6 +105,10 @@ class RequestEngine {
   uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint32_t rank,
                           uint8_t sample_set);
   void SubmitRequest(uint32_t request_index, int64_t now_ns);
+  // Requires the peer's lock. Returns whether the channel has accepted the capsule.
+  bool OfferRequest(uint32_t request_index);
+  // Requires the peer's lock.
+  void FinishRequest(uint32_t request_index, CapsuleResult result, int64_t now_ns);
   // Loads what HandleCompletion will read for the first group of `completions` into the CPU cache.
   void PrefetchRequests(std::span<const Completion> completions) const;
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
@@ -121,6 +130,8 @@ class RequestEngine {
 
   // A request's index is the tag of its capsule.
   IndexedPool<PendingRequest> requests_;
+  // The requests that wait for their peer's channel, oldest first. None is empty.
+  absl::flat_hash_map<Peer*, std::deque<uint32_t>> backlogs_;
   // Scratch space.
   std::vector<std::pair<Channel*, std::span<const Completion>>> poll_results_;
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "capsule/limits.h"
 #include "loadgen/histogram.h"
 #include "loadgen/samplers.h"
 #include "loadgen/workload.h"
@@ -18,13 +19,17 @@ namespace capsule::loadgen {
 
 // After the last fault ends, the fleet is recovering and not in a steady state.
 inline constexpr int64_t kRecoveryNs = 3'000'000'000;
+// No capsule is offered later than this after the end of the run.
+inline constexpr int64_t kMaxFinalLagNs = 100'000'000;
 
 // Each scheduled capsule is counted under exactly one of these.
 enum class CapsuleResult : uint8_t {
   kVerified,
   kWrong,
-  // The generator fell too far behind, or its channel was full.
+  // The generator fell too far behind.
   kNotSent,
+  // Its channel refused it until generator.max_lag_ms had passed.
+  kBackpressure,
   kTimeout,
   kLostEpoch,
   kThrottled,
@@ -35,15 +40,16 @@ enum class CapsuleResult : uint8_t {
   kBypassed,
 };
 inline constexpr std::array kCapsuleResultNames = {
-    "verified",  "wrong",       "not_sent", "timeout",  "lost_epoch",
-    "throttled", "unavailable", "rejected", "declined", "bypassed"};
+    "verified",  "wrong",       "not_sent", "backpressure", "timeout", "lost_epoch",
+    "throttled", "unavailable", "rejected", "declined",     "bypassed"};
 
 struct TrafficStats {
   uint64_t& operator[](CapsuleResult result) { return counts[static_cast<size_t>(result)]; }
   uint64_t operator[](CapsuleResult result) const { return counts[static_cast<size_t>(result)]; }
   uint64_t GetScheduledCount() const { return std::reduce(counts.begin(), counts.end()); }
   uint64_t GetOfferedCount() const {
-    return GetScheduledCount() - (*this)[CapsuleResult::kNotSent];
+    return GetScheduledCount() - (*this)[CapsuleResult::kNotSent] -
+           (*this)[CapsuleResult::kBackpressure];
   }
   void Add(const TrafficStats& other);
 
@@ -108,6 +114,11 @@ class RunState {
   void SleepUntil(int64_t time_ns) const;
   int64_t GetWarmupStartNs() const { return -ToNanoseconds(workload.generator.warmup_s); }
   int64_t GetEndNs() const { return ToNanoseconds(workload.duration_s); }
+  // A capsule that was scheduled before the result is no longer offered.
+  int64_t GetOfferLimitNs(int64_t now_ns) const {
+    if (now_ns > GetEndNs() + kMaxFinalLagNs) return now_ns;
+    return now_ns - ToNanoseconds(workload.generator.max_lag_ms / 1e3);
+  }
   // Of this process.
   double GetTotalRate(size_t phase_index) const { return total_rates_[phase_index]; }
 
@@ -120,6 +131,11 @@ class RunState {
   // Differs between tenant processes.
   Random MakeRandom(uint64_t stream) const {
     return {workload.seed, stream + (uint64_t{process_index.value_or(0)} << 40)};
+  }
+
+  // The part of the switches' words.
+  double ToUtilization(double word_count) const {
+    return word_count / (kStageCount * kStageWords) / switch_count;
   }
 
   static int64_t ToNanoseconds(double seconds) { return static_cast<int64_t>(seconds * 1e9); }

@@ -49,7 +49,7 @@ constexpr double kMaxLoadForSmallMachineSplit = 0.3;
 std::pair<TrafficCost, TrafficCost> GetTrafficCosts(const Workload& workload,
                                                     bool has_local_cluster) {
   if (workload.sockets.AreShared()) return {kWorkerCost, kSwitchCost};
-  if (workload.sockets.transport == Transport::kUdp ||
+  if (workload.sockets.transport == Transport::kUdp || workload.generator.has_containers ||
       (!has_local_cluster && workload.generator.wait != WaitMode::kPoll)) {
     return {kUdpWorkerCost, kUdpSwitchCost};
   }
@@ -119,6 +119,8 @@ uint32_t CountWorkers(const Workload& workload, double load, uint32_t core_limit
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
                                                       std::min(core_limit, client_count));
   const uint32_t count = config.thread_count > 0 ? config.thread_count : automatic_count;
+  // Each host has the same number.
+  if (config.host_count > 0) return std::max(count / config.host_count, 1U) * config.host_count;
   if (!workload.sockets.AreShared()) return count;
   const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
   // Each worker has at least one socket, so polling workers may double the number of sockets.
@@ -149,6 +151,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
     plan.flood_core_count = count;
   }
   uint32_t free_count = core_count - plan.flood_core_count;
+  if (config.dedicate_cores && free_count >= 2 * config.host_count + kMinCoreCountToDedicate) {
+    plan.agent_core_count = config.host_count;
+  }
+  free_count -= plan.agent_core_count;
   if (!has_local_cluster) {
     plan.worker_count = CountWorkers(workload, load, std::max(free_count - 1, 1U), free_count);
     plan.dedicates_cores = CanDedicateCores(config, load, plan.worker_count, free_count);

@@ -18,6 +18,8 @@ struct ThreadPlan {
   // For its threads other than the workers.
   uint32_t client_core_count = 0;
   uint32_t worker_core_count = 0;
+  // 0, or one for each host.
+  uint32_t agent_core_count = 0;
   // 0, or one for each thread of the flooding tenant.
   uint32_t flood_core_count = 0;
   // Each worker has a core that it uses alone and never lets go idle. Sleeping costs tens of
@@ -25,7 +27,7 @@ struct ThreadPlan {
   bool dedicates_cores = false;
 
   uint32_t GetGeneratorCoreCount() const {
-    return client_core_count + worker_core_count + flood_core_count;
+    return client_core_count + worker_core_count + agent_core_count + flood_core_count;
   }
 };
 

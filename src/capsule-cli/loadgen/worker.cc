@@ -11,9 +11,6 @@ namespace {
 // By quarter of the warm-up, from the last. Until the links exist, a capsule costs ten times as
 // much.
 constexpr std::array kWarmupRateFractions = {1.0, 1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 32};
-// Capsules later than these, during the run and at its end, count as not sent.
-constexpr int64_t kMaxLagNs = 1'000'000'000;
-constexpr int64_t kMaxFinalLagNs = 100'000'000;
 constexpr int64_t kMaxWaitNs = 100'000'000;
 
 }  // namespace
@@ -82,6 +79,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     requests_.PollChannels(sockets_->CollectDueChannels(Clock::now()));
     const int64_t round_end_ns = state_.GetNowNs();
     requests_.RecordLags(submitted_arrivals_, phase_index, round_end_ns);
+    requests_.SubmitBacklogs(round_end_ns);
     if (round_start_ns < state_.GetEndNs()) busy_ns_ += round_end_ns - round_start_ns;
     round_count_.Add(1);
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
@@ -155,7 +153,7 @@ void Worker::UpdateRate(bool force) {
 }
 
 void Worker::SkipCapsulesUntil(int64_t time_ns) {
-  requests_.RecordSkipped(rate_ * (time_ns - schedule_ns_) / 1e9);
+  requests_.RecordSkipped(1 + std::lround(rate_ * (time_ns - GetNextArrivalNs()) / 1e9));
   schedule_ns_ = time_ns;
   UpdateRate(true);
 }
@@ -168,10 +166,10 @@ bool Worker::SendDueCapsules(int64_t now_ns) {
   }
   UpdateRate(false);
   int64_t limit_ns = std::min(now_ns, phase_end_ns_);
-  if (now_ns > state_.GetEndNs() + kMaxFinalLagNs) {
-    SkipCapsulesUntil(limit_ns);
-  } else if (now_ns - schedule_ns_ > kMaxLagNs) {
-    SkipCapsulesUntil(std::min(limit_ns, now_ns - kMaxLagNs * 9 / 10));
+  if (const int64_t offer_limit_ns = state_.GetOfferLimitNs(now_ns);
+      GetNextArrivalNs() < std::min(offer_limit_ns, limit_ns)) {
+    // A tenth more, so that not every round skips.
+    SkipCapsulesUntil(std::min(limit_ns, offer_limit_ns + (now_ns - offer_limit_ns) / 10));
   }
   const bool is_compared =
       phase_->ComparesBystanders() && schedule_ns_ >= state_.comparison_resume_ns;

@@ -20,6 +20,7 @@ constexpr double kMaxZipfExponent = 10;
 // Sockets of separate tenants gain no larger batches from a longer interval.
 constexpr uint32_t kOwnSocketPollIntervalUs = 10;
 constexpr uint32_t kMaxProcessCount = 2000;
+constexpr uint32_t kMaxHostCount = 64;
 constexpr size_t kMaxPhaseCount = 1000;
 constexpr double kDefaultTenantsPerSwitch = 700.0 / 48;
 
@@ -252,6 +253,39 @@ void CheckProcessWorkload(const TomlReader& generator, const Workload& workload)
   }
 }
 
+GeneratorConfig ReadGenerator(const TomlReader& table, const Workload& workload) {
+  GeneratorConfig generator;
+  generator.thread_count = table.GetInteger("threads", generator.thread_count, 1, 256);
+  generator.wait = ReadEnum(table, "wait", generator.wait, {"auto", "poll", "epoll"});
+  if (!workload.sockets.AreShared()) generator.poll_interval_us = kOwnSocketPollIntervalUs;
+  generator.process_count =
+      table.GetInteger("processes", 0U, 1, std::min(workload.tenants.count, kMaxProcessCount));
+  if (generator.process_count > 0) generator.poll_interval_us = 0;
+  const bool opens_many_sockets = !workload.sockets.AreShared() && generator.process_count == 0;
+  generator.host_count = table.GetInteger("hosts", 0U, 1, kMaxHostCount);
+  if (generator.host_count > 0 && !opens_many_sockets) {
+    table.Fail("hosts", "needs traffic.clients_per_tenant, and no generator.processes");
+  }
+  if (generator.thread_count % std::max(generator.host_count, 1U) != 0) {
+    table.Fail("threads", fmt::format("must be a multiple of hosts = {}", generator.host_count));
+  }
+  generator.has_containers = table.GetBool("containers", false);
+  if (generator.has_containers && generator.host_count == 0)
+    table.Fail("containers", "needs hosts");
+  const double warmup_s = std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
+  generator.warmup_s =
+      table.GetDouble("warmup_s", opens_many_sockets ? warmup_s : 0, 0, kMaxWarmupS);
+  generator.max_lag_ms = table.GetDouble("max_lag_ms", generator.max_lag_ms, 0.01, 10'000);
+  generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
+  generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
+  generator.separate_control_cores =
+      table.GetBool("separate_control_cores", generator.separate_control_cores);
+  generator.pin_switches = table.GetBool("pin_switches", generator.pin_switches);
+  generator.poll_interval_us =
+      table.GetInteger("poll_interval_us", generator.poll_interval_us, 0, 10'000);
+  return generator;
+}
+
 absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   Workload workload;
   root.Require("name");
@@ -273,29 +307,11 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   workload.flood.max_batch = flood.GetInteger("max_batch", 0, 0, kMaxBatch);
 
   const TomlReader table = root.GetTable("generator");
-  GeneratorConfig& generator = workload.generator;
-  generator.thread_count = table.GetInteger("threads", generator.thread_count, 1, 256);
   workload.sockets = ReadSockets(root.GetTable("traffic"), table);
-  generator.wait = ReadEnum(table, "wait", generator.wait, {"auto", "poll", "epoll"});
-  if (!workload.sockets.AreShared()) generator.poll_interval_us = kOwnSocketPollIntervalUs;
-  generator.process_count =
-      table.GetInteger("processes", 0U, 1, std::min(workload.tenants.count, kMaxProcessCount));
-  if (generator.process_count > 0) generator.poll_interval_us = 0;
-  const bool opens_many_sockets = !workload.sockets.AreShared() && generator.process_count == 0;
-  const double warmup_s = std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
-  generator.warmup_s =
-      table.GetDouble("warmup_s", opens_many_sockets ? warmup_s : 0, 0, kMaxWarmupS);
-  generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
-  generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
-  generator.separate_control_cores =
-      table.GetBool("separate_control_cores", generator.separate_control_cores);
-  generator.pin_switches = table.GetBool("pin_switches", generator.pin_switches);
-  generator.poll_interval_us =
-      table.GetInteger("poll_interval_us", generator.poll_interval_us, 0, 10'000);
-
+  workload.generator = ReadGenerator(table, workload);
   workload.phases = ReadPhases(root, workload);
   workload.faults = ReadFaults(root, workload);
-  if (generator.process_count > 0) CheckProcessWorkload(table, workload);
+  if (workload.generator.process_count > 0) CheckProcessWorkload(table, workload);
   CAPSULE_RETURN_IF_ERROR(root.Finish());
   return workload;
 }

@@ -150,7 +150,13 @@ struct GeneratorConfig {
   uint32_t thread_count = 0;
   // Above 0, the tenants are divided among this many processes of one thread each.
   uint32_t process_count = 0;
+  // Above 0, the tenants run in this many network namespaces, and the fleet in another.
+  uint32_t host_count = 0;
+  // The tenants of each host run behind its NAT, without privileges.
+  bool has_containers = false;
   WaitMode wait = WaitMode::kAuto;
+  // How long after its scheduled time a capsule is still offered.
+  double max_lag_ms = 1000;
   uint32_t timeout_ms = 1000;
   // Of reduced traffic before time 0. Its answers are checked, and not counted.
   double warmup_s = 0;
@@ -187,14 +193,14 @@ absl::StatusOr<Workload> ParseWorkload(std::string_view text, const std::string&
 
 // The largest or smallest value of a traffic key over the phases.
 template <typename Value>
-Value GetMaxOverPhases(const Workload& workload, Value TrafficConfig::* key) {
+Value GetMaxOverPhases(const Workload& workload, Value TrafficConfig::*key) {
   Value result = workload.phases.front().traffic.*key;
   for (const Phase& phase : workload.phases) result = std::max(result, phase.traffic.*key);
   return result;
 }
 
 template <typename Value>
-Value GetMinOverPhases(const Workload& workload, Value TrafficConfig::* key) {
+Value GetMinOverPhases(const Workload& workload, Value TrafficConfig::*key) {
   Value result = workload.phases.front().traffic.*key;
   for (const Phase& phase : workload.phases) result = std::min(result, phase.traffic.*key);
   return result;
