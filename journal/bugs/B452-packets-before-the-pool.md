@@ -22,7 +22,7 @@ The background restoration now repeats until it succeeds, because no further pac
 
 **Cost.** One instruction for each packet, and `Request::retry_on_reply`.
 
-**Tests.** The three `LoadBalancerTest.PacketWaits*` fail without the fix. `PacketsThatRaceWithAdoptEpochReachABackendOrAreLost` is a stress test, and did not hit the race.
+**Tests.** The three `LoadBalancerTest.PacketWaits*` fail without the fix. A stress test of the race with `AdoptEpoch` never hit it, and was not kept.
 
 **The run's 40 violations** were loss notices after 5.4 s. The leader died 6 s after another allocator had lost its disk, and no leader was elected until it returned. That build
 had unmerged changes of the store, and the balancer has no part in it.

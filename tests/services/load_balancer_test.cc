@@ -414,26 +414,6 @@ TEST_F(LoadBalancerTest, PacketWaitsForAPoolThatItsHandleHasNeverSeen) {
   EXPECT_EQ(packet.backend, 1);
 }
 
-// AdoptEpoch runs on another thread, between the choice of a packet's program and its submission.
-TEST_F(LoadBalancerTest, PacketsThatRaceWithAdoptEpochReachABackendOrAreLost) {
-  ASSERT_OK(balancer_.SetPool({{1}}));
-  for (uint32_t epoch = 2; epoch < 30; ++epoch) {
-    ASSERT_TRUE(WaitUntil([&] { return balancer_.IsSwitchReady(); }));
-    const std::jthread adopter([&] {
-      switch_.LoseContents();
-      switch_.allocation().AdoptEpoch(epoch);
-    });
-    for (uint64_t flow = 0; flow < 300; ++flow) {
-      ASSERT_TRUE(balancer_.SubmitPacket(*channel_, flow, "x", 0));
-    }
-    while (channel_->GetPendingCount() > 0) {
-      for (const Completion& completion : channel_->Poll(seconds(1))) {
-        ASSERT_THAT(completion.outcome, testing::AnyOf(Outcome::kEndpointReplied, Outcome::kLost));
-      }
-    }
-  }
-}
-
 TEST_F(LoadBalancerTest, OutdatedHandleWithoutAClientKeepsALaterPool) {
   ASSERT_OK(balancer_.SetPool({{1}}));
   const Allocation outdated_handle(switch_.allocation().GetInfo());
