@@ -319,9 +319,8 @@ TEST_F(LoadBalancerTest, RemovalContinuesAfterALaterPoolUnlessThatAddsTheBackend
     ASSERT_OK(balancer_.SetPool({{1}, {1}}));
     for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
     const auto update = PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0).value();
-    const absl::Status status = RunUpdate(*update, kPoolSlotCount + 50, [&] {
-      EXPECT_OK(other.SetPool({{weight, 1}}));
-    });
+    const absl::Status status =
+        RunUpdate(*update, kPoolSlotCount + 50, [&] { EXPECT_OK(other.SetPool({{weight, 1}})); });
     ASSERT_EQ(status.code(), weight == 0 ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
     int kept_count = 0;
     for (uint64_t flow = 0; flow < 300; ++flow) {

@@ -24,8 +24,8 @@ namespace {
 constexpr size_t kMaxMessageBytes = size_t{1} << 30;
 
 template <typename Value>
-requires std::is_trivially_copyable_v<Value> nlohmann::json EncodeArray(
-    const std::vector<Value>& values) {
+  requires std::is_trivially_copyable_v<Value>
+nlohmann::json EncodeArray(const std::vector<Value>& values) {
   const auto* bytes = reinterpret_cast<const uint8_t*>(values.data());
   return nlohmann::json::binary(std::vector(bytes, bytes + std::span(values).size_bytes()));
 }

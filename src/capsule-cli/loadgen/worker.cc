@@ -67,12 +67,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     // Also the acknowledgements of writes, which the last round's completions have queued.
     sockets_->FlushAnswers();
     // UpdateRate releases peers to other threads, so `readable_endpoints` is invalid from here on.
-    if (is_warming_up_ && round_start_ns >= 0) {
-      is_warming_up_ = false;
-      requests_.ResetStatistics();
-      busy_ns_ = schedule_ns_ = 0;
-      UpdateRate(true);
-    }
+    if (is_warming_up_ && round_start_ns >= 0) EndWarmup();
     const size_t phase_index = phase_index_;
     is_behind = SendDueCapsules(state_.GetNowNs());
     // Poll also sends. Flush may wait for a switch, which would delay the other tenants.
@@ -83,12 +78,22 @@ void Worker::Run(const std::stop_token& stop_token) {
     if (round_start_ns < state_.GetEndNs()) busy_ns_ += round_end_ns - round_start_ns;
     round_count_.Add(1);
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
-    if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
-      is_drained_ = true;
+    if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests() && !is_drained_) {
+      MarkDrained();
     }
   }
   requests_.FlushSamples();
 }
+
+// bench/instructions counts from this call to MarkDrained, so both must keep their symbols.
+[[gnu::noinline]] void Worker::EndWarmup() {
+  is_warming_up_ = false;
+  requests_.ResetStatistics();
+  busy_ns_ = schedule_ns_ = 0;
+  UpdateRate(true);
+}
+
+[[gnu::noinline]] void Worker::MarkDrained() { is_drained_ = true; }
 
 Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
   const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;

@@ -47,6 +47,8 @@ class Worker {
   int64_t GetBusyNs() const { return busy_ns_; }
 
  private:
+  void EndWarmup();
+  void MarkDrained();
   void EnterPhase(size_t phase_index);
   void AdoptTenantSet();
   void UpdateRate(bool force);
