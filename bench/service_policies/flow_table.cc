@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "capsule/program.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 
 namespace capsule::services {
 namespace {

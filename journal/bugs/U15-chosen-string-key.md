@@ -12,6 +12,6 @@
 
 Tables without a key keep the old function, because their counters depend on it.
 
-**Cost.** Counts of string keys are valid only under their own key. `capsule alloc load` refuses a file with another key. The library's load has no tables to
-compare, so there the next report fails with the reason. Integer keys are exact identities and stay unkeyed: their error bound assumes that nobody
+**Cost.** Counts of string keys are valid only under their own key. A load with another key is [refused](B440-foreign-fingerprint-key.md).
+Integer keys are exact identities and stay unkeyed: their error bound assumes that nobody
 chooses keys against the hash.

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "capsule/services/load_balancer.h"
+#include "hashing/key_hash.h"
 #include "loadgen/driver.h"
-#include "services/hash.h"
 #include "services/simulated_switch.h"
 
 namespace capsule::loadgen {

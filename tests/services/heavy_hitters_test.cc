@@ -4,8 +4,8 @@
 #include <numbers>
 
 #include "capsule/services/sizing.h"
+#include "hashing/key_hash.h"
 #include "services/count_workload.h"
-#include "services/hash.h"
 #include "services/simulated_switch.h"
 
 namespace capsule::services {
@@ -205,15 +205,6 @@ TEST(HeavyHitterReportTest, TablesWithoutAFingerprintKeyKeepTheirFingerprints) {
   std::vector<TableSpec> tables = HeavyHitters::MakeTables(50000, 3, 16).value();
   tables[1].name = "sketch";
   EXPECT_EQ(CountCollidingKeys(tables), 1001);
-}
-
-TEST(HeavyHitterReportTest, RefusesStringKeysOfAnotherFingerprintKey) {
-  SimulatedSwitch simulated(HeavyHitters::MakeTables(50000, 3, 16).value());
-  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
-  ASSERT_OK(HeavyHitters::Open(simulated.allocation())->Add(*channel, "key"));
-  MemorySnapshot snapshot = simulated.TakeSnapshot();
-  snapshot.tables = HeavyHitters::MakeTables(50000, 3, 16).value();
-  EXPECT_TRUE(absl::IsFailedPrecondition(HeavyHitterReport::FromSnapshot(snapshot).status()));
 }
 
 // The worst case: any one collision exceeds the error.

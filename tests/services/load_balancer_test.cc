@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
+#include "hashing/key_hash.h"
 #include "services/flow_workload.h"
-#include "services/hash.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
 #include "services/route_program.h"
@@ -19,7 +19,7 @@ using std::chrono::seconds;
 
 constexpr seconds kIdleTimeout{10};
 
-constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 1 + 8 * row_count; }
+constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 65 + 8 * row_count; }
 
 class LoadBalancerTest : public testing::Test {
  protected:

@@ -22,8 +22,8 @@ TEST(StoredPoolTest, ParsesTheFirstFormatWithAndWithoutATrailingComma) {
 }
 
 TEST(StoredPoolTest, MalformedMetadataIsNoPool) {
-  for (const char* metadata : {"", "pool1;1", "pool2;1;", "pool2;1;;0;1;0;;", "pool2;1;64;0;0;0;;",
-                               "pool2;1;;0;0;0;xyz;"}) {
+  for (const char* metadata :
+       {"", "pool1;1", "pool2;1;", "pool2;1;;0;1;;;", "pool2;1;64;0;0;;;", "pool2;1;;0;0;xyz;;"}) {
     EXPECT_THAT(ParseStoredPool({.metadata = metadata}).weights, testing::IsEmpty()) << metadata;
   }
 }
@@ -32,18 +32,19 @@ TEST(StoredPoolTest, LargestPoolFitsTheMetadata) {
   StoredPool pool;
   pool.weights.assign(kMaxEndpoints, UINT32_MAX);
   pool.idle_timeout = std::chrono::hours(24);
-  pool.down_backends = pool.suspected_backends = UINT64_MAX - 1;
+  pool.down_backends = UINT64_MAX - 1;
   pool.removal_counts.fill(4095);
   pool.version = UINT64_MAX;
+  pool.health_request.assign(100, ';');
   const std::string metadata = EncodePool(pool, 0);
   EXPECT_LE(metadata.size(), kMaxMetadataBytes);
   EXPECT_EQ(EncodePool(ParseStoredPool({.metadata = metadata}), 0), metadata);
 }
 
-TEST(StoredPoolTest, BackendThatIsDownCountsAsRemovedButASuspectedOneChangesNothing) {
+TEST(StoredPoolTest, BackendThatIsDownCountsAsRemovedAndRaisesTheVersion) {
   AllocationSpec spec = {.metadata = "pool1;2,3;", .metadata_version = 7};
   StoredPool pool = ParseStoredPool(spec);
-  pool.suspected_backends.set(0);
+  pool.idle_timeout = std::chrono::seconds(5);
   pool = StoreInSpec(spec, pool);
   EXPECT_EQ(pool.version, 7);
   pool.down_backends.set(0);
@@ -59,7 +60,7 @@ TEST(StoredPoolTest, BackendThatIsDownCountsAsRemovedButASuspectedOneChangesNoth
 }
 
 TEST(StoredPoolTest, DrainingTheLastBackendThatIsUpDoesNotEmptyThePool) {
-  AllocationSpec spec = {.metadata = "pool2;2,3;;0;1;0;001;"};
+  AllocationSpec spec = {.metadata = "pool2;2,3;;0;1;001;;"};
   StoredPool pool = ParseStoredPool(spec);
   pool.weights.at(1) = 0;
   EXPECT_THAT(StoreInSpec(spec, pool).GetEffectivePool().weights, testing::ElementsAre(2, 0));

@@ -117,6 +117,7 @@ class HeavyHitters {
   Allocation allocation_;
   uint32_t key_word_count_;
   std::optional<FingerprintKey> fingerprint_key_;
+  Word row_tag_;
   const Program* add_program_;
   // Leaves the top keys alone.
   const Program* read_program_;

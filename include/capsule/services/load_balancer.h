@@ -75,7 +75,7 @@ struct LoadBalancerOptions {
 class LoadBalancer {
  public:
   // The tables of the largest balancer within `word_count` words, with at least one row in each of
-  // its two ways. The pool takes kPoolSlotCount + 1 words and a row takes 4.
+  // its two ways. The pool takes 1,089 words and a row takes 4.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
   // Fails unless the tables of `allocation` came from MakeTables. Makes one round trip to check
   // that the switch has the stored pool, and restores the pool if not. Changing the stored

@@ -12,7 +12,8 @@ capsule_add_library(capsule_replica
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
           fleet_observer.cc switch_directory.cc tenant_change_log.cc tenant_directory.cc
           cell_count_check.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
-  DEPENDS capsule_cell_host capsule_monitor capsule_rpc capsule_store nlohmann_json::nlohmann_json)
+  DEPENDS capsule_cell_host capsule_hashing capsule_monitor capsule_rpc capsule_store
+          nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc
   DEPENDS capsule_replica capsule_logging CLI11::CLI11)

@@ -6,6 +6,7 @@
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
+#include "hashing/string_fingerprint.h"
 #include "replica/cell_changes.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
@@ -42,6 +43,19 @@ absl::Status CheckSnapshotIsHeld(const proto::AccessMemoryRequest& request) {
   return absl::InvalidArgumentError(
       "a snapshot with a clear or load is the only copy of the contents; set hold_snapshot, and "
       "pass the result's hold_id as released_hold_id in a later request");
+}
+
+absl::Status CheckLoad(const proto::AccessMemoryRequest& request,
+                       const proto::AllocationSpec& spec) {
+  std::vector<TableSpec> tables;
+  for (const proto::Table& table : spec.tables()) {
+    tables.push_back({.name = table.name(), .array_count = table.array_count()});
+  }
+  std::vector<std::span<const Word>> arrays;
+  for (const proto::ArrayContents& array : request.load()) {
+    arrays.emplace_back(array.words().data(), array.words_size());
+  }
+  return services::CheckLoadedFingerprints(tables, arrays);
 }
 
 bool IsClearOnly(const proto::AccessMemoryRequest& request) {
@@ -89,6 +103,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
         co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
     }
+    CAPSULE_CO_RETURN_IF_ERROR(CheckLoad(request, response.allocation().spec()));
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
     const size_t byte_count = CountMovedBytes(request, response.allocation());

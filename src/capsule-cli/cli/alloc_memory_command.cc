@@ -8,7 +8,6 @@
 #include "cli/arguments.h"
 #include "cli/formatting.h"
 #include "cli/snapshot_file.h"
-#include "services/tables.h"
 
 namespace capsule::cli {
 namespace {
@@ -140,14 +139,6 @@ absl::Status CheckShape(const std::vector<TableSpec>& saved,
   if (saved.size() != current.size()) {
     return MakeInvalidArgument("the file has {} tables but the allocation has {}", saved.size(),
                                current.size());
-  }
-  const auto saved_sketch = services::FindSketchShape(saved);
-  const auto current_sketch = services::FindSketchShape(current);
-  if (saved_sketch && current_sketch &&
-      saved_sketch->fingerprint_key != current_sketch->fingerprint_key) {
-    return MakeInvalidArgument(
-        "the file's string keys have another fingerprint key, which is part of the name of table "
-        "1; create the allocation with the file's tables");
   }
   for (size_t i = 0; i < saved.size(); ++i) {
     TableSpec renamed = saved[i];

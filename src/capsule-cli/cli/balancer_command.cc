@@ -113,9 +113,23 @@ absl::StatusOr<udp_proxy::ProxyOptions> MakeProxyOptions(const BalancerArguments
   return options;
 }
 
-absl::Status ServeClients(const BalancerArguments& arguments, const Allocation& allocation,
-                          Context& context) {
+// The rows for the proxies' health reports fit the last block of a pool that lacks them.
+absl::Status AddReportRows(Client& client, const AllocationInfo& info, const CallOptions& call) {
+  const std::vector<TableSpec>& tables = info.spec.tables;
+  if (!services::AreLoadBalancerTables(tables) || tables[0].row_count >= services::kPoolRowCount) {
+    return absl::OkStatus();
+  }
+  std::vector<uint32_t> row_counts(tables.size());
+  std::ranges::transform(tables, row_counts.begin(), &TableSpec::row_count);
+  row_counts[0] = services::kPoolRowCount;
+  return client.ResizeAllocation(info.id, row_counts, call).status();
+}
+
+absl::Status ServeClients(const BalancerArguments& arguments, Client& client,
+                          const AllocationInfo& info, Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(udp_proxy::ProxyOptions options, MakeProxyOptions(arguments));
+  CAPSULE_RETURN_IF_ERROR(AddReportRows(client, info, arguments.allocation.call));
+  const Allocation allocation = client.OpenAllocation(info);
   context.EnableOutputQueues();
   options.log = [&context](const std::string& line) { context.PrintProgress(line); };
   asio::io_context io_context(1);
@@ -139,7 +153,7 @@ void AddServeOptions(CLI::App& command, BalancerArguments& arguments) {
                    "A flow ends after this long without a datagram. Stored for all proxies");
   arguments.idle_timeout_option = command.get_option("--idle-timeout");
   AddSecondsOption(command, "--health-interval", arguments.proxy.health_interval,
-                   "Between health checks. 0: none");
+                   "Between health checks. 0: only of a server that another proxy suspects");
   command.add_option("--health-request", arguments.health_request,
                      "Datagram that a healthy server answers, with C escapes such as \\x00");
   command
@@ -180,7 +194,7 @@ void AddBalancerCommands(CLI::App& app, Context& context) {
   AddServeOptions(serve, *arguments);
   SetAllocationAction(serve, context, arguments->allocation,
                       [arguments, &context](Client& client, const AllocationInfo& info) {
-                        return ServeClients(*arguments, client.OpenAllocation(info), context);
+                        return ServeClients(*arguments, client, info, context);
                       });
 
   using Change = std::function<absl::Status(const LoadBalancer&, const std::string& server)>;

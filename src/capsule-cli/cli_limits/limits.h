@@ -63,12 +63,13 @@ inline constexpr std::chrono::seconds kQueueTimeout{3};
 inline constexpr std::chrono::seconds kMaxUnobservedTime{1};
 // A proxy writes another process's pool to a switch that has lacked it for this long.
 inline constexpr std::chrono::milliseconds kPoolWriteDelay{500};
-// Other proxies can object to a suspicion during this many reads of the record, at this interval.
-inline constexpr uint32_t kSuspicionReadCount = 8;
-inline constexpr std::chrono::milliseconds kSuspicionReadInterval{250};
-// Before a suspicion is repeated after an objection, or an update of the pool after a failure.
-inline constexpr std::chrono::milliseconds kMinSuspicionDelay{1000};
-inline constexpr std::chrono::milliseconds kMaxSuspicionDelay{16'000};
+// A proxy reports to the switch at this interval whether it reaches a server.
+inline constexpr std::chrono::milliseconds kHealthReportInterval{400};
+// After a report that the switch did not answer.
+inline constexpr std::chrono::milliseconds kHealthReportRetryInterval{50};
+// A server is down after this many intervals in which no proxy has reported that it reaches it.
+inline constexpr uint32_t kSuspicionIntervalCount = 5;
+// Before an update of the pool is repeated after a failure.
 inline constexpr std::chrono::milliseconds kMinPoolUpdateDelay{10};
 inline constexpr std::chrono::milliseconds kMaxPoolUpdateDelay{500};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};

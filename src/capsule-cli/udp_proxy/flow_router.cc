@@ -3,7 +3,7 @@
 #include <asio/io_context.hpp>
 
 #include "cli_limits/limits.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 #include "services/route_program.h"
 
 namespace capsule::udp_proxy {

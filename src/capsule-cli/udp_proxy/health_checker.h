@@ -25,6 +25,7 @@ class HealthChecker {
   // report can be neither delayed nor suppressed. Otherwise it does not count.
   HealthChecker(asio::io_context& context, std::optional<std::string> request);
 
+  void set_request(std::optional<std::string> request) { request_ = std::move(request); }
   absl::Status OpenSocket() { return socket_.Bind({}); }
   // Ends the current checks and starts one for each of `servers`. Returns those that changed state.
   std::vector<Address> StartChecks(std::span<const Address> servers);
@@ -54,7 +55,7 @@ class HealthChecker {
   static bool CountResult(Health& health, bool passes_check, TimePoint now);
   void RecordResult(Address server, bool passes_check);
 
-  const std::optional<std::string> request_;
+  std::optional<std::string> request_;
   PacketSocket socket_;
   absl::flat_hash_map<Address, Health> servers_;
   // Of the current checks.

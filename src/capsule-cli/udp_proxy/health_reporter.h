@@ -1,8 +1,8 @@
-// Turns what this proxy knows of its servers' health into changes of the pool.
+// Turns what the proxies know of their servers' health into changes of the pool.
 //
-//   up --- a proxy does not reach it ---> suspected --- no proxy has objected ---> down
-//
-// Any proxy that reaches a server marks it up again. Each step is a compare-and-set of the pool.
+// Every proxy counts in the switch whether it reaches each server, which needs no allocator. One
+// that does not reach a server marks it down once no proxy has reported otherwise for a while. Any
+// proxy that reaches it marks it up again. Each mark is a compare-and-set of the pool.
 #pragma once
 
 #include <array>
@@ -22,32 +22,39 @@ class HealthReporter {
  public:
   using ReachabilityFunction = std::function<Reachability(const services::Backend&)>;
 
-  HealthReporter(services::LoadBalancer balancer, const PoolView& pool,
-                 ReachabilityFunction get_reachability);
+  HealthReporter(services::LoadBalancer balancer, std::unique_ptr<Channel> channel,
+                 const PoolView& pool, ReachabilityFunction get_reachability);
 
+  // Due every kPeriodicTaskInterval. Sends the reports that are due, and reads their answers.
+  void ExchangeReports(TimePoint now);
   // Starts the change that is due, if any. Returns the error of an earlier change, once for a
   // series of failures.
   absl::Status UpdatePool(TimePoint now);
+  // Whether a proxy has lately reported that it does not reach `backend`.
+  bool IsSuspected(uint32_t backend, TimePoint now) const;
 
  private:
-  // Of a backend that this proxy does not reach.
-  struct Suspicion {
-    // As of the last call, the pool lists it as suspected.
-    bool is_stored = false;
-    // Time counts only while the allocators answer, because an objection needs them too.
-    uint32_t read_count = 0;
-    TimePoint next_read_time;
-    Backoff backoff{kMinSuspicionDelay, kMaxSuspicionDelay};
-    TimePoint retry_time;
+  // What this proxy has read of one backend's word in the switch.
+  struct Reports {
+    Address address{};
+    uint32_t epoch = 0;
+    Word counts = 0;
+    // Consecutive answers, while this proxy suspects the backend, that showed no objection.
+    uint32_t unopposed_count = 0;
+    TimePoint suspicion_end_time{};
+    // TimePoint::max() while a report is pending.
+    TimePoint next_report_time{};
   };
 
-  void EditMarks(services::StoredPool& pool, TimePoint now);
-  void AdvanceSuspicion(uint32_t backend, services::StoredPool& pool, TimePoint now);
+  void RecordAnswer(const Completion& completion, TimePoint now);
+  services::BackendSet FindDownBackends() const;
 
   const services::LoadBalancer balancer_;
+  const Program& report_program_;
+  const std::unique_ptr<Channel> channel_;
   const PoolView& pool_;
   const ReachabilityFunction get_reachability_;
-  std::array<Suspicion, kMaxEndpoints> suspicions_{};
+  std::array<Reports, kMaxEndpoints> reports_{};
   // Valid from the start of a change until its result has been read.
   std::future<absl::Status> update_result_;
   Backoff update_backoff_{kMinPoolUpdateDelay, kMaxPoolUpdateDelay};

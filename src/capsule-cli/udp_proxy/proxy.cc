@@ -20,6 +20,17 @@ std::string FormatServers(const std::vector<Backend>& backends, const PoolView& 
   return "servers:" + (text.empty() ? " none apart from this proxy" : text);
 }
 
+// For the proxies that have no health checks of their own.
+absl::Status StoreHealthRequest(const Allocation& allocation, const std::string& request) {
+  return services::RetryConflicts([&] {
+    const AllocationSpec spec = allocation.GetInfo().spec;
+    services::StoredPool pool = services::ParseStoredPool(spec);
+    if (std::exchange(pool.health_request, request) == request) return absl::OkStatus();
+    CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, MakePoolUpdate(spec, pool));
+    return services::UpdateAllocation(allocation, update);
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(asio::io_context& context,
@@ -53,7 +64,9 @@ Proxy::Proxy(asio::io_context& context, Allocation allocation, const ProxyOption
               }}),
       health_(context, options.health_request),
       flows_(context, options.flows,
-             {std::bind_front(&Proxy::HandleServerDatagram, this),
+             {[this](const Flow& flow, std::string_view payload) {
+                socket_.Send(flow.client, payload);
+              },
               [this](Address server) { health_.RecordUnreachable(server); }}),
       periodic_timer_(context) {}
 
@@ -63,19 +76,19 @@ absl::Status Proxy::OpenBalancer(asio::io_context& context) {
       !services::ParseStoredPool(allocation_.GetInfo().spec).idle_timeout) {
     options.idle_timeout = kDefaultProxyIdleTimeout;
   }
-  CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kLookupTimeout,
-                                                        .retry_interval = kLookupRetryInterval}));
+  const ChannelOptions channel_options = {.timeout = kLookupTimeout,
+                                          .retry_interval = kLookupRetryInterval};
+  CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open(channel_options));
   CAPSULE_ASSIGN_OR_RETURN(const auto balancer, services::LoadBalancer::Open(allocation_, options));
+  if (options_.health_interval.count() > 0) {
+    CAPSULE_RETURN_IF_ERROR(StoreHealthRequest(allocation_, options_.health_request.value_or("")));
+  }
   pool_ = std::make_unique<PoolView>(allocation_, GetAddress());
   router_ = std::make_unique<FlowRouter>(context, balancer, std::move(channel), *pool_, flows_);
-  reporter_ = std::make_unique<HealthReporter>(balancer, *pool_,
+  CAPSULE_ASSIGN_OR_RETURN(channel, Channel::Open(channel_options));
+  reporter_ = std::make_unique<HealthReporter>(balancer, std::move(channel), *pool_,
                                                std::bind_front(&Proxy::GetReachability, this));
   return absl::OkStatus();
-}
-
-void Proxy::HandleServerDatagram(const Flow& flow, std::string_view payload) {
-  if (options_.health_interval.count() == 0) sending_servers_.insert(flow.server.peer);
-  socket_.Send(flow.client, payload);
 }
 
 void Proxy::RunPeriodicTasks() {
@@ -96,19 +109,30 @@ void Proxy::RunPeriodicTasks() {
 }
 
 void Proxy::CheckHealth(TimePoint now) {
-  if (options_.health_interval.count() > 0 && now >= next_check_time_) {
-    next_check_time_ = now + options_.health_interval;
-    std::vector<Address> servers(pool_->backends().size());
-    std::ranges::transform(pool_->backends(), servers.begin(), &Backend::address);
+  if (now >= next_check_time_) {
+    const bool has_interval = options_.health_interval.count() > 0;
+    next_check_time_ = now + (has_interval ? options_.health_interval : kHealthReportInterval);
+    std::vector<Address> servers;
+    for (const Backend& backend : pool_->backends()) {
+      if (has_interval || IsCheckedOnDemand(backend)) servers.push_back(backend.address);
+    }
+    if (!has_interval && !options_.health_request) {
+      const std::string& request = pool_->stored_pool().health_request;
+      health_.set_request(request.empty() ? std::nullopt : std::optional(request));
+    }
     for (const Address server : health_.StartChecks(servers)) {
       options_.log(fmt::format("server {} {} its health checks", server.ToString(),
                                health_.IsUp(server) ? "passes" : "fails"));
     }
   }
+  reporter_->ExchangeReports(now);
   if (const absl::Status status = reporter_->UpdatePool(now); !status.ok()) {
     options_.log(fmt::format("cannot store the health of the servers: {}", GetMessage(status)));
   }
-  sending_servers_.clear();
+}
+
+bool Proxy::IsCheckedOnDemand(const Backend& backend) const {
+  return !backend.is_down && reporter_->IsSuspected(backend.index, Clock::now());
 }
 
 Reachability Proxy::GetReachability(const Backend& backend) const {
@@ -117,8 +141,8 @@ Reachability Proxy::GetReachability(const Backend& backend) const {
   if (options_.health_interval.count() > 0) {
     return health_.IsUp(backend.address) ? Reachability::kReachable : Reachability::kUnreachable;
   }
-  return sending_servers_.contains(backend.address) ? Reachability::kReachable
-                                                    : Reachability::kUnknown;
+  return IsCheckedOnDemand(backend) && health_.IsUp(backend.address) ? Reachability::kReachable
+                                                                     : Reachability::kUnknown;
 }
 
 void Proxy::FollowPool() {

@@ -2,8 +2,6 @@
 // server, and the proxy relays the flow's datagrams. See docs/udp-balancer.md.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <asio/steady_timer.hpp>
 
 #include "capsule/services/load_balancer.h"
@@ -18,7 +16,7 @@ struct ProxyOptions {
   FlowTableOptions flows{};
   // A flow ends after this long without a datagram in either direction. Absent: as the pool says.
   std::optional<std::chrono::milliseconds> idle_timeout{};
-  // 0: no health checks.
+  // 0: a server is checked only while another proxy suspects it.
   std::chrono::milliseconds health_interval{1000};
   std::optional<std::string> health_request{};
   // Receives one line for each event that an operator needs to know.
@@ -40,9 +38,10 @@ class Proxy {
 
   // Requires a bound socket_.
   absl::Status OpenBalancer(asio::io_context& context);
-  void HandleServerDatagram(const Flow& flow, std::string_view payload);
   void RunPeriodicTasks();
   void CheckHealth(TimePoint now);
+  // For a health_interval of 0.
+  bool IsCheckedOnDemand(const services::Backend& backend) const;
   Reachability GetReachability(const services::Backend& backend) const;
   // Logs the changes of the servers, and tells the health checker of those that went down.
   void FollowPool();
@@ -58,8 +57,6 @@ class Proxy {
   std::unique_ptr<HealthReporter> reporter_;
   asio::steady_timer periodic_timer_;
   TimePoint next_check_time_;
-  // Without health checks: the servers that have sent a datagram in this period.
-  absl::flat_hash_set<Address> sending_servers_;
   // As of the last FollowPool.
   std::optional<std::vector<services::Backend>> backends_;
   TimePoint next_report_time_;

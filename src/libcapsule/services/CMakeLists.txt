@@ -5,4 +5,4 @@ capsule_add_library(capsule_services
           cache_server.cc cache_store.cc heavy_hitters.cc
           load_balancer.cc pool_assignment.cc
           pool_changes.cc pool_update.cc route_program.cc stored_pool.cc tables.cc
-  DEPENDS capsule_client capsule_isa absl::random_random absl::synchronization PkgConfig::sodium)
+  DEPENDS capsule_client capsule_hashing capsule_isa absl::random_random absl::synchronization PkgConfig::sodium)

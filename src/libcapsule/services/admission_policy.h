@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "capsule/services/cache.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 
 namespace capsule::services {
 

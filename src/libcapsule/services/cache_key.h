@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "capsule/limits.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 
 namespace capsule::services {
 

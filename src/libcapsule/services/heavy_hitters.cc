@@ -8,9 +8,9 @@
 
 #include "base/fork.h"
 #include "base/status.h"
+#include "hashing/key_hash.h"
+#include "hashing/string_fingerprint.h"
 #include "requests/request_id.h"
-#include "services/hash.h"
-#include "services/string_fingerprint.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -20,9 +20,6 @@ namespace {
 constexpr uint32_t kRowBits = 21;
 constexpr uint32_t kCountersPerHash = 3;
 constexpr size_t kFirstCounterArray = 1;
-// The top-key table stores the hash 0 as this, which selects the same row, and with an even count.
-// The key that has this hash is stored with an odd count.
-constexpr Word kZeroHashSubstitute = Word{1} << 63;
 
 Word GetCounterHash(Word key_hash, uint32_t counter) {
   return counter < kCountersPerHash ? key_hash >> (counter * kRowBits)
@@ -32,13 +29,14 @@ Word GetCounterHash(Word key_hash, uint32_t counter) {
 // The arguments of a capsule. A string key is padded with zeros to `key_word_count` words.
 class AddArguments {
  public:
-  AddArguments(uint64_t key, uint32_t weight, uint32_t key_word_count,
+  AddArguments(uint64_t key, uint32_t weight, uint32_t key_word_count, Word row_tag,
                std::string_view string_key = {})
       : count_(2 + key_word_count) {
     words_[0] = HashKey(key);
     words_[1] = weight;
     std::fill_n(&words_[2], key_word_count, 0);
     string_key.copy(reinterpret_cast<char*>(&words_[2]), key_word_count * sizeof(Word));
+    if (key_word_count > 0) words_[2] ^= row_tag;
   }
 
   Request MakeRequest(uint64_t tag = 0) const {
@@ -49,19 +47,6 @@ class AddArguments {
   std::array<Word, kMaxArrays> words_;
   size_t count_;
 };
-
-// The row does not store the key's length: it is the one that gives the fingerprint.
-std::optional<std::string> ReadStringKey(std::span<const std::vector<Word>> key_arrays, size_t row,
-                                         uint64_t fingerprint,
-                                         const std::optional<FingerprintKey>& fingerprint_key) {
-  std::string key;
-  for (const std::vector<Word>& array : key_arrays)
-    key.append(reinterpret_cast<const char*>(&array[row]), sizeof(Word));
-  for (; ComputeFingerprint(fingerprint_key, key) != fingerprint; key.pop_back()) {
-    if (!key.ends_with('\0')) return std::nullopt;
-  }
-  return key;
-}
 
 constexpr std::string_view kEncodeKeySource = R"(
       select    stored_hash, key_hash, key_hash, SUBSTITUTE
@@ -172,23 +157,6 @@ bool HasEveryWord(const MemorySnapshot& snapshot) {
   return std::ranges::equal(sizes, snapshot.arrays, {}, {}, &std::vector<Word>::size);
 }
 
-uint64_t DecodeTopKey(Word stored_hash, Word stored_count) {
-  const bool is_zero = stored_hash == kZeroHashSubstitute && stored_count % 2 == 0;
-  return UnhashKey(is_zero ? 0 : stored_hash);
-}
-
-// Whether a row of the table "top" has a string that does not give the row's fingerprint.
-bool HasForeignFingerprint(const MemorySnapshot& snapshot, const SketchShape& shape) {
-  const auto arrays = std::span(snapshot.arrays).subspan(kFirstCounterArray + shape.depth + 1);
-  const auto key_arrays = arrays.subspan(2, shape.key_word_count);
-  for (size_t row = 0; row < arrays[0].size() && !key_arrays.empty(); ++row) {
-    if (arrays[0][row] == 0 || key_arrays[0][row] == 0) continue;
-    const uint64_t fingerprint = DecodeTopKey(arrays[0][row], arrays[1][row]);
-    if (!ReadStringKey(key_arrays, row, fingerprint, shape.fingerprint_key)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot snapshot) {
@@ -196,11 +164,6 @@ absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot
   if (!shape || !HasEveryWord(snapshot)) {
     return MakeInvalidArgument(
         "the snapshot lacks the arrays of heavy hitters; set MemoryAccess::snapshot");
-  }
-  if (HasForeignFingerprint(snapshot, *shape)) {
-    return absl::FailedPreconditionError(
-        "the string keys were loaded from heavy hitters with another fingerprint key; load them "
-        "into an allocation that was created with the tables of their snapshot");
   }
   return HeavyHitterReport(std::move(snapshot), shape->fingerprint_key);
 }
@@ -214,12 +177,13 @@ std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
     const auto arrays = std::span(snapshot_.arrays).subspan(array_index, table.array_count);
     array_index += table.array_count;
     if (table.policy != TablePolicy::kKeyed) continue;
-    for (size_t row = 0; row < table.row_count; ++row) {
-      if (arrays[0][row] == 0) continue;
-      const uint64_t key = DecodeTopKey(arrays[0][row], arrays[1][row]);
+    std::vector<Word> row(arrays.size());
+    for (size_t index = 0; index < table.row_count; ++index) {
+      if (arrays[0][index] == 0) continue;
+      std::ranges::transform(arrays, row.begin(), [&](const auto& array) { return array[index]; });
+      const uint64_t key = DecodeTopKey(row);
       if (!listed_keys.insert(key).second) continue;
-      keys.push_back(
-          {key, GetEstimate(key), ReadStringKey(arrays.subspan(2), row, key, fingerprint_key_)});
+      keys.push_back({key, GetEstimate(key), DecodeStringKey(row, fingerprint_key_)});
     }
   }
   std::ranges::stable_sort(keys, std::greater{}, &HeavyHitter::estimate);
@@ -277,17 +241,18 @@ HeavyHitters::HeavyHitters(Allocation allocation, const SketchShape& shape)
     : allocation_(std::move(allocation)),
       key_word_count_(shape.key_word_count),
       fingerprint_key_(shape.fingerprint_key),
+      row_tag_(ComputeRowTag(shape.fingerprint_key)),
       add_program_(&GetSharedProgram(MakeAddSource(shape, true))),
       read_program_(&GetSharedProgram(MakeAddSource(shape, false))),
       unanswered_resets_(std::make_shared<UnansweredResets>()) {}
 
 absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, uint64_t key, uint32_t weight) const {
-  const AddArguments arguments(key, weight, key_word_count_);
+  const AddArguments arguments(key, weight, key_word_count_, row_tag_);
   return ParseReply(channel.Call(allocation_, GetProgram(weight), arguments.MakeRequest()));
 }
 
 bool HeavyHitters::SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const {
-  const AddArguments arguments(key, weight, key_word_count_);
+  const AddArguments arguments(key, weight, key_word_count_, row_tag_);
   return channel.Submit(allocation_, GetProgram(weight), arguments.MakeRequest(tag));
 }
 
@@ -295,7 +260,7 @@ absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, std::string_view ke
                                            uint32_t weight) const {
   CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
   const AddArguments arguments(ComputeFingerprint(fingerprint_key_, key), weight, key_word_count_,
-                               key);
+                               row_tag_, key);
   return ParseReply(channel.Call(allocation_, GetProgram(weight), arguments.MakeRequest()));
 }
 
@@ -303,7 +268,7 @@ absl::Status HeavyHitters::SubmitAdd(Channel& channel, std::string_view key, uin
                                      uint64_t tag) const {
   CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
   const AddArguments arguments(ComputeFingerprint(fingerprint_key_, key), weight, key_word_count_,
-                               key);
+                               row_tag_, key);
   return channel.Submit(allocation_, GetProgram(weight), arguments.MakeRequest(tag))
              ? absl::OkStatus()
              : MakeChannelFullError();

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "client_limits/limits.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 #include "services/pool_state.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"

@@ -4,7 +4,8 @@
 // last packet plus the idle timeout.
 //
 // pool        [generation | backend], by the top bits of the flow hash. Then the generation of
-//             the last complete update.
+//             the last complete update. Then, for each backend, a count of the UDP proxies'
+//             reports that they reach it (low half), and one of the reports that they do not.
 // guards      The latest deadline of any flow that maps to the row, pinned there or not.
 // first_way   [flow hash, deadline, backend]. A row changes owner only while its guard has expired.
 //             No live flow that maps to the row is in the second way then, so no flow is in both.
@@ -16,6 +17,7 @@
 #include <string_view>
 
 #include "capsule/limits.h"
+#include "capsule/services/load_balancer.h"
 
 namespace capsule::services {
 
@@ -24,6 +26,10 @@ inline constexpr std::string_view kLoadBalancerDeclarations = R"(
     .array first_flow, first_deadline, first_backend
     .array second_claim, second_deadline, second_flow, second_backend
 )";
+
+// Tables from releases before 0.3.0 end before this row.
+inline constexpr uint32_t kFirstReportRow = kPoolSlotCount + 1;
+inline constexpr uint32_t kPoolRowCount = kFirstReportRow + kMaxEndpoints;
 
 // The generation of a pool word is above these bits.
 inline constexpr Word kPoolBackendMask = 0xff;

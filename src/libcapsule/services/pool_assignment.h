@@ -7,7 +7,7 @@
 #include <span>
 
 #include "capsule/services/load_balancer.h"
-#include "services/hash.h"
+#include "hashing/key_hash.h"
 
 namespace capsule::services {
 

@@ -58,7 +58,7 @@ void ReplacePool(const Allocation& allocation, const Pool& pool, TimePoint deadl
   const AllocationSpec spec = allocation.GetInfo().spec;
   StoredPool stored_pool = ParseStoredPool(spec);
   static_cast<Pool&>(stored_pool) = pool;
-  stored_pool.down_backends = stored_pool.suspected_backends = {};
+  stored_pool.down_backends = {};
   stored_pool.version = spec.metadata_version + 1;
   const absl::StatusOr<AllocationUpdate> update = MakePoolUpdate(spec, stored_pool);
   if (!update.ok()) return callback(update.status());

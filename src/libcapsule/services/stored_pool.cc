@@ -1,5 +1,6 @@
 #include "services/stored_pool.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -17,21 +18,22 @@ namespace capsule::services {
 namespace {
 
 // The fields of the metadata, which semicolons separate, as in
-// "pool2;1,0,3;1;30000;4;0;000001001;". The format "pool1" has only the first three. The largest
-// pool takes 971 bytes.
+// "pool2;1,0,3;1;30000;4;000001001;;". The format "pool1" has only the first three. The largest
+// pool takes 955 bytes, without a health request.
 enum PoolField : uint8_t {
   kFormatField,
   kWeightsField,
   kRemovedField,
   // In milliseconds. 0: none.
   kIdleTimeoutField,
-  // Hexadecimal masks.
+  // A hexadecimal mask.
   kDownField,
-  kSuspectedField,
   // kCountDigits hexadecimal digits for each backend.
   kRemovalCountsField,
   // Empty: the record's metadata_version.
   kVersionField,
+  // Base64.
+  kHealthRequestField,
   kPoolFieldCount,
 };
 constexpr size_t kCountDigits = 3;
@@ -48,17 +50,15 @@ bool ParseNumbers(const std::string& text, std::vector<uint32_t>& numbers) {
 bool ParseStateFields(const std::vector<std::string>& fields, StoredPool& pool) {
   uint32_t timeout_ms = 0;
   uint64_t down_mask = 0;
-  uint64_t suspected_mask = 0;
   const std::string& counts = fields[kRemovalCountsField];
   if (!absl::SimpleAtoi(fields[kIdleTimeoutField], &timeout_ms) ||
       !absl::SimpleHexAtoi(fields[kDownField], &down_mask) ||
-      !absl::SimpleHexAtoi(fields[kSuspectedField], &suspected_mask) ||
+      !absl::Base64Unescape(fields[kHealthRequestField], &pool.health_request) ||
       counts.size() > kCountDigits * kMaxEndpoints) {
     return false;
   }
   if (timeout_ms > 0) pool.idle_timeout = std::chrono::milliseconds(timeout_ms);
   pool.down_backends = down_mask;
-  pool.suspected_backends = suspected_mask;
   for (size_t index = 0; index * kCountDigits < counts.size(); ++index) {
     uint32_t count = 0;
     if (!absl::SimpleHexAtoi(counts.substr(index * kCountDigits, kCountDigits), &count))
@@ -135,11 +135,12 @@ std::string EncodePool(const StoredPool& pool, uint64_t metadata_version) {
   std::span<const uint16_t> counts = pool.removal_counts;
   while (!counts.empty() && counts.back() == 0) counts = counts.first(counts.size() - 1);
   static_assert(kCountDigits == 3);
-  return fmt::format("pool2;{};{};{};{:x};{:x};{:03x};{}", fmt::join(pool.weights, ","),
-                     fmt::join(removed, ","), pool.idle_timeout ? pool.idle_timeout->count() : 0,
-                     pool.down_backends.to_ullong(), pool.suspected_backends.to_ullong(),
-                     fmt::join(counts, ""),
-                     pool.version == metadata_version ? "" : std::to_string(pool.version));
+  const std::string text = fmt::format(
+      "pool2;{};{};{};{:x};{:03x};{};", fmt::join(pool.weights, ","), fmt::join(removed, ","),
+      pool.idle_timeout ? pool.idle_timeout->count() : 0, pool.down_backends.to_ullong(),
+      fmt::join(counts, ""), pool.version == metadata_version ? "" : std::to_string(pool.version));
+  const std::string request = absl::Base64Escape(pool.health_request);
+  return text.size() + request.size() <= kMaxMetadataBytes ? text + request : text;
 }
 
 StoredPool ParseStoredPool(const AllocationSpec& spec) {

@@ -20,13 +20,14 @@ struct StoredPool : Pool {
   // What the switch follows: a backend that is down counts as removed.
   Pool GetEffectivePool() const;
   Word GetGeneration() const { return GetPoolGeneration(version); }
-  void MarkUp(uint32_t backend) { down_backends[backend] = suspected_backends[backend] = false; }
+  void MarkUp(uint32_t backend) { down_backends[backend] = false; }
 
   std::optional<std::chrono::milliseconds> idle_timeout{};
+  // Of the last UDP proxy that started with health checks. Empty: none. It is omitted from metadata
+  // that has no room for it.
+  std::string health_request{};
   // No UDP proxy reaches these.
   BackendSet down_backends{};
-  // A UDP proxy does not reach these, and waits for the objections of the others.
-  BackendSet suspected_backends{};
   // How often each backend has been removed or down, modulo 4,096. They tell a process that has
   // missed some pools whose flows were unpinned.
   std::array<uint16_t, kMaxEndpoints> removal_counts{};

@@ -1,7 +1,5 @@
 #include "services/tables.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -14,7 +12,9 @@
 #include "capsule/services/heavy_hitters.h"
 #include "capsule/services/load_balancer.h"
 #include "capsule/services/sizing.h"
+#include "hashing/string_fingerprint.h"
 #include "security/crypto.h"
+#include "services/load_balancer_layout.h"
 
 namespace capsule::services {
 namespace {
@@ -24,8 +24,6 @@ constexpr uint32_t kSketchRowsPerTopRow = 4;
 constexpr size_t kSketchTableCount = 4;
 // For each candidate, one word of threshold and two of key.
 constexpr uint32_t kWordsPerTopRow = 3;
-// The last row counts pool updates.
-constexpr uint32_t kPoolRowCount = kPoolSlotCount + 1;
 constexpr uint32_t kWordsPerRowOfBothWays = 8;
 
 uint32_t CountWords(uint32_t byte_count) { return (byte_count + sizeof(Word) - 1) / sizeof(Word); }
@@ -75,19 +73,6 @@ absl::StatusOr<std::vector<TableSpec>> MakeSketchTables(uint64_t word_count, uin
     tables.push_back({"runner_up", TablePolicy::kKeyed, top_row_count, candidate_word_count - 1});
   }
   return tables;
-}
-
-// Removes a colon and a hexadecimal key from the end of `table_name`, if it has them.
-std::optional<FingerprintKey> TakeFingerprintKey(std::string& table_name) {
-  FingerprintKey key;
-  const size_t key_offset = table_name.find(':') + 1;
-  if (key_offset == 0 || table_name.size() != key_offset + 2 * key.size() ||
-      sodium_hex2bin(key.data(), key.size(), &table_name[key_offset], 2 * key.size(), nullptr,
-                     nullptr, nullptr) != 0) {
-    return std::nullopt;
-  }
-  table_name.resize(key_offset - 1);
-  return key;
 }
 
 // For heavy hitters with `top_row_count` rows in their last table. Only the ratios of the row
@@ -203,7 +188,7 @@ std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
 
 bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
   return MatchesExceptRowCounts(tables, LoadBalancer::MakeTables(0)) &&
-         tables[0].row_count >= kPoolRowCount;
+         tables[0].row_count >= kFirstReportRow;
 }
 
 std::optional<SketchShape> FindSketchShape(std::vector<TableSpec> tables) {

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
-from balancer.test_udp_proxy_flows import start_isolatable_proxy, start_servers
+from balancer.test_udp_proxy_flows import isolate_proxy, start_isolatable_proxy, start_servers
 from harness import LAN_IP, Host, check_promise, create_lan, poll_until, run_shell, wait_until
 from harness.network import add_nft_rules
 from harness.udp_proxy import (
@@ -111,6 +111,40 @@ def test_server_is_down_only_while_no_running_proxy_reaches_it(health_interval_s
     proxy.kill()
     wait_until(lambda: balancer.list_states() == ["down", "active", "active"])
     assert set(query_servers(clients, SECOND_ADDRESS, timeout_s=10)) == set("BC")
+
+
+@pytest.mark.parametrize("handicap", ["no_allocators", "replaced_credential", "no_checks"])
+def test_any_proxy_that_reaches_the_switch_keeps_its_server_up(handicap):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    health_interval_s = 0 if handicap == "no_checks" else 1
+    proxy = start_isolatable_proxy(balancer, "--health-interval", health_interval_s)
+    if handicap == "no_allocators":
+        isolate_proxy(balancer, keeps_switch=True)
+    elif handicap == "replaced_credential":
+        balancer.profile = balancer.fleet.make_profile_path()
+        options = ["--rotate-credential", "--output-profile", balancer.profile]
+        balancer.fleet.run_cli("tenant", "update", "games", *options)
+    rule = f"meta skgid 0 udp dport {servers[0].port} drop"
+    add_nft_rules("suspect", "type filter hook output priority 0", [rule])
+    balancer.start_proxy(*PROXY_OPTIONS)
+
+    is_down = poll_until(lambda: "down" in balancer.list_states(), 5)
+    check_promise(not is_down, "a server that a proxy reaches is down")
+    proxy.kill()
+    wait_until(lambda: balancer.list_states() == ["down", "active", "active"])
+
+
+def test_failed_server_goes_down_in_a_balancer_of_an_earlier_release():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    client = balancer.fleet.connect_client(balancer.profile)
+    [info] = client.list_allocations()
+    row_counts = [1025] + [table.row_count for table in info.tables[1:]]
+    client.resize_allocation(client.open_allocation(info.id), row_counts)
+    balancer.start_proxy(*PROXY_OPTIONS)
+    servers[0].stop()
+    wait_until(lambda: balancer.list_states() == ["down", "active", "active"])
 
 
 def test_last_server_is_never_down():
