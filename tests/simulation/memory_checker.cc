@@ -47,6 +47,12 @@ void MemoryChecker::CheckAnswer(AllocationId id, uint32_t epoch, SwitchId switch
                                   switch_id, epoch, id,
                                   model.is_deleted ? "its deletion" : "its successor did");
   }
+  if (const auto watched = world_.fleet.watched_allocations.find(id);
+      watched != world_.fleet.watched_allocations.end() && epoch < watched->second.epoch()) {
+    return world_.ReportViolation(
+        "P1: switch {} answers for epoch {} of allocation {:x} after its loss notice", switch_id,
+        epoch, id);
+  }
   if (epoch > model.epoch) model.rows.clear();
   model.epoch = epoch;
   Row& row = model.rows[row_index];

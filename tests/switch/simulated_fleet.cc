@@ -36,6 +36,8 @@ proto::Configure SimulatedSwitch::MakeConfigure(std::span<const proto::Placement
 }
 
 void SimulatedSwitch::Configure(const proto::Configure& configure) {
+  is_led_by_test_ = true;
+  GrantCellLease();
   proto::NodeMessage message;
   *message.mutable_configure() = configure;
   Deliver(kAllocatorAddress, std::move(message));
@@ -65,7 +67,16 @@ void SimulatedSwitch::ReceiveDeferredMessages() {
   }
 }
 
+void SimulatedSwitch::GrantCellLease() {
+  proto::NodeMessage message;
+  message.mutable_lease_grant()->set_is_from_leader(true);
+  *message.mutable_lease_grant()->mutable_request() =
+      CellLease(peer_.switch_id(), peer_.incarnation()).MakeRequest(now_);
+  core_.liveness().HandleMessage(now_, kAllocatorAddress, message);
+}
+
 void SimulatedSwitch::Poll() {
+  if (is_led_by_test_) GrantCellLease();
   if (now_ >= next_poll_time_) ReceiveDeferredMessages();
   Effects effects = core_.Poll(now_);
   Liveness::Output liveness = core_.liveness().Poll(now_, !packet_thread_hangs_);

@@ -79,6 +79,7 @@ class SimulatedSwitch {
 
  private:
   void ReceiveDeferredMessages();
+  void GrantCellLease();
 
   const TimePoint& now_;
   const int64_t slice_words_;
@@ -93,6 +94,8 @@ class SimulatedSwitch {
   SwitchCore core_;
   std::deque<std::unique_ptr<pipeline::Job>> jobs_;
   bool packet_thread_hangs_ = false;
+  // Set by Configure. The test is then the leader, and grants the cell lease at every poll.
+  bool is_led_by_test_ = false;
   TimePoint lease_deadline_ = TimePoint::min();
   TimePoint next_poll_time_ = TimePoint::max();
   uint64_t sequence_ = 0;

@@ -98,6 +98,7 @@ class SwitchNodeTest : public testing::Test {
     configure.mutable_placements()->Add(placements.begin(), placements.end());
     *configure.mutable_membership()->add_witnesses() = GetPeer(3 - switch_id);
     *configure.mutable_membership()->add_subjects() = GetPeer(3 - switch_id);
+    *configure.mutable_membership()->add_cell_peers() = GetPeer(3 - switch_id);
     bus_->Send(GetNodeAddress(switch_id), message);
   }
 

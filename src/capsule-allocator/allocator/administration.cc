@@ -119,6 +119,7 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == SwitchRequest::ACTION_REMOVE) {
     context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
+    monitor_.PrepareRemoval(*record, request.force(), mutation);
     state_.EraseSwitch(switch_id, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",

@@ -21,6 +21,8 @@ struct Context {
   CellOptions options;
   // The time of the event being handled.
   TimePoint now;
+  // When the Election first saw its newest head.
+  TimePoint head_observation_time = now;
   Effects effects;
   uint64_t last_call_id = 0;
   absl::btree_set<RequestHandle> unanswered_handles;

@@ -181,6 +181,7 @@ void Election::ReplaceHead(std::optional<std::string> value) {
   const State previous_state = std::exchange(state_, State::kFollowing);
   const std::optional<Head> previous_head = std::exchange(head_, std::nullopt);
   head_value_ = std::move(value);
+  context_.head_observation_time = context_.now;
   if (!head_value_) return;
   absl::StatusOr<Head> head = ParseHead(*head_value_);
   if (!head.ok()) {

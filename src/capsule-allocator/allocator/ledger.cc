@@ -117,6 +117,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
   }
   if (is_loaded_) head.clear_loading_term_count();
   if (successor_id_) head.set_successor_id(*successor_id_);
+  grant_times_.WriteAges(context_.now, head);
 
   StoreWrite& write = transaction.write;
   write.compare_key = GetHeadKey(context_.options.cell);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "allocator/context.h"
+#include "allocator/grant_times.h"
 
 namespace capsule::allocator {
 
@@ -90,6 +91,8 @@ class Ledger {
   TimePoint last_commit_time() const { return last_commit_time_; }
   // When the last committed transaction was built. No other leader had taken over by then.
   TimePoint last_commit_start_time() const { return last_commit_start_time_; }
+  // Every transaction stores them.
+  GrantTimes& grant_times() { return grant_times_; }
 
  private:
   struct Transaction {
@@ -107,6 +110,7 @@ class Ledger {
   Context& context_;
   proto::LedgerHead head_;
   uint64_t first_sequence_;
+  GrantTimes grant_times_{head_, context_.head_observation_time};
   LedgerPosition min_position_;
   proto::LedgerHead::Confirmation confirmation_ = head_.confirmation();
   // GetBillingTime() was `billing_time_` at `billing_update_time_`.

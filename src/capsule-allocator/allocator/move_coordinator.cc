@@ -13,9 +13,6 @@ using Message = proto::CellMessage;
 using Status = proto::PlacementStatus;
 
 constexpr size_t kForwardingRecordsPerCheck = 64;
-// How long the loss notice of a failed source waits for the destination, which may have the
-// contents.
-constexpr Duration kDestinationReportTimeout = std::chrono::milliseconds(500);
 
 bool HasPhase(const Status* status, Status::Phase phase) {
   return status != nullptr && status->phase() == phase;
@@ -76,38 +73,6 @@ void MoveCoordinator::Tick() {
   std::erase_if(progress_, [&](const auto& entry) { return !moving_ids.contains(entry.first); });
   for (const AllocationId id : moving_ids) state_.Wake(id);
   if (context_.now >= forwarding_check_time_) CheckForwardingRecords();
-  if (context_.now >= revocation_time_) RevokeLostEpochs();
-}
-
-void MoveCoordinator::RevokeLostEpochs() {
-  revocation_time_ = context_.now + kHeartbeatInterval;
-  const AllocationIndex& allocations = state_.allocations();
-  for (const AllocationId id : allocations.moving_ids()) {
-    const RecordPointer record = allocations.Find(id);
-    if (IsOwned(*record) && !record->has_primary() && record->move().has_peer())
-      RevokeLostEpoch(*record, record->move().peer());
-  }
-  for (const auto& [switch_id, host] : state_.switches()) {
-    for (const AllocationId id : allocations.GetSwitchUsage(switch_id).waiting_ids) {
-      const RecordPointer record = allocations.Find(id);
-      for (const proto::Residency& residency : record->revoked()) {
-        if (residency.host().switch_id() == switch_id && residency.may_serve() &&
-            state_.IsLive(residency)) {
-          RevokeLostEpoch(*record, residency.host());
-        }
-      }
-    }
-  }
-}
-
-void MoveCoordinator::RevokeLostEpoch(const Record& record, const proto::Peer& destination) {
-  if (record.epoch() <= 1 || !state_.IsCommitted(record.id())) return;
-  proto::NodeMessage message;
-  proto::EpochRevocation& revocation = *message.mutable_epoch_revocation();
-  revocation.set_incarnation(destination.incarnation());
-  revocation.set_allocation_id(record.id());
-  revocation.set_current_epoch(record.epoch());
-  context_.Send(destination.node_address(), std::move(message));
 }
 
 void MoveCoordinator::AdvanceMove(const Record& record) {
@@ -230,12 +195,6 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
                                       Progress& progress) {
   const bool is_source_live = state_.IsLive(record.primary());
   const Status* source = state_.FindStatus(record.id(), record.primary());
-  // This leader can neither command nor fence a destination in another cell, so it awaits that
-  // cell.
-  if (!is_source_live && !record.move().has_peer_cell()) {
-    progress.loss_deadline =
-        std::min(progress.loss_deadline, context_.now + kDestinationReportTimeout);
-  }
   // The destination reports only once it has split the rows of a growth. The source knows of the
   // activation earlier, so the commit overlaps that work.
   if (destination == Message::KIND_ACTIVATED ||
@@ -247,10 +206,8 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       progress.resend_time = context_.now;
       Commit(record, source == nullptr ? 0 : source->move_pause_us());
     }
-  } else if (destination == Message::KIND_RECEIVING ? context_.now >= progress.loss_deadline
-                                                    : !is_source_live) {
-    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_RECEIVING) {
+    // The destination may be serving, so the loss of the source is not announced yet.
     if (HasPhase(source, Status::PHASE_SEALED)) {
       progress.deadline = std::min(progress.deadline, context_.now + kSealTimeout);
     }
@@ -266,6 +223,8 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       if (move.has_peer_cell()) next.mutable_move()->set_cancel_at_source(true);
       state_.StoreAllocation(std::move(next));
     }
+  } else if (!is_source_live) {
+    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_CANCELLED) {
     Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
   } else {

@@ -44,8 +44,6 @@ class MoveCoordinator {
   struct Progress {
     uint32_t move_version = 0;
     TimePoint deadline;
-    // Set once the source has failed.
-    TimePoint loss_deadline = TimePoint::max();
     std::optional<TimePoint> activation_time;
     TimePoint resend_time;
     // The most advanced state that the other cell has reported.
@@ -63,9 +61,6 @@ class MoveCoordinator {
   void Resume(Record record, const absl::Status& status);
   void HandleOwnershipReply(Record record, const proto::CellMessage& message);
   void CheckForwardingRecords();
-  // Sends an EpochRevocation to each destination that may still serve a lost epoch.
-  void RevokeLostEpochs();
-  void RevokeLostEpoch(const Record& record, const proto::Peer& destination);
 
   Context& context_;
   Ledger& ledger_;
@@ -75,7 +70,6 @@ class MoveCoordinator {
   UsageMeter& usage_;
   std::map<AllocationId, Progress> progress_;
   std::deque<proto::CompletedMove> recent_moves_;
-  TimePoint revocation_time_;
   TimePoint forwarding_check_time_;
   AllocationId forwarding_cursor_ = 0;
 };

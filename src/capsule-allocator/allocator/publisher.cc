@@ -96,11 +96,6 @@ SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
 void Publisher::UpdateMemberships() {
   std::map<SwitchId, proto::Membership> memberships;
   google::protobuf::RepeatedPtrField<proto::Peer> cell_subjects;
-  // Half of only the upgraded switches would be a stricter condition than half of the cell.
-  const bool has_cell_leases = std::ranges::all_of(sessions_, [](const auto& entry) {
-    const proto::SwitchRecord& record = entry.second.record();
-    return record.state() != proto::SWITCH_STATE_UP || record.supports_cell_lease();
-  });
   for (const auto& [switch_id, session] : sessions_) {
     const proto::SwitchRecord& subject = session.record();
     if (subject.witness_sets().empty()) continue;
@@ -119,7 +114,6 @@ void Publisher::UpdateMemberships() {
     for (const SwitchId witness_id : witness_ids) {
       *memberships[witness_id].add_subjects() = MakePeer(subject);
     }
-    if (!has_cell_leases) continue;
     proto::Peer peer = MakePeer(subject);
     peer.clear_data_address();
     if (sessions_.size() > kMaxCellLeaseSwitches) {
@@ -129,10 +123,7 @@ void Publisher::UpdateMemberships() {
     }
     if (!IsCellLeaseGrantor(switch_id, sessions_.size())) continue;
     for (const auto& [other_id, other] : sessions_) {
-      // A switch that is down gets the list too: without one it would need no cell lease.
-      if (other_id != switch_id && other.record().supports_cell_lease()) {
-        *memberships[other_id].add_cell_peers() = peer;
-      }
+      if (other_id != switch_id) *memberships[other_id].add_cell_peers() = peer;
     }
   }
   for (auto& [switch_id, session] : sessions_) {

@@ -15,7 +15,7 @@ bool IsFenced(const proto::SwitchRecord& record) {
 
 }  // namespace
 
-SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& publisher,
+SwitchMonitor::SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher,
                              CellState& state)
     : context_(context),
       ledger_(ledger),
@@ -37,6 +37,7 @@ void SwitchMonitor::Tick() {
   steady_change_count_ = state_.switch_change_count();
   DetectEndedProcesses();
   DetectFailures();
+  DetectEndedLeases();
   if (!UpdateSwitches()) steady_change_count_.reset();
 }
 
@@ -52,9 +53,9 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
                     is_new_incarnation ? GetSupersededCounter(contact) : contact.probe_counter)) {
     return;
   }
-  GrantCellLease(contact);
   contact.has_answered = true;
-  contact.has_exited = false;
+  contact.exit_time.reset();
+  contact.awaits_lease_end = false;
   contact.is_exclusion_due = false;
   contact.probe_counter = counter;
   contact.time = context_.now;
@@ -62,6 +63,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.leaseless_heartbeat_count =
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
   contact.heartbeat = heartbeat;
+  HandleLeaseRequest(switch_id);
+  RecordExclusionConfirmations(heartbeat);
   if (state_.IsHalted()) return;
   if (record->state() != proto::SWITCH_STATE_UP) steady_change_count_.reset();
   RecordDataAddress(*record, heartbeat.data_address());
@@ -79,12 +82,9 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     next.set_incarnation(heartbeat.incarnation());
     next.set_protocol_version(heartbeat.protocol_version());
     next.clear_witness_sets();
-    next.set_supports_cell_lease(heartbeat.has_lease_request());
     if (heartbeat.sequence() != 0 || heartbeat.has_foreign_allocations()) {
       // It has had a Configure that the ledger does not know of, as before a removal or a restore,
       // and may hold lost epochs. Like any switch that is down, it is admitted once it is empty.
-      // Without witnesses it needs no lease, but new ones could not fence an earlier generation.
-      if (record->state() == proto::SWITCH_STATE_JOINING) witnesses_.AppendWitnessSet(next);
       DeclareDown(std::move(next));
     } else {
       next.set_generation(state_.IssueGeneration());
@@ -92,11 +92,6 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
       Admit(std::move(next),
             record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
     }
-  } else if (record->supports_cell_lease() != heartbeat.has_lease_request()) {
-    // A leader of release 0.2.0 has admitted this incarnation.
-    proto::SwitchRecord next = *record;
-    next.set_supports_cell_lease(heartbeat.has_lease_request());
-    state_.StoreSwitch(std::move(next));
   }
   state_.SetHealthy(switch_id,
                     contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats && !is_stalled);
@@ -148,7 +143,7 @@ void SwitchMonitor::RecordExit(const proto::SwitchRecord& record) {
   const SwitchId switch_id = record.spec().id();
   Contact& contact = GetContact(switch_id);
   contact.has_answered = false;
-  contact.has_exited = true;
+  contact.exit_time = contact.exit_time.value_or(context_.now);
   if (IsFenced(record)) return;
   context_.RecordEvent(record.state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
                        "switch {} exited; it held {} allocations", switch_id,
@@ -157,7 +152,7 @@ void SwitchMonitor::RecordExit(const proto::SwitchRecord& record) {
   next.set_state(proto::SWITCH_STATE_DOWN);
   next.set_generation(state_.IssueGeneration());
   next.clear_unfenced_generation();
-  next.clear_unaware_switch_ids();
+  if (record.state() == proto::SWITCH_STATE_UP) return StoreNewState(std::move(next));
   state_.StoreSwitch(std::move(next));
 }
 
@@ -212,7 +207,9 @@ bool SwitchMonitor::HasStalledSwitch() const {
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
+  if (const auto entry = contacts_.find(switch_id); entry != contacts_.end()) return entry->second;
   Contact initial;
+  initial.grant_time = ledger_.grant_times().GetInheritedTime(switch_id);
   initial.probe_counter = probe_counter_;
   initial.time = context_.now;
   initial.state_sequence = ledger_.first_sequence();
@@ -260,21 +257,11 @@ bool SwitchMonitor::IsResponsive(SwitchId switch_id) const {
 
 bool SwitchMonitor::HasExited(SwitchId switch_id) const {
   const auto contact = contacts_.find(switch_id);
-  return contact != contacts_.end() && contact->second.has_exited;
+  return contact != contacts_.end() && contact->second.exit_time;
 }
 
 bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const {
   return IsResponsive(switch_id) && contacts_.at(switch_id).probe_counter < probe_counter;
-}
-
-void SwitchMonitor::GrantCellLease(Contact& contact) const {
-  // A halted cell's ledger may lack the loss of the switch's contents, so an expired lease stays
-  // so.
-  if (state_.IsHalted() && !contact.heartbeat.holds_lease()) return;
-  // A leader without a quorum commits nothing, and its successor may declare the switch down.
-  if (contact.heartbeat.has_lease_request() && contact.time <= ledger_.last_commit_time()) {
-    contact.granted_request = contact.heartbeat.lease_request();
-  }
 }
 
 void SwitchMonitor::StartProbeRound() {
@@ -286,6 +273,7 @@ void SwitchMonitor::StartProbeRound() {
   for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
   ++probe_counter_;
   UpdateExclusions();
+  PublishGrantTimes();
   ScheduleProbes();
   steady_change_count_.reset();
 }
@@ -331,9 +319,9 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   if (contact.probe_counter < probe_counter_ && !contact.unanswered_probe_time) {
     contact.unanswered_probe_time = context_.now;
   }
-  GrantCellLease(contact);
-  if (contact.granted_request && record->state() == proto::SWITCH_STATE_UP) {
-    *probe.mutable_granted_request() = *contact.granted_request;
+  GrantCommittedRequests(contact);
+  if (contact.granted_request && MayGrantCellLease(*record)) {
+    *probe.mutable_granted_request() = contact.granted_request->request;
   }
   AddExclusions(switch_id, probe);
   context_.Send(record->spec().node_address(), std::move(message));
@@ -357,6 +345,7 @@ bool SwitchMonitor::UpdateSwitches() {
       if (is_responsive && session != nullptr && session->IsQuiescent()) Admit(record, "returned");
     }
     UpdateUnawareSwitches(record);
+    UpdateRemovedPeerCount(record);
   }
   return is_steady;
 }
@@ -365,12 +354,16 @@ void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
   const SwitchId switch_id = record.spec().id();
   context_.RecordEvent("switch_up", "switch {} {}", switch_id, cause);
   GetContact(switch_id).leaseless_heartbeat_count = 0;
-  GetContact(switch_id).exclusion_counter.reset();
+  GetContact(switch_id).exclusion.reset();
   const bool was_up = record.state() == proto::SWITCH_STATE_UP;
   record.set_state(proto::SWITCH_STATE_UP);
   witnesses_.AppendWitnessSet(record);
-  if (!was_up) return StoreNewState(std::move(record));
-  state_.StoreSwitch(std::move(record));
+  if (was_up) {
+    state_.StoreSwitch(std::move(record));
+  } else {
+    StoreNewState(std::move(record));
+  }
+  SendGrantAfterCommit(switch_id);
 }
 
 }  // namespace capsule::allocator

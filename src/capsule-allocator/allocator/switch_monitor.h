@@ -3,12 +3,15 @@
 // Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
 // of a silence. So the short timeout applies only when the witnesses report the same silence.
 // An exit report or a new incarnation proves that a process has ended, and needs no timeout.
+// A silent switch that holds allocations is declared down only once its cell lease has ended.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "allocator/cell_state.h"
 #include "allocator/witness_manager.h"
@@ -17,7 +20,7 @@ namespace capsule::allocator {
 
 class SwitchMonitor {
  public:
-  SwitchMonitor(Context& context, const Ledger& ledger, Publisher& publisher, CellState& state);
+  SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher, CellState& state);
 
   void Tick();
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
@@ -28,6 +31,10 @@ class SwitchMonitor {
 
   // Replaces the switch's generation, which loses its contents.
   void DeclareDown(proto::SwitchRecord record);
+
+  // Call before erasing `record` with `mutation`. A switch that still runs keeps granting leases to
+  // the peers that have not heard of its removal.
+  void PrepareRemoval(const proto::SwitchRecord& record, bool is_forced, Mutation& mutation);
 
   // Every switch that is up has answered this leader, has had time to, or has timed out at most of
   // its witnesses.
@@ -56,11 +63,25 @@ class SwitchMonitor {
   bool HasStalledSwitch() const;
 
  private:
+  // Keeps a Probe within one datagram.
+  static constexpr size_t kMaxExcludedSwitches = 200;
+
+  struct ReceivedRequest {
+    TimePoint arrival_time;
+    proto::LeaseRequest request;
+  };
+  // One stage of the exclusion of a switch from the cell lease.
+  struct Exclusion {
+    // Every probe from this round on has the switch in this stage, or in the final one.
+    uint64_t probe_counter = 0;
+    // By peer that has answered such a probe: a bound of its last grant that this stage forbids.
+    std::map<SwitchId, TimePoint> grant_times = {};
+  };
   struct Contact {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
     // A heartbeat clears it.
-    bool has_exited = false;
+    std::optional<TimePoint> exit_time;
     // See ProbeRequest.
     std::optional<uint64_t> ended_incarnation;
     // Of the newest answered probe. Before the first, of the start of monitoring.
@@ -82,17 +103,22 @@ class SwitchMonitor {
     uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
-    // Every probe from this round on excludes the switch, at least as in
-    // Probe.suspected_switch_ids.
-    std::optional<uint64_t> exclusion_counter;
-    // With `exclusion_counter`: every probe from this round on has it in Probe.excluded_switch_ids.
-    std::optional<uint64_t> final_exclusion_counter;
+    // See Probe.suspected_switch_ids.
+    std::optional<Exclusion> exclusion;
+    // Only with `exclusion`. See Probe.excluded_switch_ids.
+    std::optional<Exclusion> final_exclusion;
     // The switch is up, and the next round is to exclude it.
     bool is_exclusion_due = false;
     // Valid while `is_exclusion_due` is set.
     bool is_final_exclusion_due = false;
+    // The switch has timed out, and is declared down when its lease ends. A heartbeat clears it.
+    bool awaits_lease_end = false;
+    // No cell lease from a leader, or from peers that the switch no longer has, began after this.
+    TimePoint grant_time;
+    // Oldest first. They wait for a commit.
+    std::vector<ReceivedRequest> pending_requests;
     // See Probe.
-    std::optional<proto::LeaseRequest> granted_request;
+    std::optional<ReceivedRequest> granted_request;
   };
 
   Contact& GetContact(SwitchId switch_id);
@@ -111,8 +137,6 @@ class SwitchMonitor {
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
-  // Grants the request of the last heartbeat, if a commit has followed it.
-  void GrantCellLease(Contact& contact) const;
   // See SwitchRecord.unregistered_data_address.
   void RecordDataAddress(const proto::SwitchRecord& record, const std::string& address);
   void StartProbeRound();
@@ -127,32 +151,54 @@ class SwitchMonitor {
   // Acts on `ended_incarnation`, however much of the cell is silent.
   void DetectEndedProcesses();
   void DetectFailures();
-  struct PeerCounts {
-    size_t silent_count = 0;
-    size_t responsive_count = 0;
-  };
-  // A responsive peer is on the leader's side if it has answered round `min_probe_counter`.
-  PeerCounts CountPeers(SwitchId switch_id, uint64_t min_probe_counter) const;
-  // The silent switch may be cut off together with enough of the peers that it knows of.
-  bool MayKeepCellLease(SwitchId switch_id, uint64_t min_probe_counter) const;
-  bool IsResponsiveSince(SwitchId switch_id, uint64_t min_probe_counter) const;
-  // The first round whose answer confirms the exclusion of the switch. UINT64_MAX without one.
-  uint64_t GetExclusionCounter(SwitchId switch_id);
-  // The silent switch can get neither grants from half of its peers nor conditional ones from all.
-  bool IsExclusionConfirmed(SwitchId switch_id);
-  // Chooses `excluded_ids_` for the current round.
-  void UpdateExclusions();
-  void AddExclusions(SwitchId recipient_id, proto::Probe& probe);
-  // Stores `record`, whose state has changed, with every other switch that is up as unaware.
-  void StoreNewState(proto::SwitchRecord record);
-  // Drops from `unaware_switch_ids` those that have confirmed the state, or are not up.
-  void UpdateUnawareSwitches(const proto::SwitchRecord& record);
+  // Acts on `awaits_lease_end`, however much of the cell is silent.
+  void DetectEndedLeases();
   // Returns true if nothing can fall due before the next probe.
   bool UpdateSwitches();
   void Admit(proto::SwitchRecord record, std::string_view cause);
 
+  // The rest is in cell_leases.cc.
+  using PeerPredicate = absl::FunctionRef<bool(SwitchId)>;
+  struct PeerCounts {
+    // Those that the switch may have as cell peers, and that may grant.
+    size_t granting_count = 0;
+    // Those that it certainly has, and that do not.
+    size_t refusing_count = 0;
+  };
+  // Takes the request of the contact's last heartbeat.
+  void HandleLeaseRequest(SwitchId switch_id);
+  bool MayGrantCellLease(const proto::SwitchRecord& record);
+  // Updates `granted_request`.
+  void GrantCommittedRequests(Contact& contact) const;
+  // Starts a transaction, after which the request of the switch's last heartbeat is granted.
+  void SendGrantAfterCommit(SwitchId switch_id);
+  // Sets `grant_time` to the current time.
+  void AdvanceGrantTime(SwitchId switch_id);
+  // Gives the ledger the `grant_time` of each silent switch.
+  void PublishGrantTimes();
+  PeerCounts CountPeers(SwitchId switch_id, PeerPredicate is_refusing) const;
+  // The peers that are not refusing may be half of those that the switch knows of.
+  bool MayGetPeerQuorum(SwitchId switch_id, PeerPredicate is_refusing) const;
+  // The switch can get neither grants from half of its peers nor conditional ones from all, if a
+  // peer refuses whose last grant is no later than `max_grant_time`.
+  bool IsExcludedSince(SwitchId switch_id, TimePoint max_grant_time);
+  // The switch holds no cell lease, and gets none while it stays excluded.
+  bool HasCellLeaseEnded(SwitchId switch_id);
+  // Chooses `excluded_ids_` for the current round.
+  void UpdateExclusions();
+  void AddExclusions(SwitchId recipient_id, proto::Probe& probe);
+  void RecordExclusionConfirmations(const proto::Heartbeat& heartbeat);
+  // The switch knows of a cell peer that is up, other than `ignored_id`.
+  bool KnowsOtherPeer(SwitchId switch_id, SwitchId ignored_id) const;
+  // Stores `record`, whose state has changed, with every other switch that is up as unaware.
+  void StoreNewState(proto::SwitchRecord record);
+  // Drops from `unaware_switch_ids` those that have confirmed the state, or are not up.
+  void UpdateUnawareSwitches(const proto::SwitchRecord& record);
+  // Clears `removed_peer_count` once the switch has confirmed the removals.
+  void UpdateRemovedPeerCount(const proto::SwitchRecord& record);
+
   Context& context_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   Publisher& publisher_;
   CellState& state_;
   WitnessManager witnesses_;
@@ -169,6 +215,7 @@ class SwitchMonitor {
   // The switches that the current round has not probed yet.
   std::vector<SwitchId> unprobed_ids_;
   std::vector<SwitchId> excluded_ids_;
+  size_t uncommitted_removal_count_ = 0;
   bool has_finished_first_round_ = false;
   bool has_caught_up_ = false;
   // Set while most switches are silent.

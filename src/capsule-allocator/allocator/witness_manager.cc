@@ -95,7 +95,7 @@ std::vector<SwitchId> WitnessManager::ChooseBestSet(const proto::SwitchRecord& r
     return std::ranges::count(unreachable_ids, candidate.switch_id) > 0;
   });
   std::vector<SwitchId> best = ChooseWitnesses(subject, reachable);
-  // Without witnesses the switch could not be fenced, so it pauses instead.
+  // Without witnesses no peer could report the silence of the switch, so it pauses instead.
   return best.empty() ? ChooseWitnesses(subject, candidates_) : best;
 }
 
@@ -117,6 +117,8 @@ TimePoint WitnessManager::ComputeLeaseExpiry(const proto::SwitchRecord& record) 
   TimePoint expiry =
       kFenceDelay + (retirement == retirement_times_.end() ? start_time_ : retirement->second);
   for (const proto::WitnessSet& set : record.witness_sets()) {
+    // Under an empty set the switch had only its cell lease, whose end preceded any loss notice.
+    if (set.switch_ids().empty()) continue;
     // The switch's record is committed, so no committed membership lists it as a subject.
     std::vector<TimePoint> grant_expiries;
     for (const SwitchId witness_id : set.switch_ids()) {

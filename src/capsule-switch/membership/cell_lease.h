@@ -1,8 +1,8 @@
 // The second condition for serving: contact with a leader that can commit, or with most of the
 // cell. No I/O.
 //
-// A switch that is cut off together with its witnesses keeps their lease, but is declared down like
-// one that has crashed. This lease ends then. The fencing of an epoch does not depend on it.
+// Every switch needs this lease, also one without peers. The leader announces the loss of a silent
+// switch only once it has ended. See allocator/cell_leases.cc.
 #pragma once
 
 #include <algorithm>
@@ -19,12 +19,9 @@ namespace capsule {
 class CellLease {
  public:
   CellLease(SwitchId switch_id, uint64_t incarnation)
-      : holder_(switch_id, incarnation),
+      : holder_(switch_id, incarnation, LeaseHolder::Quorum::kHalf),
         unanimous_holder_(switch_id, incarnation, LeaseHolder::Quorum::kAll),
-        witness_(switch_id) {
-    // The first list of peers then counts as a grant of the leader that sent it.
-    holder_.SetWitnesses({}, {});
-  }
+        witness_(switch_id) {}
 
   // See Membership.cell_peers.
   void SetPeers(TimePoint now, const proto::Membership& membership) {
@@ -34,16 +31,29 @@ class CellLease {
                                                                  : membership.cell_subjects());
   }
 
-  // See Probe.excluded_switch_ids. Ignores a probe that a later round has overtaken.
+  // See Probe.excluded_switch_ids. Ignores a probe that a later round has overtaken, or that is
+  // of no round.
   void SetExclusions(const proto::Probe& probe) {
     const std::pair round(probe.term(), probe.counter());
-    if (round < exclusion_round_) return;
+    if (probe.counter() == 0 || round < exclusion_round_) return;
     exclusion_round_ = round;
     excluded_ids_.assign(probe.excluded_switch_ids().begin(), probe.excluded_switch_ids().end());
     suspected_ids_.assign(probe.suspected_switch_ids().begin(), probe.suspected_switch_ids().end());
   }
   // The terms of another cell are unrelated.
   void ResetExclusionRound() { exclusion_round_ = {}; }
+
+  // See Heartbeat.excluded_subject_ids.
+  void AddGrantAges(TimePoint now, proto::Heartbeat& heartbeat) const {
+    for (const std::vector<SwitchId>* switch_ids : {&excluded_ids_, &suspected_ids_}) {
+      for (const SwitchId switch_id : *switch_ids) {
+        const std::optional<Duration> age = witness_.FindGrantAge(now, switch_id);
+        if (!age) continue;
+        heartbeat.add_excluded_subject_ids(switch_id);
+        heartbeat.add_excluded_grant_ages_ms(EncodeGrantAgeMs(*age));
+      }
+    }
+  }
 
   proto::LeaseRequest MakeRequest(TimePoint now) const {
     proto::LeaseRequest request = holder_.MakeRequest(now);
@@ -59,6 +69,7 @@ class CellLease {
     return grant;
   }
   void HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
+    if (grant.is_from_leader()) return HandleLeaderGrant(now, grant.request());
     unanimous_holder_.HandleGrant(now, grant);
     if (!grant.is_conditional() && !IsExcluded(grant.witness_id()) &&
         !IsSuspected(grant.witness_id())) {
@@ -72,8 +83,8 @@ class CellLease {
   // When the peers must be asked next. The grants of a leader keep it in the future.
   TimePoint GetRenewalTime() const {
     if (peers().empty()) return TimePoint::max();
-    return std::max(expiry() - kLeaseDuration + control::kCellLeaseRenewalAge,
-                    request_time_ + control::kRenewalInterval);
+    constexpr Duration kLeadTime = kLeaseDuration - control::kCellLeaseRenewalAge;
+    return std::max(expiry(), request_time_ + control::kRenewalInterval + kLeadTime) - kLeadTime;
   }
 
   // The peers to send a request to now.

@@ -31,7 +31,7 @@ void LeaseHolder::SetWitnesses(TimePoint now,
   witnesses_ = std::move(witnesses);
   grant_expiries_ = std::move(grant_expiries);
   if (witnesses_.empty()) {
-    expiry_ = TimePoint::max();
+    if (quorum_ == Quorum::kHalfIfAny) expiry_ = TimePoint::max();
     return;
   }
   expiry_ = std::min(expiry_, now + kLeaseDuration);

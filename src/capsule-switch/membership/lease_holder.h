@@ -18,13 +18,14 @@ namespace capsule {
 // decrease between calls.
 class LeaseHolder {
  public:
-  enum class Quorum : uint8_t { kHalf, kAll };
+  // With kHalfIfAny, an empty witness set grants forever. With the others it grants nothing.
+  enum class Quorum : uint8_t { kHalfIfAny, kHalf, kAll };
 
-  LeaseHolder(SwitchId switch_id, uint64_t incarnation, Quorum quorum = Quorum::kHalf)
+  LeaseHolder(SwitchId switch_id, uint64_t incarnation, Quorum quorum = Quorum::kHalfIfAny)
       : switch_id_(switch_id), incarnation_(incarnation), quorum_(quorum) {}
 
   // Replaces the witness set. The current lease stays valid, but for at most kLeaseDuration after
-  // `now`; only the new set can extend it. An empty set means that no lease is needed.
+  // `now`; only the new set can extend it.
   void SetWitnesses(TimePoint now, const google::protobuf::RepeatedPtrField<proto::Peer>& peers);
 
   // The request to send to every witness, no earlier than `now`.

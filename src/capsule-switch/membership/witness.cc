@@ -43,6 +43,12 @@ std::vector<SwitchId> Witness::ListSilentSubjects(TimePoint now, Duration timeou
   return switch_ids;
 }
 
+std::optional<Duration> Witness::FindGrantAge(TimePoint now, SwitchId switch_id) const {
+  const auto subject = contact_times_.lower_bound({switch_id, 0});
+  if (subject == contact_times_.end() || subject->first.first != switch_id) return std::nullopt;
+  return now - subject->second;
+}
+
 void Witness::ExcludeOwnPause(TimePoint now, Duration duration) {
   for (auto& [key, contact_time] : contact_times_) {
     CAPSULE_CHECK(contact_time <= now && duration >= Duration::zero(),

@@ -29,6 +29,9 @@ class Witness {
   // The subjects without a request for `timeout`, in ascending order.
   std::vector<SwitchId> ListSilentSubjects(TimePoint now, Duration timeout) const;
 
+  // How long the switch has had no grant. Returns nothing unless it is a subject.
+  std::optional<Duration> FindGrantAge(TimePoint now, SwitchId switch_id) const;
+
   // The witness did not run for `duration` before `now`, so that time is no evidence of silence.
   void ExcludeOwnPause(TimePoint now, Duration duration);
 

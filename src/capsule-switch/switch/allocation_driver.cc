@@ -78,10 +78,6 @@ void AllocationDriver::Remove() {
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
 
-void AllocationDriver::RevokeEpochsBelow(uint32_t current_epoch) {
-  min_receivable_epoch_ = std::max(min_receivable_epoch_, current_epoch);
-}
-
 void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
   if (chunk.was_used()) used_epoch_ = std::max(used_epoch_, chunk.epoch());
   if (destination_) destination_->HandleTransfer(chunk);
@@ -174,10 +170,9 @@ absl::StatusOr<Status::Phase> AllocationDriver::Reconcile() {
     source_.reset();
   if (source_ && desired.cancel_move()) source_->Cancel();
   if (destination_ && desired.cancel_move()) destination_->Cancel();
-  if (destination_ && desired.epoch() < min_receivable_epoch_) destination_->Cancel();
   if (UpdateBounds()) return Status::PHASE_WORKING;
 
-  if (bounds_.state == ServingState::kBusy && !HasReceivedLostEpoch()) return ReconcileReceive();
+  if (bounds_.state == ServingState::kBusy) return ReconcileReceive();
   CAPSULE_ASSIGN_OR_RETURN(const Phase phase, ReconcileLayout());
   return phase == Status::PHASE_SERVING && is_sending ? ReconcileSend() : phase;
 }
@@ -189,15 +184,6 @@ bool AllocationDriver::IsReplacedByDesired() const {
   if (source_) return source_->IsSealed() && source_->move_version() < move_version;
   return destination_ && !destination_->HasContents() &&
          destination_->move_version() < move_version;
-}
-
-// False until the activation and the split of a growth are complete, so that the status stays that
-// of an activated destination, which its cell's leader waits for.
-bool AllocationDriver::HasReceivedLostEpoch() const {
-  return bounds_.epoch < min_receivable_epoch_ && destination_ &&
-         desired_->message.role() == Placement::ROLE_RECEIVE &&
-         destination_->state() == MoveDestination::State::kActivated &&
-         bounds_.activation == nullptr && bounds_.row_counts == memory::GetRowCounts(layout_);
 }
 
 // Requires that no job is outstanding.
@@ -321,7 +307,6 @@ bool AllocationDriver::UpdateBounds() {
   if (!is_rotation_waiting) bounds.access = desired_->access;
   bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
   bounds.state = source_ && source_->IsSealed() ? ServingState::kMoved : ServingState::kServing;
-  if (HasReceivedLostEpoch()) bounds.state = ServingState::kBusy;
   bounds.activation = nullptr;
   bounds.handover_receiver = nullptr;
   if (destination_ && destination_->state() != MoveDestination::State::kActivated) {

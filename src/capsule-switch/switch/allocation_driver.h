@@ -35,8 +35,6 @@ class AllocationDriver {
   // Poll must follow each of these. See ValidatePlacement for `unix_origin`.
   void SetPlacement(const proto::Placement& placement, TimePoint unix_origin);
   void Remove();
-  // Cancels an incoming move of an epoch below `current_epoch`, or stops serving its contents.
-  void RevokeEpochsBelow(uint32_t current_epoch);
   void HandleTransfer(const proto::Transfer& chunk);
   void HandleTransferAck(Address sender, const proto::TransferAck& ack);
   // Ends a redirect to `switch_id`, because no change of the access would reach it.
@@ -88,7 +86,6 @@ class AllocationDriver {
   Phase ReconcileSend();
 
   bool IsReplacedByDesired() const;
-  bool HasReceivedLostEpoch() const;
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
   void HandleRedirectUpdate(Address sender, const proto::TransferAck& request);
@@ -114,9 +111,6 @@ class AllocationDriver {
   // At the last TakeStatusChange. Absent if the status was not listed.
   std::optional<Phase> listed_phase_;
   bool was_access_pending_ = false;
-
-  // From RevokeEpochsBelow.
-  uint32_t min_receivable_epoch_ = 0;
 
   bool is_job_running_ = false;
   // The allocation holds the blocks of layout_. Both change when a job starts.

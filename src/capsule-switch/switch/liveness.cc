@@ -194,6 +194,7 @@ bool Liveness::AnswerProbes() {
     answer.set_data_address(data_address_);
     answer.set_holds_lease(now_ < GetEarlierExpiry());
     *answer.mutable_lease_request() = cell_lease_.MakeRequest(now_);
+    cell_lease_.AddGrantAges(now_, answer);
     for (const SwitchId peer_id : unanswered_requests_.ListUnreachablePeers(now_)) {
       answer.add_unreachable_peer_ids(peer_id);
     }

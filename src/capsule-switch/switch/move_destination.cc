@@ -158,7 +158,6 @@ bool MoveDestination::UpdateTimeOffset(const proto::Transfer& chunk) {
 
 void MoveDestination::SendAck(bool chunks_missing) {
   ack_.set_chunks_missing(chunks_missing);
-  ack_.set_grants_forwarding_lease(true);
   ack_.set_clock_id(context_.clock_id);
   ack_.set_sent_at_ns(GetNanoseconds(context_.now));
   proto::TransferAck& ack = *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;

@@ -74,8 +74,7 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds)
     // The job may seal. Its end can be handled after the destination has begun to serve.
     if (!IsSealed()) {
       redirect_expiry_ = context_.now + kRedirectDuration;
-      bounds.forwarding_expiry =
-          needs_forwarding_lease_ ? context_.now + kForwardingLeaseDuration : TimePoint::max();
+      bounds.forwarding_expiry = context_.now + kForwardingLeaseDuration;
     }
     job_->Prepare(bounds, next_chunk_index_);
     if (job_->finished_pass_count() > 0) return std::move(job_);
@@ -108,7 +107,6 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
     return;
   }
   handover_key_ = ParseCipherKey(ack.handover_key());
-  needs_forwarding_lease_ = ack.grants_forwarding_lease();
   UpdateClockSample(ack);
   const TimePoint remote_time(std::chrono::nanoseconds(ack.sent_at_ns()));
   clock_.AddAck(remote_time, context_.now);

@@ -95,8 +95,6 @@ class MoveSource {
   std::optional<ClockSample> clock_sample_;
   TimePoint seal_time_;
   TimePoint redirect_expiry_;
-  // False for a destination of release 0.2.0, which renews none.
-  bool needs_forwarding_lease_ = false;
   Duration pause_ = {};
 };
 

@@ -42,12 +42,6 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
         ConfirmRedirectUpdate(context_, sender, message.transfer_ack());
       }
       return;
-    case proto::NodeMessage::kEpochRevocation:
-      if (message.epoch_revocation().incarnation() != context_.incarnation) return;
-      if (AllocationDriver* driver = ActivateDriver(message.epoch_revocation().allocation_id())) {
-        driver->RevokeEpochsBelow(message.epoch_revocation().current_epoch());
-      }
-      return;
     case proto::NodeMessage::kMemoryCommand:
       return HandleMemoryCommand(sender, std::move(*message.mutable_memory_command()));
     case proto::NodeMessage::kInspect:
@@ -133,10 +127,10 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   EndLeaseLimitAfterRemovals();
 }
 
-// A smaller membership needs fewer grants, and an empty one none. A switch would thus serve its
-// lost epochs until their removals have run, so its lease is not extended until then.
+// A smaller membership needs fewer grants. A switch could thus serve its lost epochs until their
+// removals have run, so its lease is not extended until then.
 void SwitchCore::SetMembership(const proto::Membership& membership) {
-  if (!context_.HoldsLease() || membership.witnesses().empty()) {
+  if (!context_.HoldsLease()) {
     is_lease_limited_ = true;
     liveness_.SetMaxLeaseDeadline(context_.lease_deadline);
   }

@@ -1,7 +1,9 @@
 // The clock type and the timing constants that the safety of leases depends on.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <cstdint>
 
 namespace capsule {
 
@@ -22,6 +24,11 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1200);
 
 // kLeaseDuration on any clock is less than this on any other, for rates within 5% of real time.
 inline constexpr Duration kFenceDelay = kLeaseDuration * 112 / 100;
+
+// Rounds down, and to at most kFenceDelay, from which on a grant has expired.
+constexpr uint32_t EncodeGrantAgeMs(Duration age) {
+  return static_cast<uint32_t>(std::min(age, kFenceDelay) / std::chrono::milliseconds(1));
+}
 
 // Returns a duration that has certainly passed on one clock while `duration` passed on another, if
 // their rates differ by at most 0.1%, as those of clocks that NTP disciplines do.

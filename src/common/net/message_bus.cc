@@ -46,7 +46,6 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kLeaseGrant:
     case NodeMessage::kProbeRequest:
     case NodeMessage::kExitReport:
-    case NodeMessage::kEpochRevocation:
       return {.datagram = true};
     case NodeMessage::kTransfer:
     case NodeMessage::kTransferAck:
