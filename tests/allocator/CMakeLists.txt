@@ -9,6 +9,6 @@ capsule_add_test(allocator_test
           ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
           rebalancing_test.cc resize_merger_test.cc rollback_test.cc stored_format_test.cc switch_filler_test.cc
           expiry_test.cc known_issues_test.cc policy_test.cc recovery_test.cc usage_test.cc
-          lost_reservation_test.cc mixed_release_test.cc move_group_test.cc
           voter_config_test.cc voter_set_test.cc
+          lost_reservation_test.cc move_group_test.cc
   DEPENDS capsule_allocator_test_support)

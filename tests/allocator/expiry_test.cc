@@ -1,6 +1,4 @@
 // An allocation expires only on current evidence that it could have been used and was not.
-#include <gtest/gtest-spi.h>
-
 #include "allocator/fleet_fixture.h"
 
 namespace capsule::allocator {
@@ -18,36 +16,14 @@ void SetReplicasPaused(RunningFleet& fleet, bool is_paused) {
   }
 }
 
-void RepeatForSevenSeconds(RunningFleet& fleet, const proto::CellRequest& request) {
-  for (int round = 0; round < 7; ++round) {
-    fleet.Run(request);
-    fleet.RunFor(seconds(1));
-  }
+void ExpectExpiryOnlyAfterIdling(RunningFleet& fleet, uint32_t ttl_s) {
+  EXPECT_EQ(fleet.event_counts["allocation_expired"], 0);
+  fleet.RunFor(seconds(ttl_s + 3));
+  EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
 }
 
-// The parameter says whether the switches report like release 0.2.0, without idle times.
-class ExpiryTest : public testing::TestWithParam<bool> {
- protected:
-  static bool FilterMessage(const proto::NodeMessage& message) {
-    if (!GetParam() || !message.has_report()) return true;
-    // The fleet sends this same object.
-    proto::Report& report = *const_cast<proto::NodeMessage&>(message).mutable_report();
-    report.clear_cell();
-    for (proto::AllocationTraffic& traffic : *report.mutable_traffic()) traffic.clear_idle_ms();
-    return true;
-  }
-
-  static void ExpectExpiryOnlyAfterIdling(RunningFleet& fleet, uint32_t ttl_s) {
-    EXPECT_EQ(fleet.event_counts["allocation_expired"], 0);
-    fleet.RunFor(seconds(ttl_s + (GetParam() ? 5 : 3)));
-    EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Releases, ExpiryTest, testing::Bool());
-
-TEST_P(ExpiryTest, CapsulesAreActivity) {
+TEST(ExpiryTest, CapsulesAreActivity) {
   RunningFleet fleet({.switches_per_cell = 3});
-  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 3);
   for (int round = 0; round < 5; ++round) {
     ASSERT_TRUE(fleet.Increment(allocation));
@@ -56,11 +32,10 @@ TEST_P(ExpiryTest, CapsulesAreActivity) {
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST_P(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
+TEST(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
   for (milliseconds idle_time(1000); idle_time < milliseconds(3000);
        idle_time += milliseconds(300)) {
     RunningFleet fleet({.switches_per_cell = 3});
-    fleet.node_message_filter = FilterMessage;
     const proto::Allocation allocation = CreateWithTtl(fleet, 3);
     fleet.RunFor(idle_time);
     SetReplicasPaused(fleet, true);
@@ -73,22 +48,20 @@ TEST_P(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
   }
 }
 
-TEST_P(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
+TEST(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
   RunningFleet fleet({.switches_per_cell = 3});
-  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 3);
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
-    return FilterMessage(message) && message.lease_request().switch_id() != allocation.switch_id();
+    return message.lease_request().switch_id() != allocation.switch_id();
   };
   fleet.RunFor(seconds(8));
   ASSERT_FALSE(fleet.Increment(allocation));
-  fleet.node_message_filter = FilterMessage;
+  fleet.node_message_filter = nullptr;
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST_P(ExpiryTest, MemoryCommandsAreActivity) {
+TEST(ExpiryTest, MemoryCommandsAreActivity) {
   RunningFleet fleet({.switches_per_cell = 3});
-  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 2);
   control::SimulatedSwitch& node = *fleet.GetSwitch(allocation.switch_id()).process;
   proto::NodeMessage message;
@@ -97,12 +70,7 @@ TEST_P(ExpiryTest, MemoryCommandsAreActivity) {
   request.set_allocation_id(allocation.id());
   request.set_epoch(allocation.epoch());
   request.set_snapshot(true);
-  proto::CellRequest lookup;
-  lookup.set_is_operator(true);
-  lookup.set_authorizes_memory_command(true);
-  lookup.mutable_get()->set_allocation_id(allocation.id());
   for (int round = 0; round < 5; ++round) {
-    if (GetParam()) fleet.Run(lookup);
     node.Deliver(control::kAllocatorAddress, message);
     fleet.RunFor(milliseconds(1500));
   }
@@ -113,9 +81,8 @@ void SetMostSwitchesPaused(RunningFleet& fleet, bool is_paused) {
   for (const SwitchId id : {3, 4, 5}) fleet.GetSwitch(id).is_paused = is_paused;
 }
 
-TEST_P(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
+TEST(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
   RunningFleet fleet({.switches_per_cell = 5});
-  fleet.node_message_filter = FilterMessage;
   const proto::Allocation allocation = CreateWithTtl(fleet, 3);
   ASSERT_EQ(allocation.switch_id(), 1);
   SetMostSwitchesPaused(fleet, true);
@@ -132,26 +99,25 @@ TEST_P(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
-TEST_P(ExpiryTest, GetsOfAnUpgradedReplicaAreNoActivityBesideAnOldReplica) {
-  RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
-  fleet.node_message_filter = FilterMessage;
-  proto::CellRequest get = MakeGet(CreateWithTtl(fleet, 2));
-  get.set_timeout_ms(1000);
-  RepeatForSevenSeconds(fleet, get);
+TEST(ExpiryTest, GetsAreNoActivity) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::CellRequest get = MakeGet(CreateWithTtl(fleet, 2));
+  for (int round = 0; round < 7; ++round) {
+    fleet.Run(get);
+    fleet.RunFor(seconds(1));
+  }
   EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
 }
 
-// Such a get may precede a memory command. That a plain one counts too is the known issue B227.
-TEST_P(ExpiryTest, GetsOfAnOldReplicaAreActivityOnAnOldSwitch) {
-  RunningFleet fleet({.switches_per_cell = 3, .has_old_replica = true});
-  fleet.node_message_filter = FilterMessage;
-  RepeatForSevenSeconds(fleet, MakeGet(CreateWithTtl(fleet, 2)));
-  if (!GetParam()) {
-    EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
-    return;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.event_counts["allocation_expired"], 1), "Which is: 0");
-  ExpectExpiryOnlyAfterIdling(fleet, 2);
+TEST(ExpiryTest, TimeWithoutASwitchIsNotIdleTime) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = CreateWithTtl(fleet, 3);
+  fleet.KillSupervisedSwitch(1);
+  fleet.RunFor(seconds(20));
+  fleet.RestartSwitch(1);
+  fleet.WaitUntilServing(allocation, 2);
+  fleet.RunFor(milliseconds(2900));
+  ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
 }  // namespace

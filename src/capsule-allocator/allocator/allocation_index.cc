@@ -159,9 +159,6 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
 
   if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
   if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
-  if (IsVisible(record) && !record.has_primary() && record.spec().ttl_s() != 0) {
-    UpdateSet(expiring_lost_ids_, id, is_added);
-  }
   if (record.has_forwarding_cell()) UpdateSet(forwarded_ids_, id, is_added);
   for (const proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
     if (!IsVisible(record) || replaced.expiry_unix_ms() == 0) continue;

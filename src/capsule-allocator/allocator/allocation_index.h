@@ -78,8 +78,6 @@ class AllocationIndex {
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
-  // The allocations with a TTL that have no switch.
-  const AllocationIdSet& expiring_lost_ids() const { return expiring_lost_ids_; }
   const AllocationIdSet& forwarded_ids() const { return forwarded_ids_; }
   // By expiry of the previous token, in Unix milliseconds.
   const std::set<std::pair<int64_t, AllocationId>>& token_expiries() const {
@@ -100,7 +98,6 @@ class AllocationIndex {
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;
-  AllocationIdSet expiring_lost_ids_;
   AllocationIdSet forwarded_ids_;
   std::set<std::pair<int64_t, AllocationId>> token_expiries_;
 };

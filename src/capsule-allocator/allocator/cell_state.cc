@@ -349,13 +349,6 @@ void CellState::RecordTraffic(const proto::Report& report) {
   }
 }
 
-IdleEstimator* CellState::FindIdleEstimator(AllocationId id) {
-  const RecordPointer record = allocations_.Find(id);
-  if (!record || !record->has_primary() || !IsLive(record->primary())) return nullptr;
-  SwitchSession* session = publisher_.FindSession(record->primary().host().switch_id());
-  return session == nullptr ? nullptr : &session->idle_estimator();
-}
-
 const Traffic& CellState::GetAllocationTraffic(AllocationId id) const {
   static const Traffic kNoTraffic;
   const auto entry = allocation_traffic_.find(id);

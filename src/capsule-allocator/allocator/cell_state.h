@@ -119,8 +119,6 @@ class CellState {
     allocation_traffic_[id].move_error = std::move(error);
   }
   absl::Status GetMoveError(AllocationId id) { return allocation_traffic_[id].move_error; }
-  // That of the allocation's switch. Null if it has no live one.
-  IdleEstimator* FindIdleEstimator(AllocationId id);
   const Traffic& GetAllocationTraffic(AllocationId id) const;
   const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
   // Measured, or else the tenant's hint.

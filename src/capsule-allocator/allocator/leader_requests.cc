@@ -27,7 +27,7 @@ bool RequiresOperator(const Request& request) {
 }
 
 bool IsReadOnlyGet(const Request& request) {
-  return request.has_get() && !request.authorizes_memory_command() && !request.get().renews_ttl();
+  return request.has_get() && !request.authorizes_memory_command();
 }
 
 bool IsRemoval(const Request& request) {
@@ -101,7 +101,6 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);
   }
-  if (request.has_get()) maintenance_.HandleGet(request);
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   // Without a quorum, HoldExports keeps the other cell from taking an exported allocation.
   if (LacksQuorum() && IsReadOnlyGet(request)) request.set_accepts_exported(true);
@@ -202,7 +201,6 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
   } else if (request.has_change_switch()) {
     administration_.ChangeSwitch(identity.key, request.change_switch());
   } else {
-    maintenance_.RenewTtl(identity.allocation_id);
     scheduler_.Submit(std::move(identity), std::move(request));
   }
 }

@@ -14,12 +14,12 @@ using std::chrono::seconds;
 }  // namespace
 
 void Maintenance::Tick() {
-  if (context_.now >= next_lost_expiry_time_) {
+  if (context_.now >= blocked_cell_check_time_) {
+    blocked_cell_check_time_ = context_.now + kBlockedCellCheckInterval;
     for (const uint32_t cell : context_.options.list_blocked_cells())
       blocked_times_[cell] = context_.now;
   }
   ExpireTokens();
-  DeleteExpiredLostAllocations();
 }
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
@@ -27,31 +27,9 @@ void Maintenance::HandleTrafficReport(SwitchId switch_id) {
   RebalanceSwitch(switch_id);
 }
 
-void Maintenance::RenewTtl(AllocationId id) {
-  lost_idle_times_.erase(id);
-  RestartIdleEstimate(id);
-}
-
-void Maintenance::HandleGet(const proto::CellRequest& request) {
-  if (request.authorizes_memory_command() || request.get().renews_ttl()) {
-    RenewTtl(request.get().allocation_id());
-  } else if (request.timeout_ms() == 0) {
-    // From a replica of release 0.2.0, which does not mark the get that precedes a memory command.
-    RestartIdleEstimate(request.get().allocation_id());
-  }
-}
-
-void Maintenance::RestartIdleEstimate(AllocationId id) {
-  if (IdleEstimator* estimator = state_.FindIdleEstimator(id)) estimator->RecordActivity(id);
-}
-
-bool Maintenance::IsIdleFor(AllocationId id, Duration duration) {
-  if (context_.now - idle_start_time_ < duration) return false;
-  const Traffic& traffic = state_.GetAllocationTraffic(id);
-  if (traffic.IsIdleFor(context_.now, duration)) return true;
-  const IdleEstimator* estimator = state_.FindIdleEstimator(id);
-  return estimator != nullptr && estimator->IsIdleFor(id, duration) &&
-         context_.now - traffic.activity_time >= duration;
+bool Maintenance::IsIdleFor(AllocationId id, Duration duration) const {
+  return context_.now - idle_start_time_ >= duration &&
+         state_.GetAllocationTraffic(id).IsIdleFor(context_.now, duration);
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
@@ -72,28 +50,10 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   }
 }
 
-void Maintenance::DeleteExpiredLostAllocations() {
-  if (context_.now < next_lost_expiry_time_) return;
-  next_lost_expiry_time_ = context_.now + kLostExpiryInterval;
-  auto previous_times = std::exchange(lost_idle_times_, {});
-  // A replica of release 0.2.0, which lacks that resize too, renews no watched allocation.
-  if (!context_.options.allows_two_step_resize()) return;
-  const AllocationIdSet ids = state_.allocations().expiring_lost_ids();
-  for (const AllocationId id : ids) {
-    const RecordPointer record = state_.allocations().Find(id);
-    if (record->tenant().suspended() || record->awaits_first_use()) continue;
-    if (scheduler_.HasWaitingChange(id)) continue;
-    const Duration idle_time = lost_idle_times_[id] = previous_times[id] + kLostExpiryInterval;
-    if (!IsBusy(*record) && idle_time > seconds(record->spec().ttl_s()) + kLostExpiryMargin) {
-      DeleteIdleAllocation(*record);
-    }
-  }
-}
-
 void Maintenance::DeleteIdleAllocation(Record record) {
   const auto blocked = blocked_times_.find(GetCreatingCell(record.id()));
   if (blocked != blocked_times_.end() &&
-      context_.now < blocked->second + seconds(record.spec().ttl_s()) + kLostExpiryMargin) {
+      context_.now < blocked->second + seconds(record.spec().ttl_s()) + kBlockedCellExpiryMargin) {
     return;
   }
   context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", record.id(),

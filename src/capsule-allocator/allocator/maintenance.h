@@ -18,22 +18,15 @@ class Maintenance {
   // Call after each traffic report, which updates the switch's packet rates and idle times.
   void HandleTrafficReport(SwitchId switch_id);
 
-  // Restarts the idle time of an allocation, unless its switch measures that.
-  void RenewTtl(AllocationId id);
-  // Restarts the idle time of every allocation that has a switch.
+  // Restarts the idle time of every allocation. One without a switch has none.
   void RestartIdleTimes() { idle_start_time_ = context_.now; }
-  // `request` has a get body, which may show that its allocation is in use.
-  void HandleGet(const proto::CellRequest& request);
 
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
 
  private:
-  // Only a switch of release 0.2.0 has one.
-  void RestartIdleEstimate(AllocationId id);
-  bool IsIdleFor(AllocationId id, Duration duration);
+  bool IsIdleFor(AllocationId id, Duration duration) const;
   void DeleteExpiredAllocations(SwitchId switch_id);
-  void DeleteExpiredLostAllocations();
   // Does nothing unless calls, which start in its creating cell, could reach it for a whole TTL.
   void DeleteIdleAllocation(Record record);
   void RebalanceSwitch(SwitchId switch_id);
@@ -43,11 +36,10 @@ class Maintenance {
   Context& context_;
   CellState& state_;
   const Scheduler& scheduler_;
-  absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
   TimePoint idle_start_time_;
   // By cell: when it was last in CellOptions::list_blocked_cells.
   absl::flat_hash_map<uint32_t, TimePoint> blocked_times_;
-  TimePoint next_lost_expiry_time_;
+  TimePoint blocked_cell_check_time_;
 };
 
 }  // namespace capsule::allocator

@@ -76,7 +76,6 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   for (const proto::PlacementStatus& status : report.statuses()) {
     progress_.statuses[status.allocation_id()] = status;
   }
-  progress_.idle_estimator.HandleReport(context_->now, report);
   ScheduleFlush();
   return true;
 }

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "allocator/context.h"
-#include "allocator/idle_estimator.h"
 
 namespace capsule::allocator {
 
@@ -54,7 +53,6 @@ class SwitchSession {
   bool IsQuiescent() const;
 
   const proto::SwitchRecord& record() const { return record_; }
-  IdleEstimator& idle_estimator() { return progress_.idle_estimator; }
 
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   uint64_t confirmed_sequence() const { return progress_.confirmed_sequence; }
@@ -82,7 +80,6 @@ class SwitchSession {
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
     TimePoint revoked_grant_time;
-    IdleEstimator idle_estimator;
   };
 
   bool IsSendDue() const;

@@ -125,10 +125,9 @@ inline constexpr size_t kMaxConcurrentInspections = 4;
 // After this long, a tenant update learns which switch it waits for, and asks again.
 inline constexpr Duration kPolicyConfirmationTimeout = std::chrono::milliseconds(500);
 
-// The idle time of an allocation without a switch rises in these steps, and so not during a pause.
-inline constexpr Duration kLostExpiryInterval = std::chrono::milliseconds(250);
-// It expires this long after its TTL, because a client's renewal can be delayed by a failover.
-inline constexpr Duration kLostExpiryMargin = std::chrono::seconds(3);
+inline constexpr Duration kBlockedCellCheckInterval = std::chrono::milliseconds(250);
+// After its creating cell was blocked, an allocation's clients have this long to reach it again.
+inline constexpr Duration kBlockedCellExpiryMargin = std::chrono::seconds(3);
 
 // ---- Stored results ----
 

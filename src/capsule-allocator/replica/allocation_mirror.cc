@@ -51,8 +51,6 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
   granted_word_count = allocator::CountGrantedWords(allocation.spec().tables());
   token = ReadToken(allocation.token());
   is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
-  needs_ttl_renewal =
-      allocation.state() == proto::ALLOCATION_STATE_LOST && allocation.spec().ttl_s() != 0;
 }
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
@@ -62,7 +60,6 @@ AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
       topic_(tenant_id.value_or(kAllTenants)),
       tenant_prefix_(request.tenant_prefix()),
       is_paged_(request.paged()),
-      allows_expiry_(request.allows_expiry()),
       timer_(mirror.io_context_) {
   const std::string_view tokens = request.tokens();
   for (size_t offset = 0; offset < tokens.size(); offset += kTokenBytes) {
@@ -70,13 +67,6 @@ AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
   }
   std::ranges::sort(tokens_);
   mirror_.subscriptions_[topic_].insert(this);
-  // The client may end before a periodic renewal.
-  for (const AllocationId id : mirror_.renewable_ids_) {
-    const MirroredAllocation& allocation = *mirror_.Find(id);
-    if ((!tenant_id || allocation.tenant_id == *tenant_id) && Covers(allocation)) {
-      mirror_.newly_watched_ids_.insert(id);
-    }
-  }
 }
 
 bool AllocationMirror::Subscription::Covers(const MirroredAllocation& allocation) const {
@@ -170,7 +160,6 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& rou
       on_new_allocation_(std::move(on_new_allocation)),
       cells_(router.cell_count()) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
-  SpawnTask(io_context, RepeatForever(seconds(1), [this] { RenewWatchedTtls(); }));
 }
 
 std::vector<AllocationId> AllocationMirror::ListAllocationIds(uint32_t tenant_id) const {
@@ -224,8 +213,6 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
   if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
   const bool is_new = !entry.allocation || entry.allocation->is_deleted;
   const bool is_deleted = allocation->is_deleted;
-  renewable_ids_.erase(id);
-  if (allocation->needs_ttl_renewal) renewable_ids_.insert(id);
   entry = {std::move(allocation), cell};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
   if (is_new && !is_deleted) on_new_allocation_(entry.allocation);
@@ -343,35 +330,6 @@ void AllocationMirror::DropOldTombstones() {
     const MirroredAllocation* allocation = Find(tombstones_.front().second);
     if (allocation != nullptr && allocation->is_deleted) entries_.erase(tombstones_.front().second);
   }
-}
-
-void AllocationMirror::RenewWatchedTtls() {
-  for (const AllocationId id : renewable_ids_) {
-    const MirroredAllocation& allocation = *Find(id);
-    const auto is_watched_in = [&](uint32_t topic) {
-      const auto found = subscriptions_.find(topic);
-      return found != subscriptions_.end() &&
-             std::ranges::any_of(found->second, [&](const Subscription* subscription) {
-               return !subscription->allows_expiry_ && subscription->Covers(allocation);
-             });
-    };
-    if (newly_watched_ids_.contains(id) || is_watched_in(allocation.tenant_id) ||
-        is_watched_in(kAllTenants)) {
-      SpawnTask(io_context_, RenewTtl(id));
-    }
-  }
-  newly_watched_ids_.clear();
-}
-
-Task<void> AllocationMirror::RenewTtl(AllocationId id) {
-  proto::CellRequest request;
-  request.set_cell(GetCreatingCell(id));
-  request.set_is_operator(true);
-  request.mutable_get()->set_allocation_id(id);
-  request.mutable_get()->set_renews_ttl(true);
-  if (request.cell() >= cells_.size()) co_return;
-  const auto response = co_await router_.Call(request, Clock::now() + seconds(1));
-  response.IgnoreError();
 }
 
 Task<absl::Status> AllocationMirror::Synchronize() {

@@ -36,8 +36,6 @@ struct MirroredAllocation {
   uint64_t granted_word_count = 0;
   Token token{};
   bool is_deleted = false;
-  // It is lost, and has a TTL.
-  bool needs_ttl_renewal = false;
 };
 
 // RESOURCE_EXHAUSTED if `byte_count` is too much for one tenant's list in a single message.
@@ -85,7 +83,6 @@ class AllocationMirror {
     const uint32_t topic_;
     const std::string tenant_prefix_;
     const bool is_paged_;
-    const bool allows_expiry_;
     // Sorted.
     std::vector<Token> tokens_;
     // The first list has been taken up to this ID. Absent once all of it has.
@@ -170,9 +167,6 @@ class AllocationMirror {
   Task<absl::Status> WaitForCurrentSequences();
   Task<absl::Status> WaitForSequence(uint32_t cell, uint64_t sequence, TimePoint deadline);
   void DropOldTombstones();
-  // See ListAllocationsRequest.allows_expiry.
-  void RenewWatchedTtls();
-  Task<void> RenewTtl(AllocationId id);
 
   asio::io_context& io_context_;
   CellRouter& router_;
@@ -185,9 +179,6 @@ class AllocationMirror {
   // Both are keyed by tenant ID or kAllTenants. No set is empty.
   absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
-  absl::flat_hash_set<AllocationId> renewable_ids_;
-  // Those for which a watch has started since the last renewal.
-  absl::flat_hash_set<AllocationId> newly_watched_ids_;
   uint64_t last_lookup_number_ = 0;
   // Of the lookups that have not had their first answer.
   absl::btree_set<uint64_t> unanswered_lookup_numbers_;

@@ -317,8 +317,6 @@ absl::StatusOr<MemorySnapshot> Client::AccessMemory(AllocationId id, const Memor
 absl::StatusOr<Allocation> Client::OpenAllocation(AllocationId id) {
   proto::GetAllocationRequest request;
   request.set_allocation_id(id);
-  // The client or the handle may end before a periodic renewal.
-  request.set_renews_ttl(true);
   CAPSULE_ASSIGN_OR_RETURN(const auto record, impl_->Call(rpc::kGetAllocation, request));
   return impl_->Open(client::FromProto(record));
 }

@@ -82,15 +82,7 @@ class alignas(64) Route {
   uint32_t GetGeneration() const { return Read(state_.generation); }
   uint32_t GetAdoptedEpoch() const { return Read(state_.adopted_epoch); }
   // The packed address of the switch. 0 if no capsule of the adopted epoch can be sent now.
-  Word GetUsableAddress() const {
-    const Word address = usable_address_.load(std::memory_order_acquire);
-    if (address == 0) [[unlikely]] {
-      has_failed_use_.store(true, std::memory_order_relaxed);
-    }
-    return address;
-  }
-  // Whether GetUsableAddress has returned 0 since the last call.
-  bool TakeFailedUse() { return has_failed_use_.exchange(false, std::memory_order_relaxed); }
+  Word GetUsableAddress() const { return usable_address_.load(std::memory_order_acquire); }
 
   // Reads field by field, so that the result stays in registers.
   Credentials LoadCredentials() const {
@@ -136,7 +128,6 @@ class alignas(64) Route {
   std::atomic<Word> usable_address_ = 0;
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
-  mutable std::atomic<bool> has_failed_use_ = false;
   ProcessOwner owner_;
   ForkSafeMutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;

@@ -25,7 +25,6 @@ void Watcher::Track(AllocationId id, const std::string& tenant) {
   const auto record = records_.find(id);
   if (record == records_.end()) return;
   if (const auto tracker = registry_.Find(id)) tracker->Update(record->second);
-  RenewTtl(record->second);
 }
 
 void Watcher::Subscribe(const std::string& tenant_prefix, Subscriber subscriber) {
@@ -51,7 +50,6 @@ void Watcher::StartRefreshes() {
     if (const auto tracker = registry_.Find(id); tracker && is_credential_revoked_) {
       request.set_token(tracker->GetInfo().token.data(), kTokenBytes);
     }
-    request.set_renews_ttl(renewing_ids_.erase(id) > 0);
     loop_.Call(
         rpc::kGetAllocation, request, {},
         [this, id, start_time = Clock::now()](const absl::StatusOr<proto::Allocation>& record) {
@@ -73,7 +71,6 @@ void Watcher::CoverTenants(const std::string& tenant_prefix) {
     tenant_prefix_ = tenant_prefix;
     OpenStream();
     CheckSilence();
-    RenewTtls();
   } else if (!tenant_prefix.starts_with(tenant_prefix_) || is_credential_revoked_) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
@@ -88,7 +85,6 @@ void Watcher::OpenStream() {
   request.set_tenant_prefix(tenant_prefix_);
   if (is_credential_revoked_) request.set_tokens(ConcatenateTokens(registry_));
   request.set_paged(true);
-  request.set_allows_expiry(!is_credential_revoked_);
   first_list_ids_.emplace();
   replica_ = loop_.GetCurrentReplica();
   open_time_ = Clock::now();
@@ -126,19 +122,6 @@ void Watcher::CheckSilence() {
   const Duration delay = channel.IsConnected() ? silence_deadline_ - Clock::now() : Duration();
   loop_.RunAfter(std::clamp(delay, kSilenceCheckInterval, kStreamSilenceTimeout),
                  [this] { CheckSilence(); });
-}
-
-void Watcher::RenewTtl(const AllocationInfo& info) {
-  if (info.state != AllocationState::kLost || info.spec.ttl_s == 0) return;
-  renewing_ids_.insert(info.id);
-  Refresh(info.id);
-}
-
-void Watcher::RenewTtls() {
-  for (const auto& tracker : registry_.List()) {
-    if (tracker->GetRoute()->TakeFailedUse()) RenewTtl(tracker->GetInfo());
-  }
-  loop_.RunAfter(kTtlRenewalInterval, [this] { RenewTtls(); });
 }
 
 void Watcher::ApplyList(const proto::AllocationList& list) {

@@ -37,9 +37,6 @@ class Watcher {
   void OpenStream();
   void HandleStreamEnd(const absl::Status& status);
   void CheckSilence();
-  // No switch sees the capsules of a lost allocation, so the client reports that it is in use.
-  void RenewTtls();
-  void RenewTtl(const AllocationInfo& info);
   void ApplyList(const proto::AllocationList& list);
   void ApplyRecord(const AllocationInfo& info);
   void ApplyDeletion(AllocationId id);
@@ -52,8 +49,6 @@ class Watcher {
   // Queued or in flight, and not deleted since.
   absl::flat_hash_set<AllocationId> refreshing_ids_;
   std::deque<AllocationId> refresh_queue_;
-  // Their next refresh renews the TTL.
-  absl::flat_hash_set<AllocationId> renewing_ids_;
   uint32_t refresh_call_count_ = 0;
 
   std::string tenant_prefix_;

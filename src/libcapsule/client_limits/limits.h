@@ -41,8 +41,6 @@ inline constexpr uint32_t kMaxSilenceTimeoutFactor = 6;
 inline constexpr Duration kPermanentErrorDelay = std::chrono::milliseconds(1000);
 // When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
 inline constexpr uint32_t kMaxRefreshCallCount = 16;
-// Between renewals of the TTL of an allocation that is in use while it has no switch.
-inline constexpr Duration kTtlRenewalInterval = std::chrono::seconds(1);
 // The limit of ListAllocationsRequest.tokens.
 inline constexpr size_t kMaxTokenCount = 4000;
 // Bounds the replies that can be queued in the socket.

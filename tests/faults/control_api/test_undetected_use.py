@@ -1,4 +1,4 @@
-"""Expected failures for uses and replies that the product cannot observe."""
+"""Uses and replies that the product cannot observe."""
 
 import time
 
@@ -8,7 +8,6 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
-    known_bug,
     start_fleet,
     try_call,
     wait_until,
@@ -19,17 +18,14 @@ from harness.memcached import Connection, start_front_end, start_memcached
 import capsule
 
 
-@pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=known_bug("B97"))])
-def test_lost_allocation_does_not_expire_while_a_client_sends_capsules(is_cut_off):
-    """A client that is cut off from the allocators can neither watch nor renew."""
+def test_lost_allocation_does_not_expire_while_a_cut_off_client_sends_capsules():
     fleet = start_fleet()
     client, channel = fleet.connect_client(), capsule.Channel(timeout=0.1)
     allocation = client.create_allocation([capsule.Table(1)], allowed_racks=[0], ttl_s=6)
     fleet.kill("s1")
     wait_until(lambda: allocation.info.epoch == 2)
     allocation.adopt_epoch(2)
-    if is_cut_off:
-        add_filter_rules(f"tcp dport {API_PORT} drop")
+    add_filter_rules(f"tcp dport {API_PORT} drop")
     end_time = time.monotonic() + 15
     while time.monotonic() < end_time:
         try_call(channel.call, allocation, INCREMENT)
