@@ -108,6 +108,19 @@ TEST_P(AtMostOnceTest, FormerSwitchRepeatsAndRelaysOnlyUntilItsForwardingLeaseEn
   }
 }
 
+TEST_P(AtMostOnceTest, FormerSwitchRepeatsAReplyOnlyUntilItsForwardingLeaseEnds) {
+  const Bytes datagram = MakeDatagram(increment_);
+  ASSERT_EQ(GetStatus(datagram), kOk);
+  bounds_.state = ServingState::kMoved;
+  bounds_.forwarding_expiry = TimePoint(2s);
+  pipeline_.Publish(bounds_);
+  pipeline_.SetTime(TimePoint(2s) - 1ns, 0);
+  EXPECT_EQ(GetStatus(datagram), kOk);
+  pipeline_.SetTime(TimePoint(2s), 0);
+  EXPECT_EQ(GetStatus(datagram), kDuplicate);
+  EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kMoved);
+}
+
 TEST_P(AtMostOnceTest, CopyOfARefusedDatagramStaysRefused) {
   pipeline_.Remove(1);
   const Bytes unknown = MakeDatagram(increment_);

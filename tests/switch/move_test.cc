@@ -230,6 +230,15 @@ TEST_F(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
   EXPECT_FALSE(current_.FindStatus(1));
 }
 
+TEST_F(RedirectTest, ASourceKeepsItsLeaseForAnAllocationWithoutEndpoints) {
+  placement_.mutable_access()->clear_endpoints();
+  current_.Configure({{placement_}});
+  for (int step = 0; step < 300; ++step) {
+    fleet_.RunFor(10ms);
+    ASSERT_GT(GetForwardingExpiry(), fleet_.now());
+  }
+}
+
 TEST_F(RedirectTest, AChangeIsPendingUntilTheLeaseOfAnUnreachableSourceEnds) {
   DisconnectFirstSwitch();
   RemoveEndpoint();

@@ -16,6 +16,9 @@ using std::chrono::milliseconds;
 // ComputeDigest returns odd numbers.
 constexpr uint64_t kRemovedDigest = 2;
 constexpr SwitchId kUnknownSwitchId = 0;
+// Without endpoints a former switch only repeats replies, for which a client asks again after a
+// gap in the lease.
+constexpr Duration kReplyLeaseRenewalInterval = kForwardingLeaseDuration * 2 / 5;
 
 }  // namespace
 
@@ -103,14 +106,17 @@ TimePoint FormerSwitches::Poll() {
   if (context_.now < next_send_time_) return next_send_time_;
   update_.set_unix_time_ms((context_.now - unix_origin_) / milliseconds(1));
   for (auto& [switch_id, entry] : entries_) {
-    if (switch_id == kUnknownSwitchId || !NeedsUpdate(entry)) continue;
+    if (switch_id == kUnknownSwitchId) continue;
     if (entry.access_digest != access_digest_) entry.access_digest = 0;
     proto::TransferAck& ack = *context_.effects.AddMessage(entry.address).mutable_transfer_ack();
     ack.set_allocation_id(allocation_id_);
     *ack.mutable_redirect_update() = update_;
     if (entry.lease_request_ns) ack.set_lease_request_ns(*entry.lease_request_ns);
   }
-  return next_send_time_ = context_.now + kRedirectUpdateInterval;
+  const Duration interval = IsUpdatePending() || !update_.access().endpoints().empty()
+                                ? kRedirectUpdateInterval
+                                : kReplyLeaseRenewalInterval;
+  return next_send_time_ = context_.now + interval;
 }
 
 bool FormerSwitches::IsUpdatePending() const {
@@ -120,12 +126,7 @@ bool FormerSwitches::IsUpdatePending() const {
 }
 
 bool FormerSwitches::IsActive() const {
-  return std::ranges::any_of(entries_,
-                             [&](const auto& entry) { return NeedsUpdate(entry.second); });
-}
-
-bool FormerSwitches::NeedsUpdate(const Entry& entry) const {
-  return entry.access_digest != access_digest_ || !update_.access().endpoints().empty();
+  return entries_.size() > entries_.count(kUnknownSwitchId) || IsUpdatePending();
 }
 
 }  // namespace capsule::control

@@ -59,7 +59,6 @@ class FormerSwitches {
     std::optional<int64_t> lease_request_ns = std::nullopt;
   };
 
-  bool NeedsUpdate(const Entry& entry) const;
   void SetAccessDigest(uint64_t digest);
 
   SwitchContext& context_;

@@ -124,8 +124,7 @@ struct Bounds {
   bool track_writes = false;
   // For kMoved: the data address of the destination.
   Address moved_to = {};
-  // For kMoved: from this time on `access` may be outdated, so no forward is repeated and no reply
-  // is relayed.
+  // For kMoved: from this time on `access` may be outdated, so the switch only redirects.
   TimePoint forwarding_expiry = TimePoint::max();
   // For kBusy, optional: capsules are executed once this is true. The destination of a move sets it
   // on either thread, so that the pause does not wait for a job.

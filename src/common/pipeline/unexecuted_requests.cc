@@ -8,7 +8,7 @@ namespace capsule::pipeline {
 namespace {
 
 // Returns the counter for a request that was not executed.
-uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
+uint64_t CapsuleCounts::*GetCounter(ReplyStatus status) {
   switch (status) {
     case ReplyStatus::kBusy:
     case ReplyStatus::kMoved:
@@ -29,7 +29,7 @@ wire::ReplyHeader MakeReplyHeader(const wire::RequestHeader& request, ReplyStatu
           .request_id = request.request_id};
 }
 
-bool MayForward(const Bounds& bounds, TimePoint now) {
+bool IsAccessCurrent(const Bounds& bounds, TimePoint now) {
   return bounds.state != ServingState::kMoved || now < bounds.forwarding_expiry;
 }
 
@@ -113,7 +113,8 @@ void Pipeline::AnswerUnadmitted(const wire::RequestView& request, AllocationEntr
 
 bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEntry* entry,
                             Address client) {
-  const bool may_reveal_results = entry != nullptr && holds_lease_;
+  const bool may_reveal_results =
+      entry != nullptr && holds_lease_ && IsAccessCurrent(entry->bounds, now_);
   bool has_forwarded = false;
   for (std::span<const Word> rest = repeated_answer_; !rest.empty();) {
     wire::ReplyHeader reply;
@@ -139,7 +140,7 @@ bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEn
     // The sender may have changed the request since its first copy, and the endpoint may have been
     // removed or have left the allowed networks.
     if (!std::exchange(has_forwarded, true) &&
-        forward.allocation_id == entry->bounds.allocation_id && MayForward(entry->bounds, now_) &&
+        forward.allocation_id == entry->bounds.allocation_id &&
         std::ranges::count(entry->bounds.endpoints, wire::UnpackAddress(forward.endpoint)) > 0 &&
         request.arguments.size() <= kMaxArgumentWords &&
         request.payload.size() <= kMaxPayloadBytes) {
@@ -182,7 +183,7 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   }
   const Address client = wire::UnpackAddress(arguments[0]);
   if (!entry.bounds.IsAllowedAddress(client)) return Count(&entry, &CapsuleCounts::rejected);
-  if (!MayForward(entry.bounds, now_) || !TryAcquireOverhead(&entry)) return;
+  if (!IsAccessCurrent(entry.bounds, now_) || !TryAcquireOverhead(&entry)) return;
   wire::ReplyHeader reply = MakeReplyHeader(*request.header, ReplyStatus::kOk);
   reply.flags = (request.header->flags & ~wire::kTraceFlag) | wire::kEndpointFlag;
   reply.epoch = request.target->epoch;
