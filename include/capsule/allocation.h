@@ -184,6 +184,8 @@ class Allocation {
   // False while the handle is lost, has no switch, or its switch left the latest probe unanswered.
   // A service that can work without its switch then need not wait for it. Lock-free.
   bool IsSwitchAvailable() const;
+  // Where a switch has redirected the handle, unless GetInfo().switch_address is that already.
+  std::optional<Address> GetRedirectAddress() const;
   // The kDeleted, kLost or kUnreachable notice that applies now, in that order of precedence.
   std::optional<Notice> GetNotice() const;
 

@@ -90,6 +90,26 @@ TEST_F(NoticeCheckerTest, RequiresNoNoticeAfterLeaveOrCompletedMove) {
   EXPECT_THAT(ListViolations(), IsEmpty());
 }
 
+TEST_F(NoticeCheckerTest, AcceptsLossAfterAMoveThatOnlyARedirectShows) {
+  checker_.SetAllocatorAvailable(false, 500 * kMs);
+  checker_.BeginSwitchFault({6}, true, 1000 * kMs);
+  Notify(NoticeKind::kUnreachable, 1400);
+  Notify(NoticeKind::kLost, 9000);
+  checker_.RecordRedirect(1, 7, 1000 * kMs);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("P3")));
+  checker_.RecordRedirect(1, 6, 1400 * kMs);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, RequiresNoticeFromTheCrashOfADestinationThatItLearnsOfLater) {
+  checker_.RecordAllocation({.id = 2, .revision = 1, .switch_id = 5}, 0);
+  checker_.BeginSwitchFault({6}, true, 1000 * kMs);
+  checker_.RecordRedirect(1, 6, 2500 * kMs);
+  checker_.RecordAllocation({.id = 2, .revision = 3, .switch_id = 6}, 2500 * kMs);
+  Notify(NoticeKind::kLost, 3001);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("2001 ms"), HasSubstr("no notice")));
+}
+
 TEST_F(NoticeCheckerTest, RejectsUnrequestedDeletion) {
   Notify(NoticeKind::kDeleted, 100);
   EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("P2")));

@@ -9,8 +9,21 @@ namespace capsule::loadgen {
 
 bool NoticeChecker::IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const {
   // The allocator may act on a fault for as long after its end as it may take to report it.
-  const auto entry = fault_end_ns_.find(switch_id);
-  return entry != fault_end_ns_.end() && now_ns - kNoticeDeadlineNs < entry->second;
+  const auto entry = faults_.find(switch_id);
+  return entry != faults_.end() && now_ns - kNoticeDeadlineNs < entry->second.end_ns;
+}
+
+void NoticeChecker::RecordArrival(History& history, SwitchId switch_id, int64_t now_ns) const {
+  if (!IsSwitchFaulty(switch_id, now_ns)) return;
+  const SwitchFault& fault = faults_.at(switch_id);
+  // A crashed switch takes nothing over, so the move preceded the crash.
+  const bool is_down = fault.is_crash && fault.end_ns == INT64_MAX;
+  history.exposures.push_back({is_down ? fault.start_ns : -1, history.epoch, is_down, switch_id});
+}
+
+void NoticeChecker::RecordRedirect(AllocationId id, SwitchId switch_id, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  RecordArrival(histories_[id], switch_id, now_ns);
 }
 
 void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns) {
@@ -20,8 +33,10 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
   if (info.epoch == history.epoch && info.switch_id != history.switch_id) {
     // The move had completed when its source crashed. The models check the contents.
     for (Exposure& exposure : history.exposures) {
-      exposure.requires_notice &= exposure.epoch != info.epoch;
+      exposure.requires_notice &=
+          exposure.epoch != info.epoch || exposure.switch_id == info.switch_id;
     }
+    if (history.switch_id != 0) RecordArrival(history, info.switch_id, now_ns);
   }
   history.revision = info.revision;
   history.state = info.state;
@@ -32,7 +47,7 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
   const bool is_exposed =
       IsSwitchFaulty(history.switch_id, now_ns) || IsSwitchFaulty(history.move_destination, now_ns);
   if (is_exposed && (history.exposures.empty() || history.exposures.back().epoch != info.epoch)) {
-    history.exposures.push_back({-1, info.epoch, false});
+    history.exposures.push_back({-1, info.epoch, false, info.switch_id});
   }
 }
 
@@ -54,15 +69,19 @@ void NoticeChecker::BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bo
     if (is_resident || std::ranges::count(switch_ids, history.move_destination) > 0) {
       const bool has_contents = is_resident && history.state != AllocationState::kLost &&
                                 history.state != AllocationState::kInstalling;
-      history.exposures.push_back({now_ns, history.epoch, is_crash && has_contents});
+      history.exposures.push_back(
+          {now_ns, history.epoch, is_crash && has_contents, history.switch_id});
     }
   }
-  for (const SwitchId switch_id : switch_ids) fault_end_ns_[switch_id] = INT64_MAX;
+  for (const SwitchId switch_id : switch_ids) {
+    SwitchFault& fault = faults_[switch_id];
+    if (fault.end_ns != INT64_MAX || !fault.is_crash) fault = {now_ns, INT64_MAX, is_crash};
+  }
 }
 
 void NoticeChecker::EndSwitchFault(const std::vector<SwitchId>& switch_ids, int64_t now_ns) {
   const std::lock_guard lock(mutex_);
-  for (const SwitchId switch_id : switch_ids) fault_end_ns_[switch_id] = now_ns;
+  for (const SwitchId switch_id : switch_ids) faults_[switch_id].end_ns = now_ns;
 }
 
 void NoticeChecker::SetAllocatorAvailable(bool is_available, int64_t now_ns) {

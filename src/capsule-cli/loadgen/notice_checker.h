@@ -32,6 +32,8 @@ class NoticeChecker {
 
   // For each revision of an allocation.
   void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
+  // A switch has handed the allocation to `switch_id`. Without a quorum, no revision may show that.
+  void RecordRedirect(AllocationId id, SwitchId switch_id, int64_t now_ns);
   // Call it before the allocation is deleted. It needs no notice afterwards.
   void RecordLeave(AllocationId id, int64_t now_ns);
   void RecordNotice(const Notice& notice, int64_t now_ns, uint32_t client_index = 0);
@@ -53,6 +55,13 @@ class NoticeChecker {
     int64_t start_ns;
     uint32_t epoch;
     bool requires_notice;
+    SwitchId switch_id;
+  };
+  struct SwitchFault {
+    int64_t start_ns = 0;
+    // INT64_MAX while it lasts.
+    int64_t end_ns = 0;
+    bool is_crash = false;
   };
   struct ReceivedNotice {
     int64_t time_ns;
@@ -71,6 +80,8 @@ class NoticeChecker {
   };
 
   bool IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const;
+  // The contents of the current epoch have moved to `switch_id`.
+  void RecordArrival(History& history, SwitchId switch_id, int64_t now_ns) const;
   bool WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const;
   std::optional<int64_t> FindClientNoticeTime(const History& history, const Exposure& exposure,
                                               uint32_t client_index) const;
@@ -82,8 +93,8 @@ class NoticeChecker {
   const uint32_t client_count_;
   mutable std::mutex mutex_;
   std::map<AllocationId, History> histories_;
-  // When the latest fault of each switch ended. INT64_MAX while it lasts.
-  std::map<SwitchId, int64_t> fault_end_ns_;
+  // The latest of each switch.
+  std::map<SwitchId, SwitchFault> faults_;
   // Alternating starts and ends.
   std::vector<int64_t> outage_edges_ns_;
 };

@@ -56,11 +56,12 @@ double Population::GetExpectedRate(uint32_t rank, size_t phase_index) const {
 
 void Population::HandleNotice(const Notice& notice) {
   notices_.RecordNotice(notice, state_.GetNowNs());
-  if (notice.kind != NoticeKind::kLost) return;
+  if (notice.kind != NoticeKind::kLost && notice.kind != NoticeKind::kUnreachable) return;
   const std::lock_guard lock(mutex_);
   const auto entry = tenants_by_allocation_.find(notice.allocation_id);
   if (entry == tenants_by_allocation_.end()) return;
   Tenant& tenant = *entry->second;
+  if (notice.kind == NoticeKind::kUnreachable) return RecordRedirect(tenant);
   const std::lock_guard tenant_lock(tenant);
   if (notice.epoch <= tenant.peers[0].epoch) return;
   if (Driver* driver = tenant.peers[0].driver) driver->HandleLoss();

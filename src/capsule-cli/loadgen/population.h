@@ -153,6 +153,8 @@ class Population {
   void UpdateLoads(Tenant& tenant);
   void AcceptForwards(Tenant& tenant);
   void FollowMove(Tenant& tenant);
+  // Tells the NoticeChecker of a move that only the switches have reported.
+  void RecordRedirect(const Tenant& tenant);
   void EndReservation(Tenant& tenant);
   void AddToWorkers(Tenant& tenant);
   void RemoveFromWorkers(Tenant& tenant);

@@ -317,9 +317,20 @@ bool Population::RebalanceWorkers(std::span<const double> switch_loads, double t
   return true;
 }
 
+void Population::RecordRedirect(const Tenant& tenant) {
+  const std::optional<Address> address = tenant.allocation.GetRedirectAddress();
+  if (!address) return;
+  for (const SwitchRegistration& node : share_.switches) {
+    if (node.data_address == *address) {
+      notices_.RecordRedirect(tenant.allocation_id, node.id, state_.GetNowNs());
+    }
+  }
+}
+
 void Population::RecordSwitchFault(std::span<const SwitchId> switch_ids, int64_t end_ns) {
   const std::lock_guard lock(mutex_);
   for (const auto& [allocation_id, tenant] : tenants_by_allocation_) {
+    RecordRedirect(*tenant);
     if (std::ranges::count(switch_ids, tenant->switch_id) == 0) continue;
     for (Peer& peer : tenant->peers) peer.fault_end_ns.RaiseTo(end_ns);
   }

@@ -62,6 +62,10 @@ bool Allocation::IsInherited() const { return route_->owner().IsInherited(); }
 
 bool Allocation::IsSwitchAvailable() const { return route_->IsSwitchAvailable(); }
 
+std::optional<Address> Allocation::GetRedirectAddress() const {
+  return tracker_->GetRedirectAddress();
+}
+
 std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(); }
 
 void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch); }

@@ -129,6 +129,12 @@ void AllocationTracker::Redirect(Address source, Address destination, uint32_t v
   route_->Store(state_);
 }
 
+std::optional<Address> AllocationTracker::GetRedirectAddress() const {
+  const std::scoped_lock lock(mutex_);
+  if (state_.GetSwitchAddress() == info_.switch_address) return std::nullopt;
+  return state_.GetSwitchAddress();
+}
+
 void AllocationTracker::RevertRedirect(Address source) {
   const std::scoped_lock lock(mutex_);
   if (state_.GetSwitchAddress() != source || info_.switch_address == source) return;

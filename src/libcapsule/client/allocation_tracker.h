@@ -36,6 +36,7 @@ class AllocationTracker {
   Route* GetRoute() const { return route_; }
   AllocationInfo GetInfo() const;
   std::optional<Notice> GetNotice() const;
+  std::optional<Address> GetRedirectAddress() const;
   void AdoptEpoch(uint32_t epoch);
   uint64_t GetRevision() const { return revision_; }
   std::optional<Address> FindEndpoint(size_t index) const;
