@@ -198,10 +198,12 @@ void CheckAccessControl(CheckContext& context) {
 }
 
 void CheckSupersededEpochs(CheckContext& context) {
+  std::map<uint64_t, std::vector<const ClientNotice*>> loss_notices;
   // When each client opened an epoch or was notified of it.
   std::map<std::pair<uint32_t, EpochKey>, Micros> notice_times;
   for (const ClientNotice& notice : context.history.notices) {
     if (notice.kind != "opened" && notice.kind != "lost") continue;
+    if (notice.kind == "lost") loss_notices[notice.allocation].push_back(&notice);
     notice_times.try_emplace({notice.client, {notice.allocation, notice.epoch}}, notice.time);
   }
   for (const Capsule& capsule : context.history.capsules) {
@@ -217,6 +219,13 @@ void CheckSupersededEpochs(CheckContext& context) {
     if (successor) {
       context.AddViolation("fencing", fmt::format("a superseded epoch answered: {} after {}",
                                                   FormatEvent(capsule), FormatEvent(*successor)));
+    }
+    for (const ClientNotice* loss : loss_notices[capsule.allocation]) {
+      if (loss->epoch <= capsule.epoch || loss->time >= capsule.invoked) continue;
+      context.AddViolation("fencing",
+                           fmt::format("an epoch answered after client {} had its loss notice: {}",
+                                       loss->client, FormatEvent(capsule)));
+      break;
     }
     const auto notice = notice_times.find({capsule.client, key});
     const bool was_notified = notice != notice_times.end() && notice->second <= capsule.invoked;

@@ -122,6 +122,14 @@ TEST_F(CheckerTest, RejectsAnAnswerFromASupersededEpoch) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("fencing"));
 }
 
+TEST_F(CheckerTest, RejectsAnAnswerAfterTheLossNoticeOfAnyClient) {
+  Capsule& capsule = AddSwap(1700, 4, 2);
+  capsule.epoch = capsule.reply_epoch = 1;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  history.notices.back().time = 1'600'000;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("fencing"));
+}
+
 TEST_F(CheckerTest, RejectsAnEpochAdoptedWithoutANotice) {
   AddSwap(1500, 4, 0, kRegisterRowStride);
   EXPECT_THAT(GetFailedChecks(), ElementsAre("adoption"));
