@@ -7,7 +7,7 @@
 namespace capsule::allocator {
 namespace {
 
-constexpr Duration kSilenceNoticeTimeout = kMaxPauseDuration + milliseconds(200);
+constexpr Duration kSilenceNoticeTimeout = kFenceDelay + milliseconds(50);
 
 bool WaitForNotice(TestFleet& fleet, const proto::Allocation& allocation, Duration timeout) {
   return fleet.RunUntil(
@@ -15,7 +15,7 @@ bool WaitForNotice(TestFleet& fleet, const proto::Allocation& allocation, Durati
       timeout);
 }
 
-TEST(FailureTest, ASilentCrashIsAnnouncedAfterThePauseLimitAndANewEpochStartsEmpty) {
+TEST(FailureTest, ASilentCrashIsAnnouncedAfterItsLeaseAndANewEpochStartsEmpty) {
   for (const bool restarts : {false, true}) {
     RunningFleet fleet;
     const proto::Allocation allocation = fleet.Create(100);
@@ -147,8 +147,10 @@ TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) 
   };
   // Its witnesses hear it, so the fault may be the leader's.
   EXPECT_FALSE(WaitForNotice(fleet, allocation, seconds(4)));
-  ASSERT_TRUE(WaitForNotice(fleet, allocation, seconds(2)));
   EXPECT_EQ(fleet.Increment(allocation), 1);
+  ASSERT_TRUE(
+      WaitForNotice(fleet, allocation, seconds(1) + kHeartbeatInterval + kSilenceNoticeTimeout));
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
   ASSERT_TRUE(
       fleet.RunUntil([&] { return fleet.watched_allocations[allocation.id()].switch_id() != 0; }));
   EXPECT_EQ(fleet.Increment(allocation), std::nullopt);

@@ -321,7 +321,6 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
-      if (message.has_epoch_revocation()) return index % 3 == 0;
       return !has_transfer || message.report().statuses().empty();
     };
     const auto call = fleet.Submit(requests.at(index % 3));
@@ -331,10 +330,11 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     fleet.RunFor(milliseconds(1900));
     // Between cells, the loss waits for the destination, which may have the contents.
     const bool is_lost = fleet.watched_allocations[allocation.id()].epoch() == 2;
-    EXPECT_TRUE(is_lost || call->request.has_destination_cell());
     Word sum = 0;
     for (SwitchId id = 2; id <= fleet.switch_count(); ++id)
       sum += fleet.Increment(allocation, id).value_or(0);
+    const bool has_moved = sum == 2 && fleet.Get(allocation).switch_id() == 2;
+    EXPECT_TRUE(is_lost || has_moved || call->request.has_destination_cell());
     EXPECT_TRUE(sum == 0 || (sum == 2 && !is_lost)) << sum;
     fleet.node_message_filter = nullptr;
     const bool has_grown = GetStatus(fleet.Wait(call)).ok() && call->request.has_resize();

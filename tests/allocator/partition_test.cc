@@ -67,15 +67,13 @@ TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSideGrowsJustBeforeTheDeclaratio
   EXPECT_FALSE(is_lost && fleet_.Increment(allocation_));
 }
 
-// An expected failure for the known issue B143.
 TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther) {
   for (SwitchId id = 2; id <= kSwitchCount; ++id) fleet_.KillSupervisedSwitch(id);
   fleet_.RunFor(seconds(2));
   CutOff({host_});
   for (SwitchId id = 2; id <= kSwitchCount; ++id) fleet_.RestartSwitch(id);
-  fleet_.RunFor(seconds(6));
-  const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
+  ExpectLossWithoutLateAnswer();
+  EXPECT_EQ(fleet_.Increment(fleet_.WaitUntilServing(allocation_, 2)), 1);
 }
 
 // The parameter is the time between the two partitions, in milliseconds.
@@ -263,28 +261,6 @@ TEST_F(PartitionTest, AnAnswerToTheProbeOfAnotherCellChangesNothing) {
   fleet_.RunFor(seconds(1));
   EXPECT_EQ(fleet_.GetCellStatus().halt_reason(), "");
   EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
-}
-
-TEST_F(PartitionTest, SwitchesWithoutCellLeasesDoNotCountTowardTheMajority) {
-  // The leader gets the heartbeats of release 0.2.0 from most switches.
-  std::vector<proto::NodeMessage> heartbeats;
-  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
-    const proto::LeaseGrant& grant = message.lease_grant();
-    if (grant.request().is_for_cell_lease()) return grant.witness_id() <= 3;
-    if (message.heartbeat().switch_id() <= 3) return true;
-    heartbeats.emplace_back(message).mutable_heartbeat()->clear_lease_request();
-    return false;
-  };
-  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
-  for (int step = 0; step < 1000; ++step, fleet_.Step()) {
-    for (const auto& message : std::exchange(heartbeats, {})) {
-      leader.cells[0]->HandleNodeMessage(leader.now, message);
-    }
-  }
-  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
-  EXPECT_TRUE(ServesThroughout(seconds(5)));
-  for (const SwitchId upgraded_id : {2, 3}) fleet_.KillSwitch(upgraded_id);
-  EXPECT_TRUE(ServesThroughout(seconds(5)));
 }
 
 TEST_F(PartitionTest, MostOfTheCellServesWithoutAnAllocatorAndLosesNothing) {

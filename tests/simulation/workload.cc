@@ -184,7 +184,11 @@ bool Workload::HasPausedSwitch(AllocationId allocation_id) const {
   const std::array switch_ids = {tenants_.at(allocation_id).acknowledged.switch_id(),
                                  watched.switch_id(), watched.move_destination_switch_id()};
   return std::ranges::any_of(switch_ids, [this](SwitchId switch_id) {
-    return switch_id != 0 && world_.fleet.GetSwitch(switch_id).is_paused;
+    if (switch_id == 0) return false;
+    const TestFleet::Switch& node = world_.fleet.GetSwitch(switch_id);
+    // Only a leader grants the lease of a sole switch.
+    return node.is_paused ||
+           (world_.fleet.shape().switches_per_cell == 1 && !node.process->report().holds_lease());
   });
 }
 

@@ -134,7 +134,10 @@ void SwitchMonitor::DetectFailures() {
     const bool has_allocations = !state_.allocations().GetSwitchUsage(switch_id).ids.empty();
     const auto is_responsive = [this](SwitchId peer_id) { return IsResponsive(peer_id); };
     if (IsStarved(contact)) continue;
-    if (has_allocations && MayGetPeerQuorum(switch_id, is_responsive)) continue;
+    // A switch of an earlier release may serve without a lease, so its silence proves nothing.
+    if (has_allocations && (IsDrainOnly(record) || MayGetPeerQuorum(switch_id, is_responsive))) {
+      continue;
+    }
     Duration remaining_timeout =
         std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation;
     // The timeout ended before the isolation was noticed. Only the exclusion was unconfirmed.

@@ -126,6 +126,7 @@ void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     ProbeSwitches();
   } else {
     monitor_.HandleHeartbeat(heartbeat);
+    moves_.HandleHeartbeat(heartbeat);
   }
 }
 

@@ -79,7 +79,9 @@ void MoveCoordinator::AdvanceMove(const Record& record) {
   Progress& progress = GetProgress(record);
   const proto::MoveRecord& move = record.move();
   if (!move.has_peer_cell()) {
-    AdvanceHandover(record, ObserveDestination(state_, record), progress);
+    ResendCancellation(record, progress);
+    AdvanceHandover(record, std::max(ObserveDestination(state_, record), progress.remote_state),
+                    progress);
     return;
   }
   ResendToPeerCell(record, progress);
@@ -135,6 +137,35 @@ void MoveCoordinator::HandleMessage(const Message& message) {
     state_.StoreAllocation(std::move(next));
   }
   state_.Wake(record->id());
+}
+
+void MoveCoordinator::ResendCancellation(const Record& record, Progress& progress) {
+  if (!record.move().cancel_at_destination() || state_.IsLive(record.primary()) ||
+      !state_.IsCommitted(record.id()) || context_.now < progress.resend_time) {
+    return;
+  }
+  progress.resend_time = context_.now + kHeartbeatInterval;
+  const proto::Peer& destination = record.move().destination().host();
+  proto::NodeMessage message;
+  proto::MoveCancellation& cancellation = *message.mutable_move_cancellation();
+  cancellation.set_incarnation(destination.incarnation());
+  cancellation.set_allocation_id(record.id());
+  cancellation.set_move_version(record.move().version());
+  cancellation.set_sequence(ledger_.head().sequence());
+  context_.Send(destination.node_address(), std::move(message));
+}
+
+void MoveCoordinator::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  for (const proto::Heartbeat::CancellationResult& result : heartbeat.cancellation_results()) {
+    const RecordPointer record = state_.allocations().Find(result.allocation_id());
+    if (!record || record->move().version() != result.move_version() ||
+        record->move().destination().host().incarnation() != heartbeat.incarnation()) {
+      continue;
+    }
+    GetProgress(*record).remote_state = result.is_activated() ? proto::CellMessage::KIND_ACTIVATED
+                                                              : proto::CellMessage::KIND_CANCELLED;
+    state_.Wake(record->id());
+  }
 }
 
 void MoveCoordinator::HandleRefusal(const Record& record, const Message& message) {

@@ -35,6 +35,8 @@ class MoveCoordinator {
 
   // Takes a message from a destination cell.
   void HandleMessage(const proto::CellMessage& message);
+  // Takes the answers to MoveCancellations.
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
 
   // See CellStatus.recent_moves.
   const std::deque<proto::CompletedMove>& recent_moves() const { return recent_moves_; }
@@ -46,12 +48,13 @@ class MoveCoordinator {
     TimePoint deadline;
     std::optional<TimePoint> activation_time;
     TimePoint resend_time;
-    // The most advanced state that the other cell has reported.
+    // The most advanced state that the other cell, or a heartbeat, has reported.
     MessageKind remote_state = proto::CellMessage::KIND_RECEIVING;
   };
 
   Progress& GetProgress(const Record& record);
   void ResendToPeerCell(const Record& record, Progress& progress);
+  void ResendCancellation(const Record& record, Progress& progress);
   void AdvanceOffer(const Record& record, const Progress& progress);
   void AdvanceHandover(const Record& record, MessageKind destination, Progress& progress);
   void HandleRefusal(const Record& record, const proto::CellMessage& message);

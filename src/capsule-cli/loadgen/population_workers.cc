@@ -321,7 +321,7 @@ void Population::RecordRedirect(const Tenant& tenant) {
   const std::optional<Address> address = tenant.allocation.GetRedirectAddress();
   if (!address) return;
   for (const SwitchRegistration& node : share_.switches) {
-    if (node.data_address == *address) {
+    if (node.data_address == address->ToString()) {
       notices_.RecordRedirect(tenant.allocation_id, node.id, state_.GetNowNs());
     }
   }

@@ -78,7 +78,19 @@ void AllocationDriver::Remove() {
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
 
+void AllocationDriver::CancelIncomingMove(uint32_t move_version) {
+  cancelled_move_version_ = std::max(cancelled_move_version_, move_version);
+}
+
+std::optional<bool> AllocationDriver::HasActivatedMove(uint32_t move_version) const {
+  if (!destination_ || destination_->move_version() != move_version) return false;
+  if (destination_->state() == MoveDestination::State::kCancelled) return false;
+  if (destination_->state() == MoveDestination::State::kActivated) return true;
+  return std::nullopt;
+}
+
 void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
+  if (chunk.move_version() <= cancelled_move_version_) return;
   if (chunk.was_used()) used_epoch_ = std::max(used_epoch_, chunk.epoch());
   if (destination_) destination_->HandleTransfer(chunk);
 }
@@ -169,7 +181,10 @@ absl::StatusOr<Status::Phase> AllocationDriver::Reconcile() {
   if (source_ && (!is_sending || source_->move_version() != desired.move_version()))
     source_.reset();
   if (source_ && desired.cancel_move()) source_->Cancel();
-  if (destination_ && desired.cancel_move()) destination_->Cancel();
+  if (destination_ &&
+      (desired.cancel_move() || destination_->move_version() <= cancelled_move_version_)) {
+    destination_->Cancel();
+  }
   if (UpdateBounds()) return Status::PHASE_WORKING;
 
   if (bounds_.state == ServingState::kBusy) return ReconcileReceive();

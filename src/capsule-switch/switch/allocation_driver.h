@@ -35,6 +35,7 @@ class AllocationDriver {
   // Poll must follow each of these. See ValidatePlacement for `unix_origin`.
   void SetPlacement(const proto::Placement& placement, TimePoint unix_origin);
   void Remove();
+  void CancelIncomingMove(uint32_t move_version);
   void HandleTransfer(const proto::Transfer& chunk);
   void HandleTransferAck(Address sender, const proto::TransferAck& ack);
   // Ends a redirect to `switch_id`, because no change of the access would reach it.
@@ -65,6 +66,9 @@ class AllocationDriver {
   std::optional<uint32_t> GetSealedMoveVersion() const {
     return source_ && source_->IsSealed() ? std::optional(source_->move_version()) : std::nullopt;
   }
+
+  // Whether a move has activated despite CancelIncomingMove. Absent while that is undecided.
+  std::optional<bool> HasActivatedMove(uint32_t move_version) const;
 
   IdleMeter& idle_meter() { return idle_meter_; }
   // See proto::AllocationTraffic. Requires installed bounds.
@@ -111,6 +115,9 @@ class AllocationDriver {
   // At the last TakeStatusChange. Absent if the status was not listed.
   std::optional<Phase> listed_phase_;
   bool was_access_pending_ = false;
+
+  // The highest argument of CancelIncomingMove.
+  uint32_t cancelled_move_version_ = 0;
 
   bool is_job_running_ = false;
   // The allocation holds the blocks of layout_. Both change when a job starts.

@@ -8,6 +8,18 @@
 #include "switch_limits/limits.h"
 
 namespace capsule::control {
+namespace {
+
+// Keeps a heartbeat within one datagram. The leader accumulates the samples.
+template <typename Move>
+void KeepSample(google::protobuf::RepeatedPtrField<Move>& moves, TimePoint now) {
+  if (moves.size() <= kMaxSealedMovesPerHeartbeat) return;
+  std::shuffle(moves.pointer_begin(), moves.pointer_end(),
+               std::minstd_rand(now.time_since_epoch().count()));
+  moves.erase(moves.begin() + kMaxSealedMovesPerHeartbeat, moves.end());
+}
+
+}  // namespace
 
 SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
                        std::string secret, std::function<TimePoint()> read_clock,
@@ -42,6 +54,8 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
         ConfirmRedirectUpdate(context_, sender, message.transfer_ack());
       }
       return;
+    case proto::NodeMessage::kMoveCancellation:
+      return HandleMoveCancellation(message.move_cancellation());
     case proto::NodeMessage::kMemoryCommand:
       return HandleMemoryCommand(sender, std::move(*message.mutable_memory_command()));
     case proto::NodeMessage::kInspect:
@@ -124,7 +138,25 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
   }
+  ApplyMoveCancellations();
+  std::erase_if(move_cancellations_,
+                [this](const auto& entry) { return entry.second.sequence() < sequence_; });
   EndLeaseLimitAfterRemovals();
+}
+
+void SwitchCore::HandleMoveCancellation(const proto::MoveCancellation& cancellation) {
+  if (cancellation.incarnation() != context_.incarnation) return;
+  proto::MoveCancellation& newest = move_cancellations_[cancellation.allocation_id()];
+  if (cancellation.move_version() >= newest.move_version()) newest = cancellation;
+  ApplyMoveCancellations();
+}
+
+void SwitchCore::ApplyMoveCancellations() {
+  for (const auto& [allocation_id, cancellation] : move_cancellations_) {
+    if (AllocationDriver* driver = ActivateDriver(allocation_id)) {
+      driver->CancelIncomingMove(cancellation.move_version());
+    }
+  }
 }
 
 // A smaller membership needs fewer grants. A switch could thus serve its lost epochs until their
@@ -340,6 +372,17 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_report_number(report_number_);
+  for (const auto& [allocation_id, cancellation] : move_cancellations_) {
+    const auto driver = drivers_.find(allocation_id);
+    const std::optional<bool> is_activated =
+        driver == drivers_.end() ? false
+                                 : driver->second.HasActivatedMove(cancellation.move_version());
+    if (!is_activated.has_value()) continue;
+    proto::Heartbeat::CancellationResult& result = *heartbeat.add_cancellation_results();
+    result.set_allocation_id(allocation_id);
+    result.set_move_version(cancellation.move_version());
+    result.set_is_activated(*is_activated);
+  }
   auto& moves = *heartbeat.mutable_sealed_moves();
   for (const AllocationId allocation_id : active_ids_) {
     if (const std::optional<uint32_t> version = drivers_.at(allocation_id).GetSealedMoveVersion()) {
@@ -348,12 +391,8 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
       move.set_move_version(*version);
     }
   }
-  if (moves.size() > kMaxSealedMovesPerHeartbeat) {
-    // The leader accumulates the samples.
-    std::shuffle(moves.pointer_begin(), moves.pointer_end(),
-                 std::minstd_rand(context_.now.time_since_epoch().count()));
-    moves.erase(moves.begin() + kMaxSealedMovesPerHeartbeat, moves.end());
-  }
+  KeepSample(moves, context_.now);
+  KeepSample(*heartbeat.mutable_cancellation_results(), context_.now);
   return heartbeat;
 }
 

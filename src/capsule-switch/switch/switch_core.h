@@ -55,6 +55,8 @@ class SwitchCore {
   void HandleConfigure(Address sender, const proto::Configure& configure);
   void SetMembership(const proto::Membership& membership);
   void EndLeaseLimitAfterRemovals();
+  void HandleMoveCancellation(const proto::MoveCancellation& cancellation);
+  void ApplyMoveCancellations();
   void DetectPeerFailures(const proto::Membership& membership);
   void FollowCell(uint32_t cell);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
@@ -83,6 +85,8 @@ class SwitchCore {
   std::optional<Address> leader_;
   // The lease is not extended until every revoked allocation has been removed.
   bool is_lease_limited_ = false;
+  // Each is kept until a Configure includes it, because a delayed one could start its move.
+  std::map<AllocationId, proto::MoveCancellation> move_cancellations_;
   // The IDs and incarnations of Membership.cell_peers.
   std::set<std::pair<SwitchId, uint64_t>> cell_peers_;
   // Of the cells that the switch has left. Each cell bills only its own capsules.

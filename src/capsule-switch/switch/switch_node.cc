@@ -96,6 +96,14 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
   if (message.has_probe() && liveness_record_ != nullptr)
     liveness_record_->AddProberAddress(sender);
   if (core_.liveness().HandleMessage(Clock::now(), sender, message)) return;
+  if (message.has_move_cancellation()) {
+    // A datagram arrives on the liveness thread.
+    asio::post(finished_job_event_.get_executor(), [this, sender, message] {
+      core_.HandleMessage(Clock::now(), sender, message);
+      HandleBatchEnd();
+    });
+    return;
+  }
   is_configure_new_ |= message.has_configure();
   const bool has_membership = message.configure().has_membership();
   const bool is_transfer = message.has_transfer();

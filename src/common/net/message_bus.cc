@@ -46,6 +46,7 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kLeaseGrant:
     case NodeMessage::kProbeRequest:
     case NodeMessage::kExitReport:
+    case NodeMessage::kMoveCancellation:
       return {.datagram = true};
     case NodeMessage::kTransfer:
     case NodeMessage::kTransferAck:

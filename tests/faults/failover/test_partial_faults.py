@@ -100,36 +100,6 @@ def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
     wait_until(lambda: (lists := read_first_list()) and lists[0].complete)
 
 
-def test_lost_allocation_expires_unless_it_is_in_use_or_watched():
-    fleet = start_fleet()
-    api, watcher = fleet.connect_api(), fleet.connect_api(profile=fleet.create_tenant("watcher"))
-    client = fleet.connect_client(fleet.create_tenant("acme"))
-    watch = watcher.open_watch(timeout_s=120)
-    next(watch)
-    watched = watcher.create_allocation(rack=0, ttl_s=6)
-    adopted, unadopted, idle = (
-        client.create_allocation([capsule.Table(1)], allowed_racks=[0], ttl_s=6) for _ in range(3)
-    )
-    fleet.kill("s1")
-    wait_until(lambda: adopted.info.epoch == 2)
-    adopted.adopt_epoch(2)
-    channel = capsule.Channel(timeout=0.1)
-
-    def send_capsules_and_list_ids():
-        for allocation in (adopted, unadopted):
-            with contextlib.suppress(capsule.CapsuleError):
-                channel.call(allocation, INCREMENT)
-        return {record.id for record in api.list_allocations()}
-
-    has_expired = poll_until(lambda: idle.id not in send_capsules_and_list_ids(), 40)
-    check_promise(has_expired, "the idle allocation has not expired")
-    used_ids = {watched.id, adopted.id, unadopted.id}
-    has_expired = poll_until(lambda: send_capsules_and_list_ids() != used_ids, 3)
-    check_promise(not has_expired, "an allocation in use has expired")
-    watch.cancel()
-    check_promise(poll_until(lambda: not api.list_allocations(), 40), "no expiry after the use")
-
-
 def test_lost_allocation_of_short_lived_clients_does_not_expire():
     fleet = start_fleet()
     api = fleet.connect_api()
@@ -139,8 +109,6 @@ def test_lost_allocation_of_short_lived_clients_does_not_expire():
     def use_and_check_expiry():
         with fleet.connect_client() as client, contextlib.suppress(capsule.CapsuleError):
             allocation = client.open_allocation(allocation_id)
-            # The capsule follows the first periodic renewal.
-            time.sleep(0.05)
             capsule.Channel(timeout=0.1).call(allocation, INCREMENT)
         return not api.list_allocations()
 

@@ -85,6 +85,7 @@ def test_destination_without_commands_stops_serving_a_lost_epoch(cell_count, des
 
     clear_filter_rules()
     if cell_count == 1:
-        wait_until(lambda: api.get_allocation(allocation.id).epoch == 2)
+        check_promise(is_served, "the destination does not serve the contents that it received")
+        wait_until(lambda: api.get_allocation(allocation.id).switch_id == destination_id)
     is_lost = api.get_allocation(allocation.id).epoch == 2
     check_promise(not (is_served and is_lost), "the lost epoch acknowledged a write")
