@@ -211,7 +211,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                                 static_cast<int>(message.body_case())));
     }
     const absl::Status release_status = net::CheckSenderRelease(
-        message, route.from_allocator || message.has_probe() || message.has_epoch_revocation());
+        message, route.from_allocator || message.has_probe() || message.has_move_cancellation());
     if (!release_status.ok()) return RefuseRelease(GetMessage(release_status));
     if (route.datagram && message.deferred_port() != 0) {
       deferred_ports_[*sender] = message.deferred_port();
