@@ -1,4 +1,5 @@
 // Every switch needs a lease, and the loss notice of a silent switch follows the end of that lease.
+#include "allocator/ledger_format.h"
 #include "allocator/partition_fixture.h"
 
 namespace capsule::allocator {
@@ -34,14 +35,18 @@ TEST_P(LeaseEndFailoverTest, TheNoticeFollowsTheLeaseOfASlowClockWithinTwoSecond
 INSTANTIATE_TEST_SUITE_P(Delays, LeaseEndFailoverTest, testing::Range(0, 1400, 100));
 
 TEST_F(LeaseEndTest, ASilentSwitchOfAnEarlierReleaseIsLostOnlyByItsExit) {
-  fleet_.node_message_filter = [](const proto::NodeMessage& message) {
-    // The fleet sends this same object.
-    if (message.heartbeat().switch_id() == 1) {
-      const_cast<proto::NodeMessage&>(message).mutable_heartbeat()->clear_protocol_version();
-    }
-    return true;
-  };
-  fleet_.RunFor(2 * kHeartbeatInterval);
+  StoreWrite write;
+  write.compare_key = GetSwitchKey(0, 1);
+  const std::string value =
+      fleet_.store.Apply(StoreRead{0, write.compare_key, false}).entries.at(0).value;
+  proto::SwitchRecord record;
+  ASSERT_TRUE(record.ParseFromString(value));
+  record.clear_protocol_version();
+  write.expected_value = value;
+  write.puts.push_back({write.compare_key, record.SerializeAsString()});
+  fleet_.store.Apply(write);
+  fleet_.KillReplica(*fleet_.FindLeader());
+  fleet_.RunFor(seconds(2));
   CutOff({host_});
   EXPECT_FALSE(WaitForLoss(seconds(8)));
   fleet_.draw_link_delays = nullptr;

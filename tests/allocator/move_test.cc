@@ -141,7 +141,9 @@ TEST(MoveTest, AListShowsNoBlocksOnASourceThatHasRestarted) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
   // The move stays undecided.
-  fleet.node_message_filter = [](const auto& message) { return message.report().switch_id() != 2; };
+  fleet.node_message_filter = [](const auto& message) {
+    return message.report().switch_id() != 2 && !message.has_move_cancellation();
+  };
   fleet.Submit(MakeMove(allocation, 2));
   fleet.RestartSwitch(kSourceId);
   fleet.RunFor(milliseconds(300));
