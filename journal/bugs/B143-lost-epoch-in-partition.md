@@ -43,8 +43,18 @@ that reaches all its peers, and describes the remaining cost.
 The first version of that delayed the notices of a new leader by a round of probes, which now starts at once. It also excluded the switches
 that a recovery declares down. `GrowingPartitionTest` and `tests/faults/test_growing_partition.py` fail without the fix.
 
-**Open.** A switch that is the only one up in its cell needs no lease. If it is cut off and others then return, it is declared down and keeps
-answering. The next epoch still waits for the fencing. To the leader this equals a crash, and to the switch an outage of the allocators. So one of three
-must give way: the notice of that crash, service during that outage, or the end of the lost epoch. An attempt withheld the notice, and failed
-`RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. Pausing such a switch without a leader was not tried. It would also have to apply to every fleet of one
-switch, because switches can be added during the partition. `ALostEpochStopsAlthoughItsSwitchKnowsOfNoOther` is the expected failure.
+**The last case, and U6.** A switch that was the only one up in its cell needed no lease, so its lost epoch could answer without a time limit. To the
+leader its partition equals a crash, and to the switch an outage of the allocators. Withholding the notice failed
+`RollbackTest.HalfOfTheSwitchesEndAStaggeredPowerLoss`. So service during that outage gives way: every switch needs the lease.
+Any other switch could answer for up to 1.2 s after its notice. Each notice now follows the end of the epoch:
+
+| Cause of the loss | The notice waits for | Test |
+|---|---|---|
+| Silence | 1.344 s after the last grant. The ledger's head passes the ages of the leader's grants on, because a wait from the election would exceed 2 s | `LeaseEndFailoverTest` |
+| A failed source of a move | The destination's answer to a `MoveCancellation` datagram | `MoveTest.ADestinationThatSendsNoReportServesNoLostEpoch` |
+| A rejected placement | The switch's confirmation of the removal. Stopping the old version in the switch was rejected: a move can still resume there | `TheNoticeOfARejectedPlacementFollowsItsRemoval` |
+| A recovery | Every switch to be empty. Until then the ledger's records are not shown | `RecoveryTest.ANewEpochWaitsFor...` |
+
+The simulator and the history checker now reject any answer after a notice. Two test limits follow from the rule: the notice of a crash may take
+1.394 s instead of 1.2 s, and that of a switch which its peers still hear 6.5 s instead of 6 s (5 s, and then the lease).
+A switch of release 0.2.1 may serve without a lease, so only its exit or a forced removal fences it (B453).

@@ -24,3 +24,7 @@ record them. `test_lost_allocation_does_not_expire_while_a_client_sends_capsules
 The fleet receives the same messages from that client as from one whose host has lost power, so a rule that keeps the allocation
 of the first keeps that of the second for ever, which is the original bug. An allocation with a switch expires likewise under a client
 that reaches no node.
+
+**Final fix.** The argument kept a convenience at the price of deleting an allocation that is in use. Only a switch can measure idleness, so the
+TTL does not run while an allocation has none. The renewals, `renews_ttl`, `allows_expiry` and the leader's estimate are deleted. An abandoned
+lost allocation holds quota until it is placed and expires, or is deleted. The expected failure above now passes.

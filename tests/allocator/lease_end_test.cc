@@ -56,6 +56,24 @@ TEST_F(LeaseEndTest, ASilentSwitchOfAnEarlierReleaseIsLostOnlyByItsExit) {
   EXPECT_TRUE(WaitForLoss(milliseconds(30)));
 }
 
+TEST_F(LeaseEndTest, TheNoticeOfARejectedPlacementFollowsItsRemoval) {
+  bool has_rejected = false;
+  bool drops_configures = true;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    for (const proto::PlacementStatus& status : message.report().statuses()) {
+      if (std::exchange(has_rejected, true)) break;
+      // The fleet sends this same object.
+      const_cast<proto::PlacementStatus&>(status).set_phase(proto::PlacementStatus::PHASE_REJECTED);
+    }
+    return !has_rejected || !drops_configures || !message.has_configure();
+  };
+  fleet_.Submit(MakeResize(allocation_, {200}));
+  EXPECT_FALSE(WaitForLoss(milliseconds(400)));
+  EXPECT_TRUE(fleet_.Increment(allocation_));
+  drops_configures = false;
+  ExpectNoAnswerAfterLoss(seconds(1));
+}
+
 class SoleSwitchLeaseTest : public LeaseEndTest {
  protected:
   SoleSwitchLeaseTest() : LeaseEndTest(1) {}

@@ -41,6 +41,15 @@ void ExpectFenceBeforeNewEpoch(RunningFleet& fleet, const proto::Allocation& ear
   EXPECT_EQ(fleet.Increment(earlier), std::nullopt);
 }
 
+void ExpectNoLossNotice(RunningFleet& fleet, const proto::Allocation& allocation) {
+  EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), allocation.epoch());
+  for (const proto::CellRequest& request : {MakeGet(allocation), MakeResize(allocation, {1})}) {
+    const auto call = fleet.Submit(request);
+    fleet.RunFor(milliseconds(200));
+    EXPECT_FALSE(call->response.has_value());
+  }
+}
+
 TEST(RecoveryTest, RenewsAnAllocationFromEveryStepOfAMoveBetweenCells) {
   for (int step_count = 0, steps_after_answer = 0; steps_after_answer < 2; ++step_count) {
     SCOPED_TRACE(step_count);
@@ -96,7 +105,7 @@ TEST(RecoveryTest, ANewEpochWaitsForTheSwitchesOfOtherCells) {
   RestoreAndRecover(fleet, backup);
   fleet.RunFor(seconds(5));
   EXPECT_EQ(fleet.Increment(moved), 1);
-  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  ExpectNoLossNotice(fleet, allocation);
   EXPECT_THAT(fleet.GetCellStatus(0).wait_reason(), HasSubstr("every other cell"));
   EXPECT_THAT(fleet.GetCellStatus(1).wait_reason(), HasSubstr("4, 5, 6"));
   fleet.node_message_filter = nullptr;
@@ -136,7 +145,7 @@ TEST(RecoveryTest, ANewEpochWaitsForAnIncarnationThatTheBackupDoesNotKnow) {
   };
   RestoreAndRecover(fleet, backup);
   fleet.RunFor(seconds(5));
-  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  ExpectNoLossNotice(fleet, allocation);
   fleet.node_message_filter = nullptr;
   ExpectFenceBeforeNewEpoch(fleet, moved);
 }

@@ -1,5 +1,4 @@
 // The part of SwitchMonitor that grants cell leases, and proves that one has ended.
-// spec/leases.pml models it.
 #include <algorithm>
 #include <utility>
 

@@ -38,6 +38,7 @@ CellState::CellState(Context& context, Ledger& ledger, Publisher& publisher)
 
 void CellState::Load(LedgerSnapshot& snapshot) {
   cell_ = snapshot.cell;
+  publisher_.ApplyCell(cell_);
   policies_.Load(snapshot);
   for (proto::SwitchRecord& record : snapshot.switches) {
     const SwitchId switch_id = record.spec().id();
@@ -66,6 +67,9 @@ void CellState::Load(LedgerSnapshot& snapshot) {
 
 void CellState::StoreCell(proto::CellRecord record, Mutation mutation) {
   if (record.last_allocation_number() != cell_.last_allocation_number()) reserved_number_count_ = 0;
+  if (record.recovering() != cell_.recovering() || record.halt_reason() != cell_.halt_reason()) {
+    mutation.commit_callbacks.emplace_back([this, record] { publisher_.ApplyCell(record); });
+  }
   cell_ = std::move(record);
   mutation.writes.push_back({GetCellRecordKey(context_.options.cell), cell_.SerializeAsString()});
   ledger_.Append(std::move(mutation));

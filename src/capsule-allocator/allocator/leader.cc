@@ -273,6 +273,8 @@ void Leader::AdvanceAllocation(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
   if (record && record->ownership() == Record::OWNERSHIP_IMPORTING) {
     importer_.AdvanceImport(*record);
+  } else if (record && !record->primary().rejection().empty()) {
+    lifecycle_.AdvanceRejection(*record);
   } else if (record && record->has_move()) {
     moves_.AdvanceMove(*record);
   } else if (record) {

@@ -43,6 +43,12 @@ bool IsAllowedBeforeConfirmation(const Request& request) {
          request.has_announce_switch() || IsForcedRemoval(request);
 }
 
+absl::Status DescribeRecovery(const Request& request) {
+  return {request.fails_while_waiting() ? absl::StatusCode::kFailedPrecondition
+                                        : absl::StatusCode::kUnavailable,
+          "the recovery waits until every switch is empty; see `capsule status`"};
+}
+
 // A list with a `home_cell` precedes a create or resize.
 proto::CellResponse AnswerList(const Context& context, CellState& state, const Request& request,
                                uint64_t sequence) {
@@ -91,6 +97,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   // The ledger of a halted cell lacks acknowledged changes.
   if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
     return MakeResponse(DescribeHalt());
+  }
+  // The answer would announce a loss while the earlier epoch may still answer.
+  if ((request.has_list() || request.has_get()) && state_.cell().recovering()) {
+    return MakeResponse(DescribeRecovery(request));
   }
   if ((request.has_list() || request.has_get()) && !monitor_.HasCaughtUp()) {
     return MakeResponse(
@@ -196,6 +206,8 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Fail(identity.key, DescribeHalt());
+  } else if (state_.cell().recovering() && identity.allocation_id != 0) {
+    requests_.Fail(identity.key, DescribeRecovery(request));
   } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
     requests_.Fail(identity.key, status);
   } else if (request.has_change_switch()) {

@@ -193,7 +193,19 @@ void Lifecycle::HandleRejection(Record record, const std::string& error) {
     BeginDeletion(record);
     state_.StoreAllocation(std::move(record));
   } else {
-    DeclareLost(std::move(record), std::move(reason));
+    BeginRejection(std::move(record), std::move(reason));
+  }
+}
+
+void Lifecycle::BeginRejection(Record record, std::string reason) {
+  record.mutable_primary()->set_rejection(std::move(reason));
+  state_.StoreAllocation(std::move(record));
+}
+
+void Lifecycle::AdvanceRejection(const Record& record) {
+  const proto::PlacementStatus* status = state_.FindStatus(record.id(), record.primary());
+  if (!state_.IsLive(record.primary()) || (status != nullptr && status->allocation_id() == 0)) {
+    DeclareLost(record, record.primary().rejection());
   }
 }
 

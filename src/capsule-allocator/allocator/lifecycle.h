@@ -29,6 +29,11 @@ class Lifecycle {
   // for a create, which continues in the new epoch, and an update, which waits for the fencing.
   void DeclareLost(Record record, std::string reason);
 
+  // Removes the allocation from its primary, which has rejected it. AdvanceRejection must follow.
+  void BeginRejection(Record record, std::string reason);
+  // Declares the loss once the primary has stopped serving. Requires Residency.rejection.
+  void AdvanceRejection(const Record& record);
+
   // Why the contents of `residency`, which is not live, are gone.
   std::string DescribeFailure(const proto::Residency& residency) const;
   void Tick();

@@ -271,7 +271,11 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
     state_.StoreAllocation(std::move(next));
   } else if (HasPhase(source, Status::PHASE_CANCELLED)) {
     Resume(record, absl::AbortedError("the destination switch failed; nothing changed"));
-  } else if (HasPhase(source, Status::PHASE_SEALED) || HasPhase(source, Status::PHASE_REJECTED) ||
+  } else if (HasPhase(source, Status::PHASE_REJECTED)) {
+    lifecycle_.BeginRejection(
+        record, fmt::format("switch {} rejected the move: {}", record.primary().host().switch_id(),
+                            source->error()));
+  } else if (HasPhase(source, Status::PHASE_SEALED) ||
              HasPhase(source, Status::PHASE_HANDED_OVER) ||
              (session != nullptr && session->HasSealedMove(record.id(), record.move().version()))) {
     lifecycle_.DeclareLost(record,

@@ -13,7 +13,9 @@ namespace {
 Residencies ListPlacedResidencies(const Record* record) {
   Residencies residencies;
   if (record == nullptr) return residencies;
-  if (record->has_primary()) residencies.push_back(&record->primary());
+  if (record->has_primary() && record->primary().rejection().empty()) {
+    residencies.push_back(&record->primary());
+  }
   const proto::MoveRecord& move = record->move();
   if (move.has_destination() && !move.has_no_contents()) residencies.push_back(&move.destination());
   return residencies;
@@ -62,7 +64,16 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
   // again when the term rises, but they should not wait for that to learn of those.
   const bool is_loading = batch_.base_sequence() == 0;
   if (!is_loading || after->state() != proto::ALLOCATION_STATE_SERVING) {
-    *batch_.add_allocations() = DescribeAllocation(*after);
+    (withheld_allocations_ ? (*withheld_allocations_)[after->id()] : *batch_.add_allocations()) =
+        DescribeAllocation(*after);
+  }
+}
+
+void Publisher::ApplyCell(const proto::CellRecord& record) {
+  if (record.recovering() || !record.halt_reason().empty()) {
+    if (!withheld_allocations_) withheld_allocations_.emplace();
+  } else if (auto allocations = std::exchange(withheld_allocations_, std::nullopt)) {
+    for (auto& [id, allocation] : *allocations) *batch_.add_allocations() = std::move(allocation);
   }
 }
 

@@ -2,6 +2,8 @@
 // never see a change that a failover could undo.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "allocator/ledger.h"
@@ -16,6 +18,7 @@ class Publisher {
   Publisher(Context& context, const Ledger& ledger);
 
   // Called in commit order. A null record does not exist.
+  void ApplyCell(const proto::CellRecord& record);
   void ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* record);
   void ApplyAllocation(const Record* before, const Record* after);
 
@@ -40,6 +43,8 @@ class Publisher {
   std::vector<SwitchId> due_switch_ids_;
   bool have_switches_changed_ = false;
   proto::ChangeBatch batch_;
+  // Present from a halt to the end of its recovery, until which the earlier epochs may answer.
+  std::optional<std::map<AllocationId, proto::Allocation>> withheld_allocations_;
 };
 
 proto::Peer MakePeer(const proto::SwitchRecord& record);
