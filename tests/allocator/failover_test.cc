@@ -248,7 +248,7 @@ TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
   fleet.GetSwitch(forgotten_epoch.switch_id()).is_isolated = true;
   EXPECT_OK(GetStatus(fleet.Run(MakeRecover())));
   fleet.RunFor(seconds(4));
-  EXPECT_EQ(fleet.Get(kept).state(), proto::ALLOCATION_STATE_LOST);
+  EXPECT_EQ(fleet.watched_allocations[kept.id()].epoch(), forgotten_epoch.epoch());
   fleet.GetSwitch(forgotten_epoch.switch_id()).is_isolated = false;
   const proto::Allocation recovered = fleet.WaitUntilServing(kept);
   EXPECT_GT(recovered.epoch(), forgotten_epoch.epoch());

@@ -81,8 +81,9 @@ void SwitchMonitor::DetectEndedProcesses() {
 
 void SwitchMonitor::DetectEndedLeases() {
   for (const auto& [switch_id, record] : state_.switches()) {
-    if (record.state() == proto::SWITCH_STATE_UP && GetContact(switch_id).awaits_lease_end &&
-        HasCellLeaseEnded(switch_id)) {
+    const Contact& contact = GetContact(switch_id);
+    if (record.state() == proto::SWITCH_STATE_UP && contact.awaits_lease_end &&
+        !IsStarved(contact) && HasCellLeaseEnded(switch_id)) {
       DeclareSilentSwitchDown(record);
     }
   }
