@@ -47,6 +47,12 @@ void SetRequestId(proto::CellRequest& request, const std::string& id) {
   VisitChange(request, [&](auto& body) { body.set_request_id(id); });
 }
 
+bool HasWorkingLeader(TestFleet& fleet, uint32_t cell) {
+  const std::optional<uint32_t> leader_id = fleet.FindLeader(cell);
+  return leader_id && !fleet.GetReplica(*leader_id).is_isolated &&
+         fleet.GetReplica(*leader_id).store_access == TestFleet::StoreAccess::kNormal;
+}
+
 }  // namespace
 
 Workload::Workload(World& world)
@@ -121,6 +127,9 @@ void Workload::Step() {
     if (call->response) HandleResponse(*call);
     return call->response.has_value();
   });
+  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
+    if (!HasWorkingLeader(world_.fleet, cell)) leaderless_time_ = world_.fleet.now();
+  }
   for (auto& [id, duration] : silence_durations_) {
     if (!HasPausedSwitch(id)) duration += allocator::kStepDuration;
   }
@@ -187,8 +196,9 @@ bool Workload::HasPausedSwitch(AllocationId allocation_id) const {
     if (switch_id == 0) return false;
     const TestFleet::Switch& node = world_.fleet.GetSwitch(switch_id);
     // Only a leader grants the lease of a sole switch.
-    return node.is_paused ||
-           (world_.fleet.shape().switches_per_cell == 1 && !node.process->report().holds_lease());
+    return node.is_paused || (world_.fleet.shape().switches_per_cell == 1 && node.process &&
+                              !node.process->report().holds_lease() &&
+                              world_.fleet.now() - leaderless_time_ < 2 * kHeartbeatInterval);
   });
 }
 

@@ -59,6 +59,8 @@ class Workload {
   std::optional<SwitchId> draining_switch_;
   // Of each allocation whose last capsule got no answer. Pauses of its switches do not count.
   std::map<AllocationId, Duration> silence_durations_;
+  // The last time that no leader could commit.
+  TimePoint leaderless_time_;
   uint64_t request_count_ = 0;
   uint64_t change_count_ = 0;
 };
