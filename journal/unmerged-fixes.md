@@ -4,5 +4,4 @@ These were written, but have not passed the whole test suite. A merge with the s
 
 | Bugs | Commits |
 |---|---|
-| B143, U6, U10, B97, B415 | `72bfcd0d~8..72bfcd0d` |
 | K7, B299, K12, U7 | `11ea3db2~1..11ea3db2` |
