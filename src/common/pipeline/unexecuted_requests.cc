@@ -8,7 +8,7 @@ namespace capsule::pipeline {
 namespace {
 
 // Returns the counter for a request that was not executed.
-uint64_t CapsuleCounts::*GetCounter(ReplyStatus status) {
+uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   switch (status) {
     case ReplyStatus::kBusy:
     case ReplyStatus::kMoved:
