@@ -23,6 +23,27 @@ def test_failed_output_fails_the_command(cli: CliRunner) -> None:
     cli.run_on_full_disk("run count.asm 1 1 -n 1000")
 
 
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be"])
+def test_errors_name_the_encoding(cli: CliRunner, encoding: str) -> None:
+    (cli.directory / "wide.asm").write_text(COUNTER_SOURCE, encoding)
+    assert "UTF-16" in cli.run_failing("asm wide.asm")
+    (cli.directory / "wide.toml").write_text("version = 1\n", encoding)
+    assert "UTF-16" in cli.run_failing("fleet init wide.toml")
+    assert "UTF-16" in cli.run_failing("--profile wide.toml alloc list")
+
+
+def test_fleet_file_creates_no_directory_named_tilde(cli: CliRunner) -> None:
+    (cli.directory / "fleet.toml").write_text(
+        'version = 1\nsecrets_directory = "~/secrets"\n[[allocator]]\nid = 1\nhost = "127.0.0.1"\n'
+    )
+    assert "write the full path" in cli.run_failing("fleet init fleet.toml")
+    assert not (cli.directory / "~").exists()
+    # An earlier release has created it.
+    (cli.directory / "~").mkdir()
+    cli.run("fleet init fleet.toml")
+    assert (cli.directory / "~/secrets").is_dir()
+
+
 def test_source_may_have_a_bom_and_crlf(cli: CliRunner) -> None:
     (cli.directory / "windows.asm").write_text(COUNTER_SOURCE, "utf-8-sig", newline="\r\n")
     assert cli.run_json("asm windows.asm") == cli.run_json("asm count.asm")

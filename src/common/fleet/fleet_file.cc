@@ -47,7 +47,13 @@ class FleetParser {
 
  private:
   Path ReadPath(const TomlReader& table, std::string_view key, const std::string& fallback) const {
-    return (directory_ / table.GetString(key, fallback)).lexically_normal();
+    const std::string text = table.GetString(key, fallback);
+    // Nodes run as different users, so a home directory is ambiguous.
+    std::error_code ignored;
+    if ((text == "~" || text.starts_with("~/")) && !exists(directory_ / "~", ignored)) {
+      table.Fail(key, "starts with '~', which only a shell expands; write the full path");
+    }
+    return (directory_ / text).lexically_normal();
   }
 
   static uint32_t ReadIp(const TomlReader& entry, std::string_view key) {

@@ -114,6 +114,10 @@ absl::StatusOr<TomlReader> TomlReader::Load(const std::filesystem::path& path) {
 
 absl::StatusOr<TomlReader> TomlReader::Parse(std::string_view text,
                                              const std::string& source_name) {
+  if (text.find('\0') != std::string_view::npos) {
+    return MakeInvalidArgument("{} has a zero byte, as UTF-16 text does; save it as UTF-8",
+                               source_name);
+  }
   CAPSULE_RETURN_IF_ERROR(CheckNestingDepth(text, source_name));
   auto document = std::make_shared<Document>();
   document->source_name = source_name;

@@ -43,8 +43,12 @@ Program::Program(Contents contents)
 }
 
 absl::StatusOr<Program> Program::Assemble(std::string_view source) {
-  CAPSULE_ASSIGN_OR_RETURN(isa::Assembly assembly, isa::Assemble(source));
-  return Program(Contents{std::move(assembly)});
+  absl::StatusOr<isa::Assembly> assembly = isa::Assemble(source);
+  if (assembly.ok()) return Program(Contents{*std::move(assembly)});
+  if (source.find('\0') == std::string_view::npos) return assembly.status();
+  return MakeInvalidArgument(
+      "{} (the source has a zero byte, as UTF-16 text does; save it as UTF-8)",
+      GetMessage(assembly.status()));
 }
 
 absl::StatusOr<Program> Program::Decode(std::span<const std::byte> bytes) {
