@@ -20,8 +20,9 @@ capsule_error* capsule_channel_open(uint32_t timeout_ms, capsule_channel** chann
   ChannelOptions options;
   if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
   absl::StatusOr<std::unique_ptr<Channel>> opened = Channel::Open(options);
-  if (opened.ok()) *channel = new capsule_channel{OperationTable(*std::move(opened))};
-  return ToError(opened.status());
+  if (!opened.ok()) return ToError(opened.status());
+  *channel = new capsule_channel{OperationTable(*std::move(opened))};
+  return nullptr;
 }
 
 void capsule_channel_destroy(capsule_channel* channel) { delete channel; }
