@@ -17,7 +17,8 @@ find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
 add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
-pkg_check_modules(re2 REQUIRED IMPORTED_TARGET re2)
+# With the prefix re2, the cached re2_FOUND would keep gRPC from defining its own target.
+pkg_check_modules(libre2 REQUIRED IMPORTED_TARGET re2)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 if(CAPSULE_BUILD_TESTS)
