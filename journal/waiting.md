@@ -1,0 +1,17 @@
+# Waiting: yield on a budget, then sleep
+
+## Problem
+
+A wake-up costs 28 to 45 us of CPU time here ([sleeping-tenants.md](sleeping-tenants.md)), so 700 processes fill the machine at 0.3 M capsules/s.
+A `sched_yield` to another process costs 2.1 to 2.7 us. Spinning is no answer: 64 blocking callers on a core had a p99 of 38 ms.
+
+## Choice
+
+`port::WaitPolicy` lets each wait spend 100 us of its own CPU time on yields, counting at most 3 us for each. That needs no rate threshold and no knowledge of the machine:
+on an idle core it is a short spin, and on a crowded one it lasts 33 turns of all the other threads.
+
+| Option | Verdict |
+|---|---|
+| Yield above a fixed rate | Rejected from arithmetic. The slowest of 700 tenants must yield at 1,000 capsules/s, and a lone client at that rate would fill a core |
+| Always spend the budget | Rejected from arithmetic: it triples the CPU time of a quiet process |
+| Spend it while most waits end within it | Chosen |
