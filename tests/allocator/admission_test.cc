@@ -338,23 +338,6 @@ TEST(AdmissionTest, NoRequestTakesTheMemoryBetweenTheShrinkAndTheGrowthOfAResize
   }
 }
 
-TEST(AdmissionTest, ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize) {
-  RunningFleet fleet({.switches_per_cell = 1});
-  const proto::Allocation allocation = CreateTwoTables(fleet);
-  fleet.max_slices_per_step = 0;
-  const auto resize = fleet.Submit(MakeResize(allocation, {1000, 1'200'000}));
-  fleet.RunFor(milliseconds(20));
-  fleet.KillReplica(*fleet.FindLeader());
-  // Release 0.2.0 ignores the field.
-  std::string& value = fleet.store.values.at(GetAllocationKey(0, allocation.id()));
-  proto::AllocationRecord record;
-  ASSERT_TRUE(record.ParseFromString(value) && record.operation().has_pending_growth());
-  record.mutable_operation()->clear_has_pending_growth();
-  value = record.SerializeAsString();
-  fleet.max_slices_per_step = UINT32_MAX;
-  EXPECT_THAT(fleet.Wait(resize), FailsWith(StatusCode::kUnknown, "only the shrink"));
-}
-
 TEST(AdmissionTest, AResizeInTwoStepsWhoseMoveFailsHasNotShrunk) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = CreateTwoTables(fleet);

@@ -14,7 +14,6 @@ proto::Access MakeAccess(const Record& record) {
   proto::Access access;
   access.set_token(record.token());
   for (proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
-    if (access.replaced_tokens().empty()) access.set_previous_token(replaced.token());
     *access.add_replaced_tokens() = std::move(replaced);
   }
   for (const std::string& endpoint : record.spec().endpoints()) {
@@ -273,19 +272,13 @@ bool AnnounceToken(Record& record, int64_t unix_time_ms) {
   return true;
 }
 
-void SetPendingGrowth(Record& record) {
-  proto::Operation& operation = *record.mutable_operation();
-  operation.set_has_pending_growth(true);
-  // A leader of release 0.2.0 ends the operation after the shrink, with this status.
-  operation.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnknown));
-  operation.set_status_message(
-      "an allocator of an earlier release took over, and only the shrink has run; resize again");
-}
+void SetPendingGrowth(Record& record) { record.mutable_operation()->set_has_pending_growth(true); }
 
 void ClearPendingGrowth(Record& record) {
   if (!record.operation().has_pending_growth()) return;
   proto::Operation& operation = *record.mutable_operation();
   operation.clear_has_pending_growth();
+  // Release 0.2.1 stores a status with a pending growth.
   operation.clear_status_code();
   operation.clear_status_message();
 }

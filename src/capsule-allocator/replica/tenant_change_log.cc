@@ -150,20 +150,14 @@ Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store,
   if (holders.empty()) co_return absl::OkStatus();
   CAPSULE_CO_ASSIGN_OR_RETURN(const store::KeyRange range,
                               co_await ReadPrefixThroughLog(store, kTenantKeyPrefix));
-  // A switch of release 0.2.0 drops the entries that it has received first.
-  std::multimap<int64_t, proto::TenantLogEntry> entries_by_time;
-  for (const auto& [key, value] : range.entries) {
+  for (size_t count = 0; const auto& [key, value] : range.entries) {
     proto::TenantLogEntry entry;
     entry.set_name(GetTenantName(key));
     CAPSULE_CO_ASSIGN_OR_RETURN(*entry.mutable_record(),
                                 ParseRecord<proto::TenantRecord>(key, value));
     entry.mutable_record()->clear_requests();
-    if (const int64_t unix_us = entry.record().change_unix_us(); unix_us != 0) {
-      entries_by_time.emplace(unix_us, std::move(entry));
-    }
-  }
-  for (size_t count = 0; const auto& timed_entry : entries_by_time) {
-    SendEntry(timed_entry.second, holders);
+    if (entry.record().change_unix_us() == 0) continue;
+    SendEntry(entry, holders);
     if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
   }
   co_return absl::OkStatus();

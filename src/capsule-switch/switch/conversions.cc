@@ -36,10 +36,6 @@ absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message, TimeP
     access.replaced_tokens.emplace_back(
         token, expiry.count() == 0 ? TimePoint::max() : unix_origin + expiry);
   }
-  if (access.replaced_tokens.empty() && !message.previous_token().empty()) {
-    CAPSULE_ASSIGN_OR_RETURN(const wire::Token token, ParseToken(message.previous_token()));
-    access.replaced_tokens.emplace_back(token);
-  }
   for (const std::string& text : message.allowed_networks()) {
     CAPSULE_ASSIGN_OR_RETURN(access.allowed_networks.emplace_back(), Network::Parse(text));
   }

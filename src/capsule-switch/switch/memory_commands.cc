@@ -67,7 +67,7 @@ void StoreResult(const proto::AccessMemoryResult& result, requests::HistoryEntry
   entry.set_result(stored.SerializeAsString());
 }
 
-// Leaves `result` unchanged for an entry of release 0.2.0.
+// Leaves `result` unchanged for an entry that has no result.
 void RestoreResult(const requests::HistoryEntry& entry, proto::AccessMemoryResult& result) {
   proto::AccessMemoryResult stored;
   if (!stored.ParseFromString(entry.result()) || stored.tables_size() != result.tables_size())

@@ -117,13 +117,11 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     command_history_ = chunk.memory_commands();
     earlier_switches_ = chunk.former_switches();
     first_chunk_time_ = context_.now;
-    if (chunk.has_access_digest()) {
-      proto::FormerSwitch& source = *source_switches_.Add();
-      source.set_switch_id(source_id_);
-      source.set_node_address(source_.ToString());
-      source.set_lifetime_ms(kRedirectUpdateDuration / std::chrono::milliseconds(1));
-      source.set_access_digest(chunk.access_digest());
-    }
+    proto::FormerSwitch& source = *source_switches_.Add();
+    source.set_switch_id(source_id_);
+    source.set_node_address(source_.ToString());
+    source.set_lifetime_ms(kRedirectUpdateDuration / std::chrono::milliseconds(1));
+    source.set_access_digest(chunk.access_digest());
     CAPSULE_RETURN_IF_ERROR(context_.snapshots.Import(tenant_id_, chunk.allocation_id(),
                                                       chunk.snapshots(), context_.now));
   }
@@ -149,10 +147,6 @@ bool MoveDestination::UpdateTimeOffset(const proto::Transfer& chunk) {
   if (chunk.chunk_index() > 0) return false;
   time_offset_us_ =
       chunk.time_us() - context_.now.time_since_epoch() / std::chrono::microseconds(1);
-  if (!chunk.has_max_time_offset_us()) {
-    time_offset_us_ =
-        std::max(time_offset_us_, context_.read_wall_offset_us() + chunk.clock_skew_us());
-  }
   return true;
 }
 

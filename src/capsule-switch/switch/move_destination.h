@@ -87,7 +87,7 @@ class MoveDestination {
   absl::Status error_;
   memory::RowCounts source_row_counts_ = {};
   proto::RequestHistory command_history_;
-  // From chunk 0. The second has the source itself, unless that runs release 0.2.0.
+  // From chunk 0. The second has the source itself.
   FormerSwitches::List earlier_switches_;
   FormerSwitches::List source_switches_;
   TimePoint first_chunk_time_;

@@ -45,7 +45,6 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   *chunk.mutable_memory_commands() = command_history;
   *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
   former_switches.Export(chunk);
-  chunk.set_clock_skew_us(time_offset_us - context.read_wall_offset_us());
   chunk.set_time_us(GetAllocationTimeUs());
   SendChunk(std::move(chunk));
 }

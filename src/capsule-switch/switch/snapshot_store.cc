@@ -94,9 +94,8 @@ std::optional<proto::AccessMemoryResult> SnapshotStore::Find(AllocationId alloca
   for (const Entry& entry : allocation->second.entries) {
     const proto::StoredSnapshot& snapshot = entry.snapshot;
     // The time tells apart two callers that use one ID.
-    const bool matches_time = !snapshot.has_request_time_ms() ||
-                              snapshot.request_time_ms() == request_time_ms ||
-                              (request_time_ms == 0 && entry.IsHeld());
+    const bool matches_time =
+        snapshot.request_time_ms() == request_time_ms || (request_time_ms == 0 && entry.IsHeld());
     if (snapshot.id_digest() != id_digest || !matches_time) continue;
     if (proto::AccessMemoryResult result; result.ParseFromString(snapshot.result())) return result;
   }

@@ -14,10 +14,7 @@ namespace capsule::control {
 class TenantLog {
  public:
   void AddEntry(const proto::NodeMessage& message) {
-    uint64_t unix_us = message.tenant_change_unix_us();
-    // Release 0.2.0 sends only new changes.
-    if (unix_us == 0 && !entries_.empty()) unix_us = entries_.rbegin()->first + 1;
-    entries_.emplace(unix_us, message.tenant_log_entry());
+    entries_.emplace(message.tenant_change_unix_us(), message.tenant_log_entry());
     if (entries_.size() > kMaxTenantLogEntries) entries_.erase(entries_.begin());
   }
 

@@ -247,12 +247,8 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
                             (access.snapshot && (access.clear || !access.load.empty())));
   impl_->loop.Call(
       rpc::kAccessMemory, std::move(request), {},
-      [&loop = impl_->loop, id, is_stored = access.stored_snapshot,
+      [&loop = impl_->loop, id,
        callback = std::move(callback)](absl::StatusOr<proto::AccessMemoryResult> result) {
-        if (is_stored && result.ok() && result->arrays().empty()) {
-          result =
-              absl::UnimplementedError("an allocator of release 0.2.0 ignores stored_snapshot");
-        }
         if (!result.ok() || result->hold_id() == 0) return callback(ConvertResponse(result));
         auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
         release.set_epoch(result->epoch());
