@@ -56,6 +56,9 @@ enum class Bypass : uint8_t {
   // Requires `idempotent`.
   kIfUnavailable,
   kAlways,
+  // The capsule is not sent until Allocation::IsSwitchAvailable(), and bypasses the switch if its
+  // epoch is lost first. Requires that it is not `idempotent`.
+  kIfLost,
 };
 
 struct Request {
@@ -80,6 +83,17 @@ struct Request {
   uint8_t bypass_endpoint_index = 0;
   // Becomes Forward::words. Copied by Submit.
   std::span<const Word> bypass_words{};
+  // For kAlways and kIfLost, without `idempotent`: the AllocationInfo::revision from which the
+  // endpoint was chosen. The bypass then waits for Allocation::ConfirmRecord. If the switch returns
+  // first or the record has changed, the capsule is treated as kIfLost. After a loss it completes
+  // with Outcome::kLost if metadata_version has changed.
+  std::optional<uint64_t> bypass_revision{};
+  // The switch throttles the capsule once the tenant has used 20% of its burst, which leaves the
+  // packet rate to the tenant's other capsules.
+  bool is_background = false;
+  // The capsule finishes work that was admitted earlier, as a cache's fill does. It needs no
+  // credit.
+  bool is_follow_up = false;
   // For a program that replies, without any effect, only while it cannot forward yet. The channel
   // treats that reply as ReplyStatus::kBusy: it sends the capsule again until the timeout.
   bool retry_on_reply = false;
@@ -120,7 +134,8 @@ struct ChannelOptions {
   std::chrono::milliseconds timeout{1000};
   // Before an idempotent capsule without a reply is executed anew. It doubles twice.
   std::chrono::milliseconds retry_interval{50};
-  // Submit refuses capsules beyond this many incomplete ones. Memory grows with actual use.
+  // Submit refuses capsules beyond this many incomplete ones. The last sixteenth is for follow-ups
+  // and for switches with fewer capsules than that. Memory grows with actual use.
   uint32_t max_pending = 65536;
   // The default is any interface and any port.
   Address local_address{};
@@ -155,9 +170,9 @@ class Channel {
   ~Channel();
 
   // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
-  // address until the capsule completes. Returns false, with no completion, at max_pending or
-  // while the path to the switch is congested, and beyond half of max_pending while the switch does
-  // not answer: call Poll, and submit it again.
+  // address until the capsule completes. Returns false, with no completion and no execution, if the
+  // allocation has no credit because its switch or its endpoint is overloaded, near max_pending,
+  // and beyond half of that while the switch does not answer: call Poll, and submit it again.
   [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,
                             const Request& request);
   // Sends every partial batch, as far as the congestion windows allow. Poll sends the rest. The

@@ -21,3 +21,5 @@ may rely on getting every slot. `tests/faults/test_small_channel.py` is the expe
 
 **Rejected.** Once one switch holds every slot, room for another takes an overflow of `max_pending`, by which callers size their own state,
 or the end of a sent capsule before its timeout. Each breaks a promise of 0.2.0.
+
+**Later.** [Credits](../credits.md) fixed the remaining cases.

@@ -1,4 +1,4 @@
-# K17: merged UDP traffic stays below its rate after a stall (open)
+# K17: merged UDP traffic stays below its rate after a stall
 
 **Found by** the project's own [measurements](../switch-turn-cost.md#merged-udp-in-overload).
 
@@ -25,3 +25,5 @@ The last two also refuse an origin's invalidations, and 900 to 36,000 cache oper
 **Test.** `tests/faults/test_rate_after_stall.py` is an expected failure. It bisects for the capacity of its cores, and may pass if no rate is close
 enough. On four cores, 1.8 M/s fell to 1.1 after the pause, and 1.6 M/s recovered. The hypervisor withheld 3 to 5% of the time, and a
 run without the pause also fell, from 1.9 M/s to 0.9.
+
+**Later.** [Credits](../credits.md) fixed the remaining cases.

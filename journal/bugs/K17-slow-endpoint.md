@@ -1,4 +1,4 @@
-# K17: a slow endpoint gave its clients timeouts (partly fixed)
+# K17: a slow endpoint gave its clients timeouts
 
 **Found by** the project's own measurements.
 
@@ -20,3 +20,5 @@ needs the endpoint to report its queue.
 `Submit`. So is `test_slow_endpoint_slows_down_a_program_that_may_also_reply` in `tests/faults/test_service_known_issues.py`.
 
 **Cost.** A batch takes three round trips to reach its full rate.
+
+**Later.** [Credits](../credits.md) fixed the remaining cases.

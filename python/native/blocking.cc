@@ -78,10 +78,17 @@ void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
   while (can_submit() || channel->GetPendingCount() > 0) {
     while (can_submit() && channel->GetPendingCount() < window.size()) {
       const bool is_resend = !throttled_indexes.empty();
-      const size_t index = is_resend ? throttled_indexes.back() : next_index++;
+      const size_t index = is_resend ? throttled_indexes.back() : next_index;
       submit_times[index] = last_poll_time;
-      status = submit(*channel, index);
-      if (is_resend) throttled_indexes.pop_back();
+      const absl::Status submit_status = submit(*channel, index);
+      // A completion returns a credit.
+      if (absl::IsResourceExhausted(submit_status) && channel->GetPendingCount() > 0) break;
+      status = submit_status;
+      if (is_resend) {
+        throttled_indexes.pop_back();
+      } else {
+        ++next_index;
+      }
     }
     if (channel->GetPendingCount() == 0) break;
     const std::span<const Completion> completions = channel->Poll(kSignalCheckInterval);

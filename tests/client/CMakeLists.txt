@@ -1,6 +1,6 @@
 capsule_add_test(channel_test
-  SOURCES backlog_test.cc bypass_test.cc channel_test.cc endpoint_test.cc prober_test.cc
-          refusal_test.cc
+  SOURCES backlog_test.cc bypass_test.cc channel_test.cc credits_test.cc endpoint_test.cc
+          prober_test.cc refusal_test.cc
   DEPENDS capsule_channel
   LABEL threads)
 

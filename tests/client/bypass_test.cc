@@ -39,9 +39,21 @@ class BypassTest : public testing::Test {
     EXPECT_EQ(completion.payload, "answer");
   }
 
+  // The endpoint must be older than the channel's answer to its clock query is late.
+  static void AgeEndpoint() { std::this_thread::sleep_for(1s); }
+
   void LoseEpoch() {
-    info.revision = ++info.epoch;
+    ++info.revision;
+    ++info.epoch;
     allocation.Update(info);
+  }
+
+  void SetSwitchAvailable(bool is_available) {
+    info.switch_address = is_available ? target.address() : Address();
+    ++info.revision;
+    ++info.version;
+    allocation.Update(info);
+    ASSERT_EQ(allocation.IsSwitchAvailable(), is_available);
   }
 
   const Request read = {.idempotent = true, .bypass = Bypass::kIfUnavailable};
@@ -119,6 +131,65 @@ TEST_F(BypassTest, FailsWithoutAnEndpointOrItsReply) {
   EXPECT_EQ(call(read), Outcome::kRejected);
 }
 
+TEST_F(BypassTest, IfLostWaitsForTheReturnOrTheLossOfTheSwitch) {
+  AgeEndpoint();
+  EXPECT_EQ(
+      channel->Call(allocation, program, {.idempotent = true, .bypass = Bypass::kIfLost}).outcome,
+      Outcome::kInvalid);
+  SetSwitchAvailable(false);
+  ASSERT_TRUE(channel->Submit(allocation, program, {.bypass = Bypass::kIfLost}));
+  EXPECT_TRUE(channel->Poll(150ms).empty());
+  EXPECT_TRUE(endpoint->Poll().empty());
+  SetSwitchAvailable(true);
+  target.Reply(target.ReceiveOne(*channel), ReplyStatus::kOk);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kReplied);
+
+  SetSwitchAvailable(false);
+  ASSERT_TRUE(channel->Submit(allocation, program, {.bypass = Bypass::kIfLost}));
+  LoseEpoch();
+  ExpectBypassedReply(AwaitForward());
+}
+
+TEST_F(BypassTest, IfLostDoesNotBypassOnceItHasBeenSent) {
+  ASSERT_TRUE(channel->Submit(allocation, program, {.bypass = Bypass::kIfLost}));
+  target.ReceiveOne(*channel);
+  LoseEpoch();
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kLost);
+  EXPECT_TRUE(endpoint->Poll().empty());
+}
+
+TEST_F(BypassTest, WaitingOneWayPacketIsSentByALatePoll) {
+  channel = Channel::Open({.timeout = 500ms}).value();
+  target.Connect(*channel);
+  SetSwitchAvailable(false);
+  ASSERT_TRUE(
+      channel->Submit(allocation, program, {.expect_reply = false, .bypass = Bypass::kIfLost}));
+  channel->Flush();
+  SetSwitchAvailable(true);
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kSent);
+  EXPECT_EQ(target.Receive().size(), 1);
+}
+
+TEST_F(BypassTest, RevisionMustMatchTheRecord) {
+  AgeEndpoint();
+  SetSwitchAvailable(false);
+  Request request{.bypass = Bypass::kAlways, .bypass_revision = info.revision};
+  ASSERT_TRUE(channel->Submit(allocation, program, request));
+  ExpectBypassedReply(AwaitForward());
+
+  SetSwitchAvailable(false);
+  ASSERT_TRUE(channel->Submit(allocation, program, request));
+  EXPECT_TRUE(channel->Poll(20ms).empty());
+  EXPECT_TRUE(endpoint->Poll().empty());
+  LoseEpoch();
+  ExpectBypassedReply(AwaitForward());
+
+  ++info.spec.metadata_version;
+  SetSwitchAvailable(false);
+  EXPECT_EQ(channel->Call(allocation, program, request).outcome, Outcome::kLost);
+}
+
 TEST_F(BypassTest, IdempotentOneWayCapsuleNeedsNoPoll) {
   LoseEpoch();
   ASSERT_TRUE(channel->Submit(
@@ -130,8 +201,7 @@ TEST_F(BypassTest, IdempotentOneWayCapsuleNeedsNoPoll) {
 }
 
 TEST_F(BypassTest, OtherOneWayCapsuleStaysPendingUntilTheClockQuery) {
-  // The endpoint must be older than the channel's answer is late.
-  std::this_thread::sleep_for(1s);
+  AgeEndpoint();
   ASSERT_TRUE(
       channel->Submit(allocation, program, {.expect_reply = false, .bypass = Bypass::kAlways}));
   channel->Flush();

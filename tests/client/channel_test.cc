@@ -78,6 +78,12 @@ TEST_F(ChannelTest, LateReplyDoesNotCompleteTheNextCapsuleOfItsSlot) {
   EXPECT_TRUE(channel->Poll(20ms).empty());
 }
 
+TEST_F(ChannelTest, BackgroundCapsuleIsMarkedOnTheWire) {
+  EXPECT_EQ(SubmitAndReceive(1).header.is_background, 0);
+  ASSERT_TRUE(channel->Submit(allocation, program, {.is_background = true}));
+  EXPECT_EQ(source.ReceiveOne(*channel).header.is_background, 1);
+}
+
 TEST_F(ChannelTest, BatchIsSentWhenFullOrFlushed) {
   Reopen({.max_batch = 4, .max_fill_delay = 1h});
   for (Word i = 0; i < 6; ++i) Submit(i);

@@ -67,7 +67,7 @@ class LossyNetworkTest : public testing::Test {
     EXPECT_TRUE(endpoint_->Accept(network_.allocation()).ok());
   }
 
-  const Program program_ = pipeline::AssembleOrAbort(R"(
+  Program program_ = pipeline::AssembleOrAbort(R"(
       .array counts
       .argument is_forwarded
       .result total
@@ -187,6 +187,9 @@ TEST_F(LossyNetworkTest, SilentEndpointDoesNotHoldUpTheSwitchsReplies) {
 TEST_F(LossyNetworkTest, OverloadedPathGivesBackpressureInsteadOfTimeouts) {
   channel_ = Channel::Open({.timeout = 4s, .max_pending = 1 << 20}).value();
   network_.conditions = {.bytes_per_s = 1e6, .max_queueing_delay = 10ms};
+  // One that can forward would wait for credits, and never overflow the path's queue.
+  program_ = pipeline::AssembleOrAbort(
+      ".array counts\n.argument unused\n.result total\nadd_fetch total, counts[0], 1");
   size_t count = 0;
   // The backlog always exceeds what the path carries in a second.
   while (count < 1 << 19 && Submit(/*is_forwarded=*/false)) {

@@ -125,6 +125,16 @@ TEST_F(RefusalTest, BurstLeavesSlotsForOtherSwitchesBeforeASilenceIsNoticed) {
   EXPECT_TRUE(channel_->Submit(Allocation(destination_.MakeInfo(8)), program_, {}));
 }
 
+TEST_F(RefusalTest, BurstLeavesSlotsInASmallChannel) {
+  OpenChannel({.timeout = 60s, .max_pending = 64});
+  const Allocation neighbor(source_.MakeInfo(9));
+  while (channel_->Submit(allocation_, program_, {})) {
+  }
+  EXPECT_FALSE(channel_->Submit(neighbor, program_, {}));
+  EXPECT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
+  EXPECT_TRUE(channel_->Submit(Allocation(destination_.MakeInfo(8)), program_, {}));
+}
+
 TEST(DestinationTest, DropsItsSenderIdBeforeTheSwitchMay) {
   client::Destination destination(1);
   const TimePoint start = Clock::now();

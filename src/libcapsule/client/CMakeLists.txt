@@ -1,9 +1,10 @@
 # The data path.
 capsule_add_library(capsule_channel
-  SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
-          channel_refusal.cc channel_retransmit.cc channel_send.cc completion.cc endpoint.cc
-          endpoint_receive.cc forward_filter.cc parked_capsules.cc prober.cc
-          channel_bypass.cc route.cc
+  SOURCES admission.cc allocation.cc allocation_registry.cc allocation_tracker.cc bypass_gate.cc
+          bypass_transport.cc channel.cc channel_impl.cc completion.cc credits.cc
+          datagram_receive.cc datagram_retransmit.cc datagram_send.cc dispatcher.cc endpoint.cc
+          endpoint_receive.cc flow.cc forward_filter.cc parked_capsules.cc pending_capsules.cc
+          prober.cc route.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client

@@ -73,7 +73,7 @@ void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch);
 void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
 
 bool Allocation::ConfirmRecord(TimePoint time) const {
-  return !IsInherited() && tracker_->ConfirmRecord(time);
+  return !IsInherited() && tracker_->ConfirmRecord(time).has_value();
 }
 
 void Allocation::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const {

@@ -59,18 +59,18 @@ void AllocationTracker::SetReadFunction(ReadFunction function) {
   read_function_ = std::move(function);
 }
 
-bool AllocationTracker::ConfirmRecord(TimePoint time) {
+std::optional<ConfirmedRecord> AllocationTracker::ConfirmRecord(TimePoint time) {
   const TimePoint now = Clock::now();
   ReadFunction read_function;
   {
     const std::scoped_lock lock(mutex_);
-    if (!read_function_ || confirmed_time_ >= time) return true;
-    if (now < next_read_time_) return false;
+    if (!read_function_ || confirmed_time_ >= time) return {{info_.revision, metadata_revision_}};
+    if (now < next_read_time_) return std::nullopt;
     next_read_time_ = now + kMinRecordReadInterval;
     read_function = read_function_;
   }
   read_function(id_);
-  return false;
+  return std::nullopt;
 }
 
 void AllocationTracker::MarkConfirmed(TimePoint read_start_time) {
@@ -106,6 +106,7 @@ void AllocationTracker::Update(const AllocationInfo& info) {
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
   if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
   state_.SetToken(info.token);
+  if (info.spec.metadata_version != info_.spec.metadata_version) metadata_revision_ = info.revision;
   info_ = info;
   revision_ = info.revision;
   if (info.epoch > state_.latest_epoch) {

@@ -22,6 +22,12 @@ using UpdateFunction = std::function<void(AllocationId, const AllocationUpdate&,
 // Starts a linearizable read of the record, which ends in Update and MarkConfirmed.
 using ReadFunction = std::function<void(AllocationId)>;
 
+struct ConfirmedRecord {
+  uint64_t revision = 0;
+  // The first revision that the handle has received with the current metadata_version.
+  uint64_t metadata_revision = 0;
+};
+
 // Merges what the allocator and the switches report, and publishes the result in a Route.
 // Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
 // of an epoch that has been reported lost.
@@ -45,7 +51,7 @@ class AllocationTracker {
   void SetUpdateFunction(UpdateFunction function);
   void SetReadFunction(ReadFunction function);
   // See Allocation::ConfirmRecord.
-  bool ConfirmRecord(TimePoint time);
+  std::optional<ConfirmedRecord> ConfirmRecord(TimePoint time);
 
   // From the allocator.
   void Update(const AllocationInfo& info);
@@ -84,6 +90,7 @@ class AllocationTracker {
   ReadFunction read_function_;
   TimePoint confirmed_time_;
   TimePoint next_read_time_;
+  uint64_t metadata_revision_ = 0;
   // A copy of info_.revision that is read without the lock.
   std::atomic<uint64_t> revision_ = info_.revision;
   // The last value stored in route_.

@@ -3,53 +3,38 @@
 
 #include <cstring>
 
-#include "base/indexed_pool.h"
-#include "client/capsule_slot.h"
+#include "client/pending_capsules.h"
 #include "wire/request_writer.h"
 
 namespace capsule::client {
 
-struct CapsuleContents {
-  std::span<const Word> arguments;
-  std::span<const std::byte> payload{};
-};
-
-inline CapsuleContents GetCapsuleContents(const CapsuleSlot& slot,
-                                          const IndexedPool<SlotExtension>& extensions) {
-  const size_t count = slot.progress.argument_count;
-  if (!slot.progress.has_extension) return {{slot.arguments.data(), count}};
-  const SlotExtension& extension = extensions[slot.arguments[0]];
-  return {{extension.arguments.data(), count}, std::as_bytes(std::span(extension.payload))};
-}
-
 class CapsuleEncoder {
  public:
   CapsuleEncoder(wire::RequestWriter::Storage& storage, const wire::SenderRecord& sender,
-                 const IndexedPool<SlotExtension>& extensions)
-      : writer_(storage, sender), extensions_(extensions) {}
+                 const PendingCapsules& capsules)
+      : writer_(storage, sender), capsules_(capsules) {}
 
   enum class Result { kAppended, kDatagramFull, kAllocationReleased };
 
   [[gnu::always_inline]] Result AppendCapsule(const CapsuleSlot& slot, uint64_t request_id,
                                               uint8_t flags) {
-    const bool shares_target = previous_ != nullptr && previous_->route == slot.route &&
-                               previous_->epoch == slot.epoch &&
-                               previous_->route_generation == slot.route_generation;
+    const bool shares_target = previous_ == slot.flow;
     if (!shares_target) {
-      credentials_ = slot.route->LoadCredentials();
-      if (credentials_.generation != slot.route_generation) [[unlikely]] {
+      credentials_ = slot.flow->route.LoadCredentials();
+      if (credentials_.generation != slot.flow->generation) [[unlikely]] {
         previous_ = nullptr;
         return Result::kAllocationReleased;
       }
     }
-    const auto [arguments, payload] = GetCapsuleContents(slot, extensions_);
+    const auto [arguments, payload] = capsules_.GetContents(slot);
     wire::RequestHeader* header =
         writer_.AppendCapsule(slot.program->bytes(), arguments, payload, shares_target);
     if (header == nullptr) return Result::kDatagramFull;
-    if (header->HasTarget()) SetTarget(slot.epoch, header->target());
-    header->flags = flags | (slot.progress.trace ? wire::kTraceFlag : 0);
-    header->request_id = request_id;
-    previous_ = &slot;
+    if (header->HasTarget()) SetTarget(slot.flow->epoch(), header->target());
+    header->flags = flags | (slot.options.trace ? wire::kTraceFlag : 0);
+    header->is_background = slot.options.is_background ? 1 : 0;
+    header->request_id = capsules_.MaskRequestId(request_id);
+    previous_ = slot.flow;
     return Result::kAppended;
   }
 
@@ -68,8 +53,8 @@ class CapsuleEncoder {
   }
 
   wire::RequestWriter writer_;
-  const IndexedPool<SlotExtension>& extensions_;
-  const CapsuleSlot* previous_ = nullptr;
+  const PendingCapsules& capsules_;
+  const Flow* previous_ = nullptr;
   Credentials credentials_{};
 };
 

@@ -4,13 +4,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/timing.h"
 #include "capsule/outcome.h"
 #include "capsule/program.h"
-#include "client/route.h"
+#include "client/flow.h"
 
 namespace capsule::client {
 
@@ -49,39 +50,48 @@ struct SlotExtension {
   std::array<Word, kMaxArgumentWords> arguments;
   uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
+  std::optional<uint64_t> bypass_revision;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.
 // See journal/client-working-set.md.
 struct alignas(64) CapsuleSlot {
   static constexpr size_t kInlineArgumentCount = 2;
-  // Values of datagram_index. The first is for a slot that is free, in a batch or completed.
-  static constexpr uint32_t kNotWaiting = UINT32_MAX;
-  static constexpr uint32_t kParked = UINT32_MAX - 1;
-  static constexpr uint32_t kBypassing = UINT32_MAX - 2;
   static constexpr uint32_t kMaxSmallCount = 3;
 
-  // No field crosses the middle, so a send never loads more than it has just stored, which stalls.
-  struct Progress {
-    // From 511 it wraps to 256, so the low bits always change and the value stays above 255.
-    uint16_t attempt_count : kAttemptBits + 1 = 0;
-    uint16_t argument_count : 6 = 0;
-    uint16_t has_start_time : 1 = 0;
-    // How many attempts got no answer, up to kMaxSmallCount. Each of them may have executed.
-    uint8_t unanswered_count : 2 = 0;
-    // How many refusals allowed a resend without a delay, up to kMaxSmallCount.
-    uint8_t redirect_count : 2 = 0;
-    bool has_extension : 1 = false;
+  // What the capsule waits for. From kParked on, a reply to any of its attempts may complete it.
+  enum class Stage : uint8_t {
+    // The slot is free, the capsule is in a queue of the channel, or it has completed.
+    kNotWaiting,
+    kParked,
+    kBypassing,
+    // The answer to its latest attempt, which is in the SentDatagram `attempt_index`.
+    kInDatagram,
+  };
+
+  // From the Request.
+  struct Options {
     bool idempotent : 1 = false;
     bool expect_reply : 1 = false;
     bool trace : 1 = false;
-    // The last refusal, which is below ReplyStatus::kDuplicate.
-    uint8_t status : 6 = 0;
+    bool is_background : 1 = false;
     bool retry_on_reply : 1 = false;
     // Bypass::kIfUnavailable.
     bool may_bypass : 1 = false;
+    bool has_extension : 1 = false;
+  };
 
-    ReplyStatus GetStatus() const { return static_cast<ReplyStatus>(status); }
+  struct Progress {
+    // From 511 it wraps to 256, so the low bits always change and the value stays above 255.
+    uint16_t attempt_count : kAttemptBits + 1 = 0;
+    uint16_t has_start_time : 1 = 0;
+    // How many attempts got no answer, up to kMaxSmallCount. Each of them may have executed.
+    uint16_t unanswered_count : 2 = 0;
+    // How many refusals allowed a resend without a delay, up to kMaxSmallCount.
+    uint16_t redirect_count : 2 = 0;
+    // The last refusal.
+    ReplyStatus status = ReplyStatus::kOk;
+    Stage stage = Stage::kNotWaiting;
   };
 
   // The bits of the request ID of an attempt that belong to the slot.
@@ -93,13 +103,13 @@ struct alignas(64) CapsuleSlot {
   // Whether `request_id`, which names this slot, is of some attempt of a capsule that awaits a
   // reply.
   bool IsAwaiting(uint64_t request_id) const {
-    return datagram_index != kNotWaiting &&
+    return progress.stage != Stage::kNotWaiting &&
            ((request_id >> kGenerationShift ^ generation) << kGenerationShift) == 0;
   }
 
   // Requires IsAwaiting(request_id). False while the capsule is parked or bypasses the switch.
   bool IsLatestAttempt(uint64_t request_id) const {
-    return datagram_index < kBypassing &&
+    return progress.stage > Stage::kBypassing &&
            ((request_id ^ GetRequestId(0, progress.attempt_count)) & kAttemptMask) == 0;
   }
 
@@ -123,15 +133,14 @@ struct alignas(64) CapsuleSlot {
   }
 
   uint32_t generation = 0;
-  // The index of its SentDatagram while the capsule waits for a reply.
-  uint32_t datagram_index = kNotWaiting;
-  uint32_t epoch = 0;
-  uint32_t route_generation = 0;
+  uint32_t attempt_index = 0;
   // Of the first attempt, or of the first wait for a switch.
   CompactTime start_time;
   Progress progress;
+  Options options;
+  uint8_t argument_count = 0;
   uint64_t tag = 0;
-  Route* route = nullptr;
+  Flow* flow = nullptr;
   const Program* program = nullptr;
   // With an extension, the first word is the extension's index.
   std::array<Word, kInlineArgumentCount> arguments{};

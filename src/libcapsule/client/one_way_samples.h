@@ -20,10 +20,10 @@ class OneWaySamples {
 
   // Does nothing while an earlier capsule holds the entry, so that some last for a round trip at
   // any rate.
-  void AddSample(uint64_t request_id, const CapsuleSlot& slot, TimePoint now) {
+  void AddSample(uint64_t request_id, const Flow& flow, TimePoint now) {
     Sample& sample = samples_[GetIndex(request_id)];
     if (now < sample.expiry_time) return;
-    sample = {request_id, slot.route, slot.route_generation, now + kOneWaySampleLifetime};
+    sample = {request_id, &flow.route, flow.generation, now + kOneWaySampleLifetime};
   }
 
   // Null if absent.

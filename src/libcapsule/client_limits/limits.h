@@ -52,6 +52,16 @@ inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
 
 inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
 
+// ---- Credits ----
+
+inline constexpr Duration kCreditInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(1);
+// An endpoint that serves 64 forwards within the timeout survives a burst.
+inline constexpr uint32_t kInitialCredits = 64;
+inline constexpr uint32_t kMinCredits = 32;
+// A sender that never has more capsules pending for an allocation is never refused.
+inline constexpr uint32_t kMaxUncongestedCount = 256;
+
 // ---- Parked capsules ----
 
 inline constexpr Duration kMinProbeDelay = std::chrono::microseconds(50);
@@ -131,6 +141,8 @@ inline constexpr std::chrono::milliseconds kOfferCheckInterval{1};
 inline constexpr std::chrono::milliseconds kBypassDelay{100};
 // Between the reads of one record that Allocation::ConfirmRecord starts.
 inline constexpr std::chrono::milliseconds kMinRecordReadInterval{5};
+// For the capsules that wait for such a read, or for the return or the loss of their switch.
+inline constexpr std::chrono::milliseconds kBypassDecisionInterval{1};
 // A check visits every entry.
 inline constexpr std::chrono::milliseconds kBypassCheckInterval{10};
 

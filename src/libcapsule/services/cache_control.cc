@@ -268,7 +268,10 @@ CacheCapsule MakeControlSwap(const ControlSwap& swap) {
     .result   found
       cas found, control[index], expected, desired
       reply)");
-  return {&program, {swap.index, swap.expected, swap.desired}, 3};
+  return {.program = &program,
+          .arguments = {swap.index, swap.expected, swap.desired},
+          .argument_count = 3,
+          .is_follow_up = true};
 }
 
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address) {

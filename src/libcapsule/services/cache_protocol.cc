@@ -266,7 +266,8 @@ bool CachePrograms::SubmitRegistration(Channel& channel, const Allocation& alloc
   return channel.Submit(allocation, *registration_program_,
                         {.arguments = std::span(arguments).first(3 + key_word_count_),
                          .tag = tag,
-                         .idempotent = true});
+                         .idempotent = true,
+                         .is_follow_up = true});
 }
 
 bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
@@ -281,9 +282,11 @@ bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, c
 
 bool CachePrograms::SubmitAdmission(Channel& channel, const Allocation& allocation,
                                     const CacheKey& key, uint64_t tag) const {
-  return channel.Submit(
-      allocation, *admission_program_,
-      {.arguments = std::array{key.hash, key.tail}, .tag = tag, .expect_reply = false});
+  return channel.Submit(allocation, *admission_program_,
+                        {.arguments = std::array{key.hash, key.tail},
+                         .tag = tag,
+                         .expect_reply = false,
+                         .is_follow_up = true});
 }
 
 bool CachePrograms::SubmitStore(Channel& channel, const Allocation& allocation, const CacheKey& key,
@@ -306,7 +309,8 @@ bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
     return channel.Submit(allocation, row_program,
                           {.arguments = std::span(arguments).first(row_header.size() + word_count),
                            .tag = tag,
-                           .expect_reply = false});
+                           .expect_reply = false,
+                           .is_follow_up = true});
   };
   if (value.size() <= word_count * sizeof(Word)) return submit_row(program, header, value);
   CAPSULE_CHECK(shape_.value_bytes > kMaxCacheRowBytes && value.size() < kStateCodeMask,

@@ -128,7 +128,8 @@ struct CacheCapsule {
             .payload = payload,
             .tag = tag,
             .idempotent = idempotent,
-            .bypass = bypass};
+            .bypass = bypass,
+            .is_follow_up = is_follow_up};
   }
   [[nodiscard]] bool Submit(Channel& channel, const Allocation& allocation, uint64_t tag) const {
     return channel.Submit(allocation, *program, MakeRequest(tag));
@@ -143,6 +144,7 @@ struct CacheCapsule {
   std::string_view payload{};
   bool idempotent = true;
   Bypass bypass = Bypass::kNever;
+  bool is_follow_up = false;
 };
 
 // A compare-and-swap of one word of the first table.
@@ -215,7 +217,10 @@ class CachePrograms {
   }
   // The reply has the new lease or 0, the generation, and the time.
   CacheCapsule MakeInvalidation(const CacheKey& key) const {
-    return {invalidation_program_, {key.hash, key.tail}, key_word_count_};
+    return {.program = invalidation_program_,
+            .arguments = {key.hash, key.tail},
+            .argument_count = key_word_count_,
+            .is_follow_up = true};
   }
   // An invalidation that also executes `swap`, and returns the word that it found instead of the
   // generation.

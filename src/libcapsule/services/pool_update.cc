@@ -222,8 +222,9 @@ class PoolUpdate::Impl {
   bool SubmitCapsule(Channel& channel, uint32_t index) const {
     static const UpdatePrograms& programs = *new UpdatePrograms;
     const auto submit = [&](const Program& program, std::initializer_list<Word> arguments) {
-      return channel.Submit(epoch_handle_ ? epoch_handle_ : allocation_, program,
-                            {.arguments = arguments, .tag = tag_, .idempotent = true});
+      return channel.Submit(
+          epoch_handle_ ? epoch_handle_ : allocation_, program,
+          {.arguments = arguments, .tag = tag_, .idempotent = true, .is_follow_up = true});
     };
     if (phase_ == Phase::kReadGeneration) {
       return submit(programs.raise_word, {kPoolSlotCount, 0});

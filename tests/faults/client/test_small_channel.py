@@ -1,11 +1,10 @@
 """A channel whose `max_pending` is below the capacity of one switch's window."""
 
-from harness import check_promise, get_program_path, known_bug, start_fleet, start_process
+from harness import check_promise, get_program_path, start_fleet, start_process
 
 from capsule import Table
 
 
-@known_bug("B106", is_deterministic=False)
 def test_burst_for_a_silent_switch_leaves_room_in_a_small_channel():
     fleet = start_fleet()
     client = fleet.connect_client()

@@ -59,7 +59,7 @@ while True:
 """
 
 
-@pytest.mark.parametrize("is_batch", [True, pytest.param(False, marks=known_bug("K17"))])
+@pytest.mark.parametrize("is_batch", [True, False])
 def test_slow_endpoint_slows_its_client_down(is_batch):
     fleet, address = start_fleet(), "127.0.0.1:9000"
     client = fleet.connect_client()

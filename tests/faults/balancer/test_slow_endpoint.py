@@ -1,8 +1,7 @@
-"""The open case of endpoint backpressure."""
+"""Endpoint backpressure on a program that may also reply."""
 
 from harness import (
     check_promise,
-    known_bug,
     start_fleet,
     start_python,
     try_call,
@@ -20,7 +19,6 @@ miss:
 """
 
 
-@known_bug("K17")
 def test_slow_endpoint_slows_down_a_program_that_may_also_reply():
     fleet, address = start_fleet(1), "127.0.0.1:9000"
     client = fleet.connect_client()

@@ -1,0 +1,81 @@
+#include "client/admission.h"
+
+#include "base/polling_clock.h"
+
+namespace capsule::client {
+namespace {
+
+// This fraction of max_pending is for follow-ups, and for switches that have fewer slots than that.
+constexpr uint32_t kReservedSlotDivisor = 16;
+
+}  // namespace
+
+[[gnu::noinline]] Admission::Verdict Admission::CheckLimits(Flow& flow, const Program& program,
+                                                            const Request& request) {
+  if (!HasFreeSlot(flow, request.is_follow_up)) return Verdict::kRefuse;
+  const bool may_flood_endpoint =
+      program.can_forward() && request.expect_reply && request.bypass != Bypass::kAlways;
+  if (request.is_follow_up || flow.pending_count < flow.credits.limit() ||
+      (!flow.credits.is_congested() && !may_flood_endpoint)) {
+    return Verdict::kSend;
+  }
+  RecordShortage(flow, ReadPollingClock());
+  if (flow.pending_count < flow.credits.limit()) return Verdict::kSend;
+  if (flow.credits.is_congested()) return Verdict::kRefuse;
+  return may_flood_endpoint && flow.route.IsSwitchAvailable() ? Verdict::kHold : Verdict::kSend;
+}
+
+bool Admission::HasFreeSlot(Flow& flow, bool is_follow_up) const {
+  const size_t max_count = capsules_.options().max_pending;
+  const size_t count = capsules_.pending_count();
+  if (count >= max_count) return false;
+  if (count <= max_count / 2) return true;
+  if (!flow.route.IsSwitchAvailable()) return false;
+  const size_t reserved_count = max_count / kReservedSlotDivisor;
+  if (flow.CountInFlight() > std::max<size_t>(reserved_count, kInitialCredits) &&
+      flow.credits.IsSilent(capsules_.last_poll_time(), ReadPollingClock())) {
+    return false;
+  }
+  // A burst could otherwise take every slot before the silence of its switch is noticed.
+  return is_follow_up || count < max_count - reserved_count ||
+         (flow.pending_count < reserved_count &&
+          flows_.CountPendingCapsules(flow.switch_address) < reserved_count);
+}
+
+void Admission::RecordShortage(Flow& flow, TimePoint now) const {
+  // Replies that have arrived since the last poll belong to the interval.
+  if (capsules_.last_poll_time() >= flow.credits.GetIntervalEnd())
+    flow.credits.Update({flow.pending_count, flow.CountInFlight(), capsules_.options().timeout},
+                        now);
+  flow.credits.RecordShortage(now);
+}
+
+void Admission::Hold(uint32_t slot_index) {
+  Flow& flow = *capsules_[slot_index].flow;
+  held_slots_[&flow].push_back(slot_index);
+  ++flow.held_count;
+  next_deadline_ = std::min(next_deadline_, flow.credits.GetIntervalEnd());
+  capsules_.ScheduleWork(next_deadline_);
+}
+
+void Admission::ReleaseHeldCapsules(TimePoint now) {
+  next_deadline_ = TimePoint::max();
+  absl::erase_if(held_slots_, [&](auto& entry) {
+    auto& [flow, slot_indexes] = entry;
+    RecordShortage(*flow, now);
+    // Without a switch they reach no endpoint's queue, or they bypass it in order to reach one.
+    const bool releases_all = !flow->IsCurrent() || !flow->route.IsSwitchAvailable();
+    while (!slot_indexes.empty() &&
+           (releases_all || flow->CountInFlight() < flow->credits.limit())) {
+      --flow->held_count;
+      dispatcher_.Dispatch(slot_indexes.front());
+      slot_indexes.pop_front();
+    }
+    if (slot_indexes.empty()) return true;
+    next_deadline_ = std::min(next_deadline_, flow->credits.GetIntervalEnd());
+    return false;
+  });
+  capsules_.ScheduleWork(next_deadline_);
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,50 @@
+// Decides whether a channel takes a new capsule, and holds those that wait for a credit.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "client/dispatcher.h"
+#include "client/pending_capsules.h"
+
+namespace capsule::client {
+
+class Admission {
+ public:
+  enum class Verdict : uint8_t { kSend, kHold, kRefuse };
+
+  // The references must outlive this object.
+  Admission(PendingCapsules& capsules, const FlowTable& flows, Dispatcher& dispatcher)
+      : capsules_(capsules), flows_(flows), dispatcher_(dispatcher) {}
+
+  Verdict CheckCapsule(Flow& flow, const Program& program, const Request& request) {
+    if (flow.pending_count < flow.credits.limit() &&
+        capsules_.pending_count() <= capsules_.options().max_pending / 2) [[likely]] {
+      return Verdict::kSend;
+    }
+    return CheckLimits(flow, program, request);
+  }
+
+  // Keeps the capsule, whose timeout does not run, until its flow has a credit.
+  void Hold(uint32_t slot_index);
+  bool HasHeldCapsules() const { return !held_slots_.empty(); }
+  // Dispatches the held capsules that have a credit.
+  void ReleaseHeldCapsules(TimePoint now);
+  TimePoint GetNextDeadline() const { return next_deadline_; }
+
+ private:
+  Verdict CheckLimits(Flow& flow, const Program& program, const Request& request);
+  bool HasFreeSlot(Flow& flow, bool is_follow_up) const;
+  // Records that a capsule of `flow` finds no credit.
+  void RecordShortage(Flow& flow, TimePoint now) const;
+
+  PendingCapsules& capsules_;
+  const FlowTable& flows_;
+  Dispatcher& dispatcher_;
+  // Oldest first, and never empty.
+  absl::flat_hash_map<Flow*, std::deque<uint32_t>> held_slots_;
+  TimePoint next_deadline_ = TimePoint::max();
+};
+
+}  // namespace capsule::client

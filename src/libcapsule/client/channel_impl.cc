@@ -1,0 +1,373 @@
+#include "client/channel_impl.h"
+
+#include <algorithm>
+
+#include "base/polling_clock.h"
+#include "base/thread_instance.h"
+#include "client_limits/limits.h"
+
+namespace capsule {
+namespace {
+
+// Bounds one Poll when the socket is flooded.
+constexpr uint32_t kMaxReceiveCallCount = 256;
+// Fewer slots are in the processor's cache.
+constexpr size_t kMinPendingCountToPrefetch = 16;
+constexpr size_t kMinOverdueCapsulesPerPoll = 48;
+
+}  // namespace
+
+// ---- New capsules ----
+
+bool Channel::Impl::Submit(client::Route& route, const Program& program, const Request& request) {
+  using Verdict = client::Admission::Verdict;
+  client::Flow& flow = flows_.GetFlow(route);
+  const Verdict verdict = admission_.CheckCapsule(flow, program, request);
+  if (verdict == Verdict::kRefuse || (datagrams_.IsBatchFull(flow) && !request.is_follow_up))
+    return false;
+  AddCapsule(flow, program, request, verdict == Verdict::kHold);
+  return true;
+}
+
+[[gnu::noinline]] bool Channel::Impl::SubmitInChild(const Request& request) {
+  if (inherited_.pending.size() == capsules_.options().max_pending) return false;
+  inherited_.pending.push_back({.tag = request.tag, .outcome = Outcome::kInherited});
+  return true;
+}
+
+uint32_t Channel::Impl::AddCapsule(client::Flow& flow, const Program& program,
+                                   const Request& request, bool is_held) {
+  const uint32_t slot_index = capsules_.Add(flow, program, request);
+  if (flow.route.owner().IsInherited()) [[unlikely]] {
+    capsules_.CompleteWithoutReply(slot_index, Outcome::kInherited);
+  } else if (!capsules_.StoreContents(capsules_[slot_index], request)) [[unlikely]] {
+    capsules_.CompleteWithoutReply(slot_index, Outcome::kInvalid);
+  } else if (request.bypass != Bypass::kNever && RouteBypassCapsule(slot_index, request)) {
+    return slot_index;
+  } else if (is_held) [[unlikely]] {
+    admission_.Hold(slot_index);
+  } else if (flow.switch_address == 0) [[unlikely]] {
+    // Records the use of an allocation that has no switch.
+    flow.route.GetUsableAddress();
+    dispatcher_.Dispatch(slot_index);
+  } else if (auto* destination = datagrams_.QueueNewCapsule(slot_index, flow.switch_address)) {
+    SendFullBatch(*destination);
+  }
+  return slot_index;
+}
+
+bool Channel::Impl::RouteBypassCapsule(uint32_t slot_index, const Request& request) {
+  if (request.bypass == (request.idempotent ? Bypass::kIfLost : Bypass::kIfUnavailable) ||
+      (request.idempotent && request.bypass_revision)) {
+    capsules_.CompleteWithoutReply(slot_index, Outcome::kInvalid);
+  } else if (request.bypass == Bypass::kIfLost || request.bypass_revision) {
+    bypass_gate_.Add(slot_index, request.bypass);
+  } else if (request.bypass == Bypass::kAlways ||
+             !capsules_[slot_index].flow->route.IsSwitchAvailable()) {
+    bypass_.StartBypass(slot_index);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+[[gnu::noinline]] void Channel::Impl::SendFullBatch(client::Destination& destination) {
+  const TimePoint now = ReadPollingClock();
+  ReceiveOneWayAnswers(now);
+  datagrams_.SendFullBatch(destination, now);
+}
+
+// ---- Polling ----
+
+inline void Channel::Impl::RunDueWork(TimePoint now) {
+  bool has_work = capsules_.work_time() <= now;
+  if (has_work) {
+    ReceiveOneWayAnswers(now);
+    const bool was_idle = !datagrams_.HasSentDatagrams() && !bypass_.AwaitsReply();
+    datagrams_.SendBatches(now, now);
+    // No reply can have arrived yet, and asking the kernel costs a system call.
+    has_work = was_idle && datagrams_.HasSentDatagrams() && socket_->PrepareToSkipReceive();
+  }
+  // Before the timers, so that a stalled caller does not time out replies that are in the socket.
+  if (!has_work) ReceiveReplies(now);
+  if (capsules_.work_time() <= now) RunTimers(now);
+  capsules_.set_last_poll_time(now);
+}
+
+[[gnu::noinline]] void Channel::Impl::RunTimers(TimePoint now) {
+  const size_t max_count = std::max<int64_t>(
+      kMinOverdueCapsulesPerPoll, (now - capsules_.last_poll_time()) / kOverdueCapsuleInterval);
+  capsules_.set_last_poll_time(now);
+  datagrams_.RunTimers(max_count, now);
+  dispatcher_.RunTimers(max_count, now);
+  if (admission_.GetNextDeadline() <= now) admission_.ReleaseHeldCapsules(now);
+  bypass_gate_.RunTimers(now);
+  bypass_.RunTimers(now);
+  datagrams_.SendBatches(now, now);
+  capsules_.set_work_time(std::min({datagrams_.GetNextDeadline(), dispatcher_.GetNextDeadline(),
+                                    admission_.GetNextDeadline(), bypass_gate_.GetNextDeadline(),
+                                    bypass_.GetNextDeadline()}));
+}
+
+void Channel::Impl::RunUntil(auto get_deadline) {
+  for (TimePoint now = Clock::now(); now < get_deadline();) {
+    socket_->WaitUntilReadable(std::min(get_deadline(), capsules_.work_time()) - now);
+    now = Clock::now();
+    RunDueWork(now);
+    capsules_.RetainReplies();
+  }
+}
+
+void Channel::Impl::Flush() {
+  if (capsules_.pending_count() == 0) return;
+  const TimePoint now = ReadPollingClock();
+  ReceiveOneWayAnswers(now);
+  const bool has_bypasses =
+      bypass_.HasUnsentCapsules() || bypass_gate_.flush_deadline() != TimePoint();
+  if (has_bypasses) bypass_.RunTimers(Clock::now());
+  datagrams_.SendBatches(TimePoint::max(), now);
+  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
+  if (!datagrams_.HasSentDatagrams() && socket_->udp_send_time() == now &&
+      now >= capsules_.last_poll_time() + kOfferCheckInterval) {
+    RunDueWork(now);
+    capsules_.RetainReplies();
+  }
+  if (!has_bypasses && datagrams_.GetFlushDeadline() <= now) return;
+  RunUntil([&] {
+    return std::max(datagrams_.GetFlushDeadline(),
+                    has_bypasses
+                        ? std::max(bypass_.GetFlushDeadline(), bypass_gate_.flush_deadline())
+                        : TimePoint());
+  });
+}
+
+[[gnu::noinline]] void Channel::Impl::ResumeAfterIdleness(TimePoint start_time) {
+  const bool has_lost_sender_ids = start_time - capsules_.last_poll_time() >= kSenderIdIdleTimeout;
+  RunDueWork(start_time);
+  RunUntil([&] {
+    const bool awaits_sender_id =
+        has_lost_sender_ids && datagrams_.AwaitsOneWaySenderId(start_time);
+    return awaits_sender_id ? start_time + kMaxSenderIdWait : bypass_gate_.flush_deadline();
+  });
+}
+
+std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
+  capsules_.FreeDeliveredReplies();
+  TimePoint now = ReadPollingClock();
+  const TimePoint end = now + std::min<Duration>(timeout, kMaxChannelDuration);
+  port::EventLoopPolicy& event_loop = socket_->event_loop();
+  if (event_loop.is_enabled()) {
+    event_loop.StartPoll(now, {.uses_rings = socket_->WasLastSendByRing(),
+                               .has_pending_capsules = capsules_.pending_count() > 0,
+                               .has_due_batch = datagrams_.next_batch_deadline() <= now});
+  }
+  if (now - capsules_.last_poll_time() >= kBypassDelay) [[unlikely]] {
+    ResumeAfterIdleness(now);
+  } else {
+    RunDueWork(now);
+  }
+  while (capsules_.completed_count() == 0 && now < end) {
+    socket_->WaitUntilReadable(std::min(end, capsules_.work_time()) - now);
+    now = Clock::now();
+    RunDueWork(now);
+  }
+  if (event_loop.is_enabled()) event_loop.EndPoll(now, capsules_.completed_count() > 0);
+  if (capsules_.completed_count() == 0) return {};
+  std::vector<uint32_t> bypassing_slots;
+  const std::span completions =
+      capsules_.TakeCompletions([&](uint32_t slot_index, Completion& completion) {
+        if (Deliver(slot_index, completion)) return true;
+        bypassing_slots.push_back(slot_index);
+        return false;
+      });
+  for (const uint32_t slot_index : bypassing_slots) bypass_.StartBypass(slot_index);
+  UseReturnedCredits(now);
+  return completions;
+}
+
+Completion Channel::Impl::Call(client::Route& route, const Program& program,
+                               const Request& request) {
+  const size_t earlier_count = capsules_.completed_count();
+  // The caller waits, so it cannot add to a queue and needs no credit.
+  const uint32_t slot_index =
+      AddCapsule(flows_.GetFlow(route), program, request, /*is_held=*/false);
+  capsules_.FreeDeliveredReplies();
+  TimePoint now = Clock::now();
+  ReceiveOneWayAnswers(now);
+  datagrams_.SendBatches(TimePoint::max(), now);
+  for (size_t position = earlier_count;;) {
+    std::optional<Completion> completion = capsules_.TakeCompletion(slot_index, position);
+    if (!completion) {
+      socket_->WaitUntilReadable(capsules_.work_time() - now);
+      now = Clock::now();
+      RunDueWork(now);
+    } else if (Deliver(slot_index, *completion)) {
+      if (capsules_.completed_count() > earlier_count) capsules_.RetainReplies();
+      UseReturnedCredits(now);
+      return *completion;
+    } else {
+      bypass_.StartBypass(slot_index);
+    }
+  }
+}
+
+inline bool Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
+  CapsuleSlot& slot = capsules_[slot_index];
+  // Checked as late as possible: a loss may have been reported since the reply was received.
+  if (!slot.flow->IsCurrent() && !completion.bypassed) [[unlikely]] {
+    const bool is_reused = slot.flow->route.Load().generation != slot.flow->generation;
+    if (!is_reused && slot.options.may_bypass && slot.options.expect_reply &&
+        completion.outcome < Outcome::kInvalid) {
+      slot.options.may_bypass = false;
+      return false;
+    }
+    completion.outcome = is_reused ? Outcome::kCancelled : Outcome::kLost;
+    completion.version = 0;
+    completion.results = {};
+    completion.payload = {};
+    completion.trace = {};
+  }
+  capsules_.Release(slot_index);
+  return true;
+}
+
+inline void Channel::Impl::UseReturnedCredits(TimePoint now) {
+  if (admission_.HasHeldCapsules()) [[unlikely]] {
+    admission_.ReleaseHeldCapsules(now);
+  }
+}
+
+// ---- Replies ----
+
+void Channel::Impl::ReceiveOneWayAnswers(TimePoint now) {
+  if (!dispatcher_.HasSentOneWay() || now < one_way_check_time_) return;
+  one_way_check_time_ = now + kOneWayCheckInterval;
+  // The caller then polls anyway, and its event loop must find the replies in the socket.
+  if (datagrams_.AwaitsReply() || bypass_.AwaitsReply()) return;
+  const uint32_t earlier_count = capsules_.completed_count();
+  ReceiveReplies(now);
+  if (capsules_.completed_count() > earlier_count) capsules_.RetainReplies();
+}
+
+void Channel::Impl::ReceiveReplies(TimePoint now) {
+  wire::ReceiveBuffer& buffer = ThreadInstance<wire::ReceiveBuffer>::GetObject();
+  for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
+    const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
+    if (capsules_.pending_count() >= kMinPendingCountToPrefetch) {
+      for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
+    }
+    for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
+    if (!buffer.IsFull()) break;
+  }
+}
+
+void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
+  wire::RecordReader reader(datagram.bytes);
+  while (const auto reply = reader.ReadReply()) {
+    const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
+    if (slot_index < capsules_.slot_count()) Prefetch(&capsules_[slot_index]);
+  }
+}
+
+inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {
+  std::span<const std::byte> bytes = datagram.bytes;
+  if (wire::IsFragment(bytes)) [[unlikely]] {
+    if (reassembler_ == nullptr) reassembler_ = std::make_unique<wire::Reassembler>();
+    bytes = reassembler_->AddFragment(datagram);
+    if (bytes.empty()) return;
+  }
+  const wire::DatagramHeader* header = wire::FindDatagramHeader(bytes);
+  if (header == nullptr) [[unlikely]] {
+    ++capsules_.counters().malformed_datagrams;
+    return;
+  }
+  client::ReplyArena& arena = capsules_.arena();
+  const client::ReplyArena::Position arena_end = arena.end();
+  const size_t earlier_count = capsules_.completed_count();
+  const Word source = wire::PackAddress(datagram.peer);
+  // One copy of the datagram costs less than a copy of variable length for each reply.
+  wire::RecordReader reader(arena.Add(bytes.first(header->size)));
+  do {
+    while (const auto reply = reader.ReadReply()) HandleReply(*reply, source, now);
+  } while (!reader.IsComplete() && bypass_.AnswerClockQuery(reader, datagram.peer));
+  if (!reader.IsComplete()) ++capsules_.counters().malformed_datagrams;
+  if (capsules_.completed_count() == earlier_count) return arena.Truncate(arena_end);
+  socket_->ConfirmPeer(datagram.peer);
+}
+
+[[gnu::flatten]] void Channel::Impl::HandleReply(const wire::ReplyView& reply, Word source,
+                                                 TimePoint now) {
+  const wire::ReplyHeader& header = *reply.header;
+  const uint32_t slot_index = header.request_id & client::kSlotIndexMask;
+  const uint64_t request_id = capsules_.MaskRequestId(header.request_id);
+  if (slot_index >= capsules_.slot_count() || !capsules_[slot_index].IsAwaiting(request_id))
+      [[unlikely]] {
+    return HandleUnawaitedReply(reply, source, now);
+  }
+  CapsuleSlot& slot = capsules_[slot_index];
+  if (!WasExecuted(header.status)) [[unlikely]] {
+    return HandleRefusal(slot_index, reply, source, now);
+  }
+  if (slot.options.retry_on_reply && header.status == ReplyStatus::kOk &&
+      (header.flags & wire::kEndpointFlag) == 0) [[unlikely]] {
+    wire::ReplyHeader refusal = header;
+    refusal.status = ReplyStatus::kBusy;
+    return HandleRefusal(slot_index, {&refusal, {}, {}}, source, now);
+  }
+  if (slot.IsLatestAttempt(request_id)) [[likely]] {
+    datagrams_.EndAnsweredAttempt(slot, header, source, now);
+  } else if (!AcceptEarlierReply(slot, header, now)) {
+    return;
+  }
+  dispatcher_.RecordService(*slot.flow);
+  capsules_.CompleteWithReply(slot_index, reply, now);
+}
+
+[[gnu::noinline]] void Channel::Impl::HandleUnawaitedReply(const wire::ReplyView& reply,
+                                                           Word source, TimePoint now) {
+  const wire::ReplyHeader& header = *reply.header;
+  // The channel asks for two copies of an endpoint's first replies, and for several sender IDs.
+  if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
+    ++capsules_.counters().duplicate_replies;
+  }
+  if (dispatcher_.HasSentOneWay() && !WasExecuted(header.status))
+    dispatcher_.HandleOneWayRefusal(reply, wire::UnpackAddress(source));
+  datagrams_.HandleUnawaitedReply(reply, source, now);
+}
+
+[[gnu::noinline]] void Channel::Impl::HandleRefusal(uint32_t slot_index,
+                                                    const wire::ReplyView& reply, Word source,
+                                                    TimePoint now) {
+  const wire::ReplyHeader& header = *reply.header;
+  CapsuleSlot& slot = capsules_[slot_index];
+  // Only the switch that got the latest attempt can say that it was not executed.
+  if (!slot.IsLatestAttempt(capsules_.MaskRequestId(header.request_id)) ||
+      source != datagrams_.GetAttempt(slot).switch_address) {
+    if (header.status != ReplyStatus::kUnknownSender) ++capsules_.counters().duplicate_replies;
+  } else if (header.status >= ReplyStatus::kDuplicate) {
+    datagrams_.HandleTransportStatus(slot, reply, now);
+  } else {
+    datagrams_.EndAnsweredAttempt(slot, header, source, now);
+    dispatcher_.HandleRefusal(slot_index, reply, wire::UnpackAddress(source));
+  }
+}
+
+[[gnu::noinline]] bool Channel::Impl::AcceptEarlierReply(CapsuleSlot& slot,
+                                                         const wire::ReplyHeader& header,
+                                                         TimePoint now) {
+  dispatcher_.RecordLateReply(now);
+  if (slot.progress.stage == CapsuleSlot::Stage::kInDatagram) {
+    // The latest attempt could otherwise overwrite what the caller writes after the completion.
+    if (datagrams_.GetAttempt(slot).is_in_flight && slot.WritesMemory()) return false;
+    datagrams_.AbandonAttempt(slot);
+  }
+  // A reply of a lost epoch is not delivered, so the capsule waits for that to its bypass.
+  if (slot.progress.stage == CapsuleSlot::Stage::kBypassing &&
+      (header.flags & wire::kBypassFlag) == 0 && !slot.flow->IsCurrent()) {
+    return false;
+  }
+  slot.progress.stage = CapsuleSlot::Stage::kNotWaiting;
+  return true;
+}
+
+}  // namespace capsule

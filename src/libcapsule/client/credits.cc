@@ -1,0 +1,111 @@
+#include "client/credits.h"
+
+#include <utility>
+
+namespace capsule::client {
+namespace {
+
+// An endpoint's queue may hold a capsule for this fraction of the timeout.
+constexpr int kEndpointQueueTimeoutDivisor = 8;
+// At kMinCredits the queue is not this channel's, or the path has become longer. The base round
+// trip then moves by this fraction of the difference in each interval.
+constexpr int kBaseDriftDivisor = 64;
+constexpr uint32_t kCongestedGrowthDivisor = 8;
+constexpr uint32_t kUnusedDecayDivisor = 8;
+constexpr uint32_t kMaxCredits = 1 << 20;
+
+}  // namespace
+
+void Credits::RecordShortage(TimePoint now) {
+  if (!std::exchange(has_shortage_, true) && !had_shortage_) endpoint_reply_time_ = now;
+}
+
+bool Credits::IsSilent(TimePoint last_poll_time, TimePoint now) {
+  if (!std::exchange(has_checked_silence_, true)) reply_time_ = std::max(reply_time_, now);
+  return last_poll_time >= reply_time_ + kMinSilenceDuration;
+}
+
+uint32_t Credits::CountReplies() const {
+  uint32_t count = 0;
+  for (const Sample& sample : samples_) count += sample.reply_count;
+  return count;
+}
+
+void Credits::Update(const Usage& usage, TimePoint now) {
+  const Duration interval = now - std::exchange(interval_start_time_, now);
+  const Sample& endpoint_sample = GetSample(Source::kEndpoint);
+  base_round_trip_ = std::min({base_round_trip_, GetSample(Source::kSwitch).min_round_trip,
+                               endpoint_sample.min_round_trip});
+  if (endpoint_sample.reply_count > 0) endpoint_reply_time_ = now;
+  if (CountReplies() > 0) {
+    reply_time_ = now;
+    has_queue_ = ShrinkToQueue(usage, interval);
+  } else if (now - reply_time_ >= kMinSilenceDuration) {
+    // An outage is no overload: refusing capsules would not shorten it.
+    is_congested_ = has_queue_ = false;
+  }
+  if (!has_queue_ && has_shortage_) {
+    Grow(now);
+  } else if (!has_queue_) {
+    is_congested_ = false;
+    const uint32_t decay = std::min<int64_t>(interval / kCreditInterval, kUnusedDecayDivisor) *
+                           (limit_ / kUnusedDecayDivisor);
+    limit_ =
+        std::max({kInitialCredits, limit_ - decay, std::min(limit_, 2 * usage.in_flight_count)});
+  }
+  had_shortage_ = std::exchange(has_shortage_, false);
+  samples_ = {};
+}
+
+bool Credits::ShrinkToQueue(const Usage& usage, Duration interval) {
+  const Sample& endpoint_sample = GetSample(Source::kEndpoint);
+  const Duration path_delay =
+      std::min(GetSample(Source::kSwitch).min_path_delay, endpoint_sample.min_path_delay);
+  if (path_delay == Duration::max()) return false;
+  // The switch's own replies overtake the queue of an endpoint, so that is measured apart.
+  Duration delay = path_delay;
+  Duration target_delay = base_round_trip_ + kTargetQueueDelay;
+  uint32_t reply_count = CountReplies();
+  if (delay <= target_delay) {
+    delay = endpoint_sample.min_path_delay;
+    target_delay = base_round_trip_ + usage.timeout / kEndpointQueueTimeoutDivisor;
+    reply_count = endpoint_sample.reply_count;
+    if (reply_count == 0 || delay <= target_delay) return false;
+  }
+  // One interval may have seen only the replies that a pause has delayed.
+  if (!has_queue_ && !is_congested_) {
+    first_pending_count_ = usage.pending_count;
+    return true;
+  }
+  is_congested_ |= usage.pending_count >
+                   std::max(first_pending_count_ + first_pending_count_ / 4, kMaxUncongestedCount);
+  const auto count_deliveries = [&](Duration duration) {
+    return 1.0 * reply_count * duration.count() / interval.count();
+  };
+  // Only the excess goes, because the other capsules may be at a distant or a deferring endpoint.
+  const double limit = std::max(count_deliveries(target_delay),
+                                usage.in_flight_count - count_deliveries(delay - target_delay));
+  limit_ = std::clamp<double>(limit, kMinCredits, kMaxCredits);
+  if (limit_ == kMinCredits)
+    base_round_trip_ += (path_delay - base_round_trip_) / kBaseDriftDivisor;
+  return true;
+}
+
+void Credits::Grow(TimePoint now) {
+  const Sample& endpoint_sample = GetSample(Source::kEndpoint);
+  uint32_t increase = endpoint_sample.reply_count;
+  if (is_congested_) {
+    // An increase shows in the replies only after a round trip.
+    const uint32_t interval_count = 1 + base_round_trip_ / kCreditInterval;
+    increase = std::min(CountReplies(), 1 + limit_ / kCongestedGrowthDivisor / interval_count);
+  } else if (now - endpoint_reply_time_ >= kMinSilenceDuration) {
+    // The endpoints are dead or defer their replies, and must not hold up other capsules.
+    increase = limit_;
+  } else if (increase > 0 &&
+             endpoint_sample.min_round_trip <= base_round_trip_ + kTargetQueueDelay) {
+    increase = CountReplies();
+  }
+  limit_ = std::min(limit_ + std::min(increase, limit_), kMaxCredits);
+}
+
+}  // namespace capsule::client

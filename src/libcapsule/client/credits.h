@@ -1,0 +1,95 @@
+// How many capsules a channel may have pending for one allocation. See journal/credits.md.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "base/timing.h"
+#include "client_limits/limits.h"
+
+namespace capsule::client {
+
+// While even the fastest replies have waited in a queue, the limit is what the path delivers in its
+// base round trip and a short queue. The path is congested if the sender's backlog also grows,
+// which that of a sender with a window of its own does not. Otherwise the limit only keeps a
+// burst from flooding an endpoint, and grows as replies show that the endpoint keeps up. Does no
+// I/O.
+class Credits {
+ public:
+  enum class Source : uint8_t {
+    kSwitch,
+    kEndpoint,
+    // Its delay is no sign of a queue: the endpoint deferred it, or the capsule was sent again.
+    kDelayed,
+  };
+
+  struct Usage {
+    uint32_t pending_count;
+    // Those of them that have been sent.
+    uint32_t in_flight_count;
+    // ChannelOptions::timeout.
+    Duration timeout;
+  };
+
+  explicit Credits(TimePoint now) : interval_start_time_(now), endpoint_reply_time_(now) {}
+
+  uint32_t limit() const { return limit_; }
+  bool is_congested() const { return is_congested_; }
+  // When Update is due.
+  TimePoint GetIntervalEnd() const { return interval_start_time_ + kCreditInterval; }
+
+  // The reply was read `round_trip` after its capsule had been sent, and had not arrived
+  // `poll_interval` earlier.
+  void RecordReply(Source source, Duration round_trip, Duration poll_interval) {
+    Sample& sample = samples_[static_cast<size_t>(source)];
+    ++sample.reply_count;
+    sample.min_round_trip = std::min(sample.min_round_trip, round_trip);
+    sample.min_path_delay = std::min(sample.min_path_delay, round_trip - poll_interval);
+  }
+  // A capsule found no credit.
+  void RecordShortage(TimePoint now);
+  // No capsule is pending, so none is in a queue.
+  void RecordEmptyPath() {
+    is_congested_ = has_queue_ = has_checked_silence_ = false;
+    limit_ = std::max(limit_, kInitialCredits);
+  }
+  // Whether no reply has been read for a while, and since the first call after RecordEmptyPath.
+  bool IsSilent(TimePoint last_poll_time, TimePoint now);
+  // Ends the interval. Requires now >= GetIntervalEnd().
+  void Update(const Usage& usage, TimePoint now);
+
+ private:
+  struct Sample {
+    uint32_t reply_count = 0;
+    Duration min_round_trip = Duration::max();
+    // Without the time for which the caller has left a reply unread.
+    Duration min_path_delay = Duration::max();
+  };
+
+  const Sample& GetSample(Source source) const { return samples_[static_cast<size_t>(source)]; }
+  uint32_t CountReplies() const;
+  // Returns false if the interval shows no queue.
+  bool ShrinkToQueue(const Usage& usage, Duration interval);
+  void Grow(TimePoint now);
+
+  uint32_t limit_ = kInitialCredits;
+  bool is_congested_ = false;
+  // In the last interval with replies.
+  bool has_queue_ = false;
+  bool has_checked_silence_ = false;
+  // In this interval and in the previous one.
+  bool has_shortage_ = false;
+  bool had_shortage_ = false;
+  // When the present queue was first seen.
+  uint32_t first_pending_count_ = 0;
+  TimePoint interval_start_time_;
+  std::array<Sample, 3> samples_;
+  Duration base_round_trip_ = Duration::max();
+  // Of the last reply that an endpoint did not defer, or of the start of the shortage.
+  TimePoint endpoint_reply_time_;
+  // The end of the last interval with replies, or the first IsSilent.
+  TimePoint reply_time_;
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,70 @@
+// What a channel keeps for each allocation that it has sent to.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "client/credits.h"
+#include "client/route.h"
+
+namespace capsule::client {
+
+// The capsules of one epoch of one allocation.
+struct alignas(64) Flow {
+  Flow(Route& route, const RouteState& state, TimePoint now)
+      : route(route), generation(state.generation), credits(now) {
+    target.epoch = state.adopted_epoch;
+  }
+
+  uint32_t epoch() const { return target.epoch; }
+  // Whether the route still has this allocation, and the epoch is not lost.
+  bool IsCurrent() const { return route.IsCurrent(generation, epoch()); }
+  uint32_t CountInFlight() const { return pending_count - held_count; }
+
+  Route& route;
+  // `target` and `switch_address` are from the route as of this sequence number.
+  uint64_t route_sequence = 0;
+  wire::Target target;
+  // Packed. 0 if no capsule can be sent now.
+  Word switch_address = 0;
+  // Of the route.
+  const uint32_t generation;
+  // Submitted and not delivered.
+  uint32_t pending_count = 0;
+
+  // The pending capsules that wait for a credit.
+  uint32_t held_count = 0;
+  Credits credits;
+};
+
+// Flows never move.
+class FlowTable {
+ public:
+  // Returns the flow of the adopted epoch, with the present state of `route`.
+  Flow& GetFlow(Route& route) {
+    if (last_ == nullptr || &last_->route != &route) [[unlikely]] {
+      last_ = &FindOrAdd(route);
+    }
+    if (last_->route_sequence != route.GetSequence()) [[unlikely]] {
+      last_ = &Refresh(route);
+    }
+    return *last_;
+  }
+
+  // Of all flows whose switch has this packed address.
+  uint32_t CountPendingCapsules(Word switch_address) const;
+
+ private:
+  Flow& FindOrAdd(Route& route);
+  Flow& Refresh(Route& route);
+
+  // Saves a channel with one allocation the lookup.
+  Flow* last_ = nullptr;
+  absl::flat_hash_map<const Route*, std::unique_ptr<Flow>> flows_;
+  // Of an earlier epoch or allocation. Slots may still point to them.
+  std::vector<std::unique_ptr<Flow>> retired_flows_;
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,177 @@
+// The capsules of a channel from Submit until the caller gets their completions.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/indexed_pool.h"
+#include "capsule/channel.h"
+#include "client/capsule_slot.h"
+#include "client/reply_arena.h"
+#include "wire/reader.h"
+
+namespace capsule::client {
+
+struct CapsuleContents {
+  std::span<const Word> arguments;
+  std::span<const std::byte> payload{};
+};
+
+// Owns the slots, their request IDs and their completions. Every transport uses it, and it knows
+// none of them.
+class PendingCapsules {
+ public:
+  explicit PendingCapsules(const ChannelOptions& options);
+
+  const ChannelOptions& options() const { return options_; }
+  ChannelCounters& counters() { return counters_; }
+  const ChannelCounters& counters() const { return counters_; }
+
+  // ---- Slots ----
+
+  // Returns the index of the slot. StoreContents must follow. Invalidates references to slots.
+  uint32_t Add(Flow& flow, const Program& program, const Request& request) {
+    const uint32_t slot_index = slots_.Acquire();
+    CapsuleSlot& slot = slots_[slot_index];
+    ++counters_.submitted;
+    ++flow.pending_count;
+    slot.generation = ++last_generation_;
+    slot.progress = {};
+    slot.options = CapsuleSlot::Options{.idempotent = request.idempotent,
+                                        .expect_reply = request.expect_reply,
+                                        .trace = request.trace,
+                                        .is_background = request.is_background,
+                                        .retry_on_reply = request.retry_on_reply,
+                                        .may_bypass = request.bypass == Bypass::kIfUnavailable};
+    slot.tag = request.tag;
+    slot.flow = &flow;
+    slot.program = &program;
+    return slot_index;
+  }
+  // Returns false if the arguments or the payload exceed their limits.
+  bool StoreContents(CapsuleSlot& slot, const Request& request) {
+    slot.argument_count = request.arguments.size();
+    if (request.arguments.size() > slot.arguments.size() || !request.payload.empty() ||
+        request.bypass_endpoint_index != 0 || !request.bypass_words.empty() ||
+        request.bypass_revision) {
+      return ExtendSlot(slot, request);
+    }
+    // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
+    if (!request.arguments.empty()) {
+      slot.arguments[0] = request.arguments.front();
+      slot.arguments[1] = request.arguments.back();
+    }
+    return true;
+  }
+  void Release(uint32_t slot_index) {
+    const CapsuleSlot& slot = slots_[slot_index];
+    if (--slot.flow->pending_count == 0) slot.flow->credits.RecordEmptyPath();
+    if (slot.options.has_extension) extensions_.Release(slot.arguments[0]);
+    slots_.Release(slot_index);
+  }
+
+  CapsuleSlot& operator[](uint32_t slot_index) { return slots_[slot_index]; }
+  // With the free slots.
+  size_t slot_count() const { return slots_.size(); }
+  size_t pending_count() const { return slots_.used_count(); }
+
+  // Null without one.
+  const SlotExtension* FindExtension(const CapsuleSlot& slot) const {
+    return slot.options.has_extension ? &extensions_[slot.arguments[0]] : nullptr;
+  }
+  CapsuleContents GetContents(const CapsuleSlot& slot) const {
+    if (!slot.options.has_extension) return {{slot.arguments.data(), slot.argument_count}};
+    const SlotExtension& extension = extensions_[slot.arguments[0]];
+    return {{extension.arguments.data(), slot.argument_count},
+            std::as_bytes(std::span(extension.payload))};
+  }
+
+  // ---- Request IDs ----
+
+  // Converts between a slot's request ID and the one on the wire, in both directions. Replies to an
+  // earlier socket on the same port then do not match.
+  uint64_t MaskRequestId(uint64_t request_id) const { return request_id ^ request_id_mask_; }
+  uint32_t last_generation() const { return last_generation_; }
+  // Precedes each attempt but the first. Returns false if the capsule has completed instead.
+  bool PrepareRepeatedAttempt(uint32_t slot_index, TimePoint now);
+
+  // ---- Completions ----
+
+  // `reply` must be in arena().
+  void CompleteWithReply(uint32_t slot_index, const wire::ReplyView& reply, TimePoint now);
+  Completion& CompleteWithoutReply(uint32_t slot_index, Outcome outcome);
+
+  // Of those that the caller has not got.
+  uint32_t completed_count() const { return completed_count_; }
+  ReplyArena& arena() { return arena_; }
+  // Keeps the replies that a Call or a Flush has received for the next Poll.
+  void RetainReplies() {
+    has_retained_replies_ = completed_count_ > 0;
+    retained_arena_end_ = arena_.end();
+  }
+  // Ends the life of the completions that the caller has got.
+  void FreeDeliveredReplies() {
+    has_retained_replies_ ? arena_.Truncate(retained_arena_end_) : arena_.Clear();
+    // Uses the entries that the last Poll used, which are in the processor's cache.
+    if (completed_count_ == 0 && std::exchange(has_delivered_, false))
+      delivered_completions_.swap(completions_);
+  }
+  // Returns the completions for which `deliver(slot_index, completion)` is true. They stay valid
+  // until FreeDeliveredReplies. `deliver` must not complete a capsule.
+  template <typename Function>
+  std::span<const Completion> TakeCompletions(Function deliver) {
+    const size_t count = std::exchange(completed_count_, 0);
+    size_t delivered_count = 0;
+    for (size_t index = 0; index < count; ++index) {
+      if (!deliver(completed_slots_[index], completions_[index])) continue;
+      if (delivered_count++ != index) [[unlikely]] {
+        completions_[delivered_count - 1] = completions_[index];
+      }
+    }
+    delivered_completions_.swap(completions_);
+    has_delivered_ = true;
+    has_retained_replies_ = false;
+    return std::span(delivered_completions_).first(delivered_count);
+  }
+  // Removes the completion of a slot, if that is at `position` or later. Advances `position`.
+  std::optional<Completion> TakeCompletion(uint32_t slot_index, size_t& position);
+
+  // ---- Time ----
+
+  // No part of the channel has a timer or a send before this time. TimePoint::max() without any.
+  TimePoint work_time() const { return work_time_; }
+  void set_work_time(TimePoint time) { work_time_ = time; }
+  void ScheduleWork(TimePoint time) { work_time_ = std::min(work_time_, time); }
+  // When the channel last read its input.
+  TimePoint last_poll_time() const { return last_poll_time_; }
+  void set_last_poll_time(TimePoint time) { last_poll_time_ = time; }
+
+ private:
+  bool ExtendSlot(CapsuleSlot& slot, const Request& request);
+  // The caller sets the outcome and the fields that come from the reply.
+  Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
+
+  TimePoint work_time_ = TimePoint::max();
+  TimePoint last_poll_time_ = Clock::now();
+  // The first completed_count_ entries of completed_slots_ and completions_ have not been returned
+  // to the caller. Entries are reused, because zeroing a new one costs as much as filling it.
+  uint32_t completed_count_ = 0;
+  uint32_t last_generation_ = 0;
+  const uint64_t request_id_mask_;
+  // delivered_completions_ has been used more recently than completions_.
+  bool has_delivered_ = false;
+  bool has_retained_replies_ = false;
+  ChannelCounters counters_;
+  const ChannelOptions options_;
+  IndexedPool<CapsuleSlot> slots_;
+  std::vector<uint32_t> completed_slots_;
+  std::vector<Completion> completions_;
+  // Returned by the last Poll.
+  std::vector<Completion> delivered_completions_;
+  ReplyArena arena_;
+  // With has_retained_replies_, the completions that wait for the next Poll point below it.
+  ReplyArena::Position retained_arena_end_;
+  IndexedPool<SlotExtension> extensions_;
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,149 @@
+// The credits of an allocation: their controller on a simulated path, and their effect on a
+// Channel.
+#include "client/credits.h"
+
+#include <deque>
+
+#include "client/scripted_switch.h"
+
+namespace capsule {
+namespace {
+
+using namespace std::chrono_literals;
+using client::Credits;
+
+// A sender with a constant rate, a queue with a constant service rate, and a fixed delay.
+class SimulatedPath {
+ public:
+  struct Result {
+    uint64_t delivered_count = 0;
+    uint64_t refused_count = 0;
+    Duration max_round_trip{};
+  };
+
+  // The rates are in capsules for each step.
+  Result Run(Duration duration, double offered_rate, double service_rate) {
+    Result result;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += kStep) {
+      for (offered_ += offered_rate; offered_ >= 1; --offered_) {
+        if (send_times_.size() == window) continue;
+        const bool has_credit = send_times_.size() < credits_.limit();
+        if (!has_credit) credits_.RecordShortage(now_);
+        if (has_credit || !credits_.is_congested()) {
+          send_times_.push_back(now_);
+        } else {
+          ++result.refused_count;
+        }
+      }
+      service_ = std::min(service_ + service_rate, service_rate + 1);
+      for (; service_ >= 1 && !send_times_.empty() && send_times_[0] + delay <= now_; --service_) {
+        credits_.RecordReply(source, now_ - send_times_[0], kStep);
+        result.max_round_trip = std::max(result.max_round_trip, now_ - send_times_[0]);
+        send_times_.pop_front();
+        ++result.delivered_count;
+      }
+      const uint32_t count = send_times_.size();
+      if (now_ >= credits_.GetIntervalEnd()) credits_.Update({count, count, 1s}, now_);
+    }
+    return result;
+  }
+
+  static constexpr Duration kStep = 100us;
+  Duration delay = 200us;
+  // The sender's own limit.
+  size_t window = SIZE_MAX;
+  Credits::Source source = Credits::Source::kSwitch;
+
+ private:
+  TimePoint now_{1h};
+  Credits credits_{now_};
+  std::deque<TimePoint> send_times_;
+  double offered_ = 0;
+  double service_ = 0;
+};
+
+TEST(CreditsTest, OverloadKeepsTheRateAndAShortQueueAndEnds) {
+  for (const Duration delay : {200us, 20'000us}) {
+    SimulatedPath path;
+    path.delay = delay;
+    EXPECT_EQ(path.Run(1s, 90, 100).refused_count, 0);
+    path.Run(300ms, 200, 100);
+    const SimulatedPath::Result overload = path.Run(1s, 200, 100);
+    EXPECT_GT(overload.delivered_count, 900'000);
+    EXPECT_LT(overload.max_round_trip, delay * 3 / 2 + 3ms);
+    path.Run(100ms, 50, 100);
+    EXPECT_EQ(path.Run(1s, 90, 100).refused_count, 0);
+  }
+}
+
+TEST(CreditsTest, SenderWithItsOwnWindowIsNotRefused) {
+  for (const size_t window : {48, 256, 5000}) {
+    SimulatedPath path;
+    path.window = window;
+    EXPECT_EQ(path.Run(100ms, window, 10'000).refused_count, 0);
+    EXPECT_EQ(path.Run(1s, window, 1).refused_count, 0) << window;
+  }
+}
+
+TEST(CreditsTest, PauseRefusesNothing) {
+  SimulatedPath path;
+  path.Run(100ms, 5, 100);
+  EXPECT_EQ(path.Run(80ms, 5, 0).refused_count, 0);
+  EXPECT_EQ(path.Run(100ms, 5, 100).refused_count, 0);
+}
+
+TEST(CreditsTest, DeferredRepliesAreNoSignOfAQueue) {
+  SimulatedPath path;
+  path.source = Credits::Source::kEndpoint;
+  path.Run(100ms, 1, 100);
+  path.source = Credits::Source::kDelayed;
+  path.delay = 700ms;
+  EXPECT_EQ(path.Run(3s, 1, 100).refused_count, 0);
+}
+
+class ChannelCreditsTest : public testing::Test {
+ protected:
+  ChannelCreditsTest() { node_.Connect(*channel_); }
+
+  ScriptedSwitch node_;
+  const Allocation allocation_{node_.MakeInfo()};
+  const Program program_ = Program::Assemble("forward 0").value();
+  const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 60s}).value();
+};
+
+TEST_F(ChannelCreditsTest, BurstOfForwardsWaitsButAFollowUpDoesNot) {
+  constexpr size_t kCount = 500;
+  for (size_t count = 0; count < kCount; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
+  channel_->Flush();
+  size_t received_count = node_.Receive().size();
+  EXPECT_EQ(received_count, client::kInitialCredits + 1);
+  // An endpoint may answer only once it has them all.
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(channel_->Poll().empty());
+    return (received_count += node_.Receive().size()) == kCount + 1;
+  }));
+}
+
+TEST_F(ChannelCreditsTest, StandingQueueRefusesOnlyNewWork) {
+  std::deque<ReceivedRequest> queue;
+  // Answers one capsule for every two that are submitted.
+  ASSERT_TRUE(WaitUntil([&] {
+    for (int count = 0; count < 2; ++count) {
+      if (!channel_->Submit(allocation_, program_, {})) return true;
+    }
+    channel_->Poll();
+    std::ranges::copy(node_.Receive(), std::back_inserter(queue));
+    if (queue.empty()) return false;
+    node_.Reply(queue.front(), ReplyStatus::kOk, {}, /*epoch=*/0, wire::kEndpointFlag);
+    queue.pop_front();
+    return false;
+  }));
+  EXPECT_LT(channel_->GetPendingCount(), 1000);
+  EXPECT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
+  EXPECT_TRUE(channel_->Submit(Allocation(node_.MakeInfo(8)), program_, {}));
+}
+
+}  // namespace
+}  // namespace capsule
