@@ -72,6 +72,12 @@ class StarvationCheck {
     return is_starved && !IsAboutToStop();
   }
 
+  // Takes the page faults of IsStarved in advance.
+  void WarmUp() {
+    for (const Thread& thread : threads_) ReadState(thread.stat_file);
+    IsAboutToStop();
+  }
+
  private:
   struct Thread {
     FileDescriptor stat_file;
@@ -130,13 +136,13 @@ class ReportSender {
         config_(config),
         allocator_addresses_(ListAllocatorAddresses(fleet)) {}
 
+  // Takes the page faults of SendRequest in advance. Only this process gets the datagram.
+  void WarmUp(const proto::ProbeRequest& request) const {
+    socket_.Send(socket_.address(), SerializeRequest(request));
+  }
+
   void SendRequest(const proto::ProbeRequest& request) const {
-    proto::NodeMessage message;
-    message.set_sender(config_.node_address.ToString());
-    message.set_protocol_version(kProtocolVersion);
-    *message.mutable_probe_request() = request;
-    message.mutable_probe_request()->set_switch_id(config_.id);
-    const std::string payload = message.SerializeAsString();
+    const std::string payload = SerializeRequest(request);
     for (const Address address : allocator_addresses_) socket_.Send(address, payload);
     for (const uint64_t packed : record_.prober_addresses) {
       const Address address = LivenessRecord::UnpackAddress(packed);
@@ -146,6 +152,15 @@ class ReportSender {
   }
 
  private:
+  std::string SerializeRequest(const proto::ProbeRequest& request) const {
+    proto::NodeMessage message;
+    message.set_sender(config_.node_address.ToString());
+    message.set_protocol_version(kProtocolVersion);
+    *message.mutable_probe_request() = request;
+    message.mutable_probe_request()->set_switch_id(config_.id);
+    return message.SerializeAsString();
+  }
+
   const net::DatagramSocket& socket_;
   const LivenessRecord& record_;
   const SwitchConfig& config_;
@@ -168,6 +183,9 @@ void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSend
   proto::ProbeRequest request;
   proto::StarvationReport& report = *request.mutable_starvation();
   report.set_incarnation(record.incarnation);
+  // On a starved core, each millisecond of this process's CPU time can delay it by a second.
+  check.WarmUp();
+  sender.WarmUp(request);
   while (WaitForNextCheck(switch_pid)) {
     const TimePoint poll_time = record.poll_time;
     if (Clock::now() - poll_time < kRenewalInterval ||
