@@ -28,9 +28,11 @@ inline absl::Status MoveEtcdLeader(const Fleet& fleet, uint32_t allocator_id) {
   etcdserverpb::MemberIdRequest request;
   request.set_id(target.header().member_id());
   absl::Status status;
-  for (const AllocatorConfig& config : fleet.allocators) {
-    status = CallEtcdMember(fleet, config.id, store::kMoveLeaderMethod, request).status();
-    if (status.ok()) break;
+  // Only the leader accepts the call, and there is none during an election.
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(10);
+  for (size_t index = 0; index == 0 || (!status.ok() && Clock::now() < deadline); ++index) {
+    const uint32_t id = fleet.allocators[index % fleet.allocators.size()].id;
+    status = CallEtcdMember(fleet, id, store::kMoveLeaderMethod, request).status();
   }
   return status;
 }
