@@ -34,7 +34,7 @@ def test_errors_name_the_encoding(cli: CliRunner, encoding: str) -> None:
 
 def test_fleet_file_creates_no_directory_named_tilde(cli: CliRunner) -> None:
     (cli.directory / "fleet.toml").write_text(
-        'version = 1\nsecrets_directory = "~/secrets"\n[[allocator]]\nid = 1\nhost = "127.0.0.1"\n'
+        'version = 1\nsecrets_directory = "~/secrets"\n[[allocators]]\nid = 1\nhost = "127.0.0.1"\n'
     )
     assert "write the full path" in cli.run_failing("fleet init fleet.toml")
     assert not (cli.directory / "~").exists()

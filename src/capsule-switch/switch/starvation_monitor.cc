@@ -183,7 +183,7 @@ void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSend
   proto::ProbeRequest request;
   proto::StarvationReport& report = *request.mutable_starvation();
   report.set_incarnation(record.incarnation);
-  // On a starved core, each millisecond of this process's CPU time can delay it by a second.
+  // On a starved core, each millisecond of this process's CPU time can cost it a second.
   check.WarmUp();
   sender.WarmUp(request);
   while (WaitForNextCheck(switch_pid)) {

@@ -76,6 +76,23 @@ def test_unprivileged_switch_on_an_overloaded_core():
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
 
 
+def test_first_starvation_report_takes_no_page_faults():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+    monitor_pid = list_process_tree(fleet.processes["s1"].pid)[1]
+
+    def count_page_faults():
+        return int(Path(f"/proc/{monitor_pid}/stat").read_text().rsplit(")")[-1].split()[7])
+
+    # The monitor starts its checks within one interval of the switch.
+    time.sleep(1)
+    initial_count = count_page_faults()
+    starve_switch(fleet)
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 3)
+    # Without the warm-up there are 26. Moving to another core can cause a few.
+    assert count_page_faults() - initial_count < 15
+
+
 def test_starved_switch_whose_monitor_was_killed():
     fleet = start_fleet()
     allocation_id = create_counter(fleet)
