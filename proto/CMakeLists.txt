@@ -1,5 +1,5 @@
 # capsule_proto holds every message and does not link gRPC. capsule_grpc holds the service stubs.
-set(message_names types health control node store ledger etcd)
+set(message_names types health control node store ledger legacy_cells etcd)
 set(service_names control)
 
 foreach(name IN LISTS message_names)

@@ -1,5 +1,5 @@
 // Measures the control path alone on a local cluster: resize latency at a fixed rate, and how long
-// changes pause when the leader of cell 0 fails.
+// changes pause when the leader fails.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
@@ -208,8 +208,7 @@ absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Opt
     if (is_graceful) CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
     CAPSULE_RETURN_IF_ERROR(cluster.RecoverFromFault(kind, leader));
     CAPSULE_RETURN_IF_ERROR(cluster.WaitUntilReady(seconds(30)));
-    // With several cells, the replica takes its share of them back.
-    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 500));
+    std::this_thread::sleep_for(milliseconds(500));
   }
   PrintDistribution("failover", pauses);
   return absl::OkStatus();
@@ -223,7 +222,7 @@ absl::Status RunBenchmark(const Options& options) {
   ClientOptions client_options = cluster->GetClientOptions();
   client_options.probe_interval = {};
   CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
-  // Allocator 1 is the first leader of cell 0.
+  // Allocator 1 is the first leader.
   CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), 1));
   {
     ResizeLoad load(*client, CreateTenants(*client, options), options);
@@ -258,7 +257,7 @@ int main(int argc, char** argv) {
   app.add_option("--move-percent", options.move_percent, "Of the changes, those that are moves");
   app.add_option("--observers", options.observer_count,
                  "Clients that watch and keep listing everything");
-  app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");
+  app.add_option("--faults", options.fault_count, "How often the leader fails");
   app.add_option("--fault", options.fault_name, "kill, pause, partition, wipe_disk or terminate");
   app.add_option("--state-directory", options.cluster.state_directory, "Keeps the logs");
   app.add_option("--allocator-argument", options.cluster.allocator_arguments);

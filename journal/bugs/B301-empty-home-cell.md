@@ -7,7 +7,7 @@ cell was its home. New tenants still got it as their home.
 
 **Cause.** The home cell is the tenant's ID modulo the cell count, which cannot decrease, and it never changed.
 
-**Fix.** The first request that needs such a cell [transfers the role](../../docs/allocator.md#transfer-of-a-home-cell). The old cell
+**Fix.** The first request that needs such a cell transfers the role. The old cell
 gives it up in its ledger before the tenant's record names the next, so a delayed request gets no memory there once it has a switch
 again. A move to the home cell no longer takes a member of a rack group out of its cell, because its home cell may be outdated.
 

@@ -3,7 +3,7 @@ capsule_add_library(capsule_allocator_test_support
   DEPENDS capsule_allocator capsule_switch_test_support)
 
 capsule_add_test(allocator_test
-  SOURCES between_cells_test.cc spec_limits_test.cc
+  SOURCES  spec_limits_test.cc
           admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
           failure_test.cc managed_allocation_test.cc partition_test.cc token_test.cc traffic_test.cc fleet_fixture.cc
           ledger_test.cc move_test.cc operations_test.cc relocation_test.cc

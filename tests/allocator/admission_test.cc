@@ -170,9 +170,8 @@ TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
               FailsWith(StatusCode::kResourceExhausted, "quota"));
   fleet.RunChange(with_quota(MakeResize(allocation, {500}), 10));
 
-  proto::CellRequest spread = with_quota(MakeCreate(324), 1024);
-  spread.set_words_in_other_cells(201);
-  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 701"));
+  EXPECT_THAT(fleet.Run(with_quota(MakeCreate(525), 1024)),
+              FailsWith(StatusCode::kResourceExhausted, "uses 500"));
 }
 
 TEST(AdmissionTest, AQuotaCountsRequestedWordsAndLimitsThePaddingOfBlocks) {
@@ -387,17 +386,26 @@ TEST(AdmissionTest, AResizeShrinksFirstIfBothSizesTogetherExceedTheQuota) {
   EXPECT_LE(max_word_count, kQuotaWords);
 }
 
-TEST(AdmissionTest, ACreateInACellThatHasJustFailedIsRefused) {
-  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
-  for (SwitchId id = 1; id <= 3; ++id) fleet.KillSwitch(id);
-  proto::CellRequest create = MakeCreate(100);
-  create.set_has_fallback(true);
-  const proto::CellResponse response = fleet.Run(create);
-  EXPECT_THAT(response, FailsWith(StatusCode::kResourceExhausted, "silent"));
-  EXPECT_FALSE(response.has_fallback());
-  for (SwitchId id = 1; id <= 3; ++id) fleet.RestartSwitch(id);
-  fleet.RunFor(seconds(1));
-  EXPECT_EQ(fleet.store.CountKeys("capsule/cells/0/allocations/"), 0);
+TEST(AdmissionTest, ACreateInACellThatHasJustFailedServesInAnother) {
+  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 3});
+  for (SwitchId id = 1; id <= 3; ++id) fleet.KillSupervisedSwitch(id);
+  const proto::Allocation allocation = fleet.Create(100);
+  EXPECT_GT(allocation.switch_id(), 3);
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+}
+
+TEST(AdmissionTest, TheDefaultQuotaCountsOnceForEachCellThatHasASwitch) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 3});
+  const auto create = [&fleet](uint32_t tenant_id, uint32_t row_count) {
+    proto::CellRequest request = MakeCreate(row_count, 1, tenant_id);
+    request.mutable_tenant()->set_quota_words(100);
+    request.mutable_tenant()->set_is_quota_per_cell(true);
+    return fleet.Run(request);
+  };
+  EXPECT_THAT(create(1, 301), FailsWith(StatusCode::kResourceExhausted, "quota of 300 words"));
+  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 3));
+  EXPECT_THAT(create(1, 201), FailsWith(StatusCode::kResourceExhausted, "quota of 200 words"));
+  EXPECT_OK(GetStatus(create(1, 200)));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST(ChangeTest, AcknowledgedChangesAreInForceOnTheSwitch) {
             proto::ALLOCATION_STATE_DELETED);
   EXPECT_EQ(fleet.Increment(created), std::nullopt);
   EXPECT_THAT(fleet.Run(MakeGet(created)), FailsWith(StatusCode::kNotFound, "does not exist"));
-  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "allocations/"), 0);
+  EXPECT_EQ(fleet.store.CountKeys(GetLedgerPrefix() + "allocations/"), 0);
   EXPECT_NE(fleet.Create(1000).id(), created.id());
 }
 
@@ -183,7 +183,7 @@ TEST(ChangeTest, ANewPolicyReachesExistingAllocationsAndAStaleOneDoesNotUndoIt) 
   request.mutable_tenant()->set_allowed_networks(0, "192.0.2.0/24");
   request.set_tenant_revision(5);
   request.mutable_apply_tenant();
-  EXPECT_EQ(fleet.Run(request).tenant_words(), 100);
+  EXPECT_OK(GetStatus(fleet.Run(request)));
   fleet.RunFor(milliseconds(10));
   EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
   fleet.RunChange(MakeResize(allocation, {200}));
@@ -230,11 +230,10 @@ TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
 // The store holds these values, so a change breaks retries across an upgrade.
 TEST(ChangeTest, RequestKeysAndDigestsAreStable) {
   proto::CellRequest request = MakeCreate(100, 2, 7);
-  request.set_attempt(1);
   request.mutable_create()->set_request_id("id");
   request.mutable_create()->set_queue_timeout_ms(5);
   ASSERT_OK_AND_ASSIGN(const RequestIdentity identity, IdentifyRequest(request));
-  EXPECT_EQ(identity.key, "7/1/id");
+  EXPECT_EQ(identity.key, "7/0/id");
   EXPECT_EQ(identity.digest, 0xdcca5e5e91d1c4d);
 }
 
@@ -252,7 +251,7 @@ TEST(ChangeTest, StoredResultsAreBounded) {
     fleet.Get(allocation);
   }
   fleet.RunFor(kRetryWindow + seconds(2));
-  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 4096);
+  EXPECT_EQ(fleet.store.CountKeys(GetLedgerPrefix() + "results/"), 4096);
   EXPECT_LT(fleet.store.CountBytes(), size_t{8} << 20);
 }
 
@@ -266,11 +265,10 @@ TEST(ChangeTest, ConcurrentChangesShareTransactions) {
   fleet.ExpectConsistent();
 }
 
-TEST(ChangeTest, TheSpecsOfOneTenantAreLimitedInEachCell) {
+TEST(ChangeTest, TheSpecsOfOneTenantAreLimited) {
   RunningFleet fleet({.switches_per_cell = 2, .cell_count = 2});
-  const auto make_create = [](uint32_t tenant_id, uint32_t cell = 0) {
+  const auto make_create = [](uint32_t tenant_id) {
     proto::CellRequest request = MakeCreate(1, 1, tenant_id);
-    request.set_cell(cell);
     request.mutable_tenant()->set_quota_words(uint64_t{kStageCount} * kStageWords);
     request.mutable_tenant()->set_is_quota_per_cell(true);
     auto& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
@@ -283,19 +281,12 @@ TEST(ChangeTest, TheSpecsOfOneTenantAreLimitedInEachCell) {
   for (size_t index = 0; index < max_count; ++index) {
     last = fleet.RunChange(make_create(1)).allocation();
   }
-  const proto::Allocation remote = fleet.RunChange(make_create(1, 1)).allocation();
-  const auto move_remote = [&] {
-    proto::CellRequest move = MakeMove(remote);
-    move.set_destination_cell(0);
-    return fleet.Run(move);
-  };
   const auto is_refused = FailsWith(StatusCode::kResourceExhausted, "the limit is 16777216");
   EXPECT_THAT(fleet.Run(make_create(1)), is_refused);
-  EXPECT_THAT(move_remote(), is_refused);
   fleet.RunChange(make_create(2));
   fleet.RunChange(MakeResize(last, {1000}));
   fleet.RunChange(MakeDelete(last));
-  EXPECT_OK(GetStatus(move_remote()));
+  fleet.RunChange(make_create(1));
 }
 
 TEST(ChangeTest, AResizeInPlaceCostsTwoTransactions) {

@@ -27,10 +27,9 @@ TEST(FailoverTest, ANewLeaderServesWithinOneSecond) {
   EXPECT_LT(fleet.now() - kill_time, seconds(1));
 }
 
-TEST(FailoverTest, CellsStartOnDifferentReplicasAndLeadershipCanBeTransferred) {
+TEST(FailoverTest, TheLeadershipCanBeTransferred) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 3});
-  EXPECT_EQ(std::set({fleet.FindLeader(0), fleet.FindLeader(1), fleet.FindLeader(2)}).size(), 3);
-  fleet.GetReplica(*fleet.FindLeader()).cells[0]->TransferLeadership(fleet.now(), 3);
+  fleet.GetReplica(*fleet.FindLeader()).cell->TransferLeadership(fleet.now(), 3);
   EXPECT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader() == 3; }, milliseconds(100)));
 }
 
@@ -83,8 +82,7 @@ TEST(FailoverTest, AnElectionEndsEvenIfLoadingTakesLongerThanTheElectionTimeout)
   std::map<uint32_t, std::pair<uint64_t, TimePoint>> loads;
   const auto has_committed_after_loading = [&] {
     const proto::LedgerHead head =
-        ParseHead(fleet.store.values.contains(GetHeadKey(0)) ? fleet.store.values[GetHeadKey(0)]
-                                                             : "")
+        ParseHead(fleet.store.values.contains(GetHeadKey()) ? fleet.store.values[GetHeadKey()] : "")
             .value_or(proto::LedgerHead());
     for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
       // Each winner stalls for 1 s.
@@ -93,7 +91,7 @@ TEST(FailoverTest, AnElectionEndsEvenIfLoadingTakesLongerThanTheElectionTimeout)
         loads[id] = {head.term(), fleet.now() + seconds(1)};
       fleet.GetReplica(id).is_paused = fleet.now() < end_time;
     }
-    return fleet.store.values.contains(GetCellRecordKey(0));
+    return fleet.store.values.contains(GetCellRecordKey());
   };
   EXPECT_TRUE(fleet.RunUntil(has_committed_after_loading));
 }
@@ -146,7 +144,7 @@ TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
   const uint32_t old_id = *fleet.FindLeader();
   fleet.GetReplica(old_id).is_paused = true;
   const proto::Allocation granted = fleet.Create(kStageWords, kStageCount);
-  ASSERT_TRUE(fleet.GetReplica(old_id).cells[0]->IsLeader());
+  ASSERT_TRUE(fleet.GetReplica(old_id).cell->IsLeader());
 
   // In its own view the switch is empty and the allocation does not exist.
   fleet.GetReplica(old_id).is_paused = false;
@@ -219,7 +217,7 @@ TEST(FailoverTest, ALedgerOfANewerFormatIsLeftAlone) {
   TestFleet fleet({});
   proto::LedgerHead head;
   head.set_format_version(kLedgerFormatVersion + 1);
-  fleet.store.values[GetHeadKey(0)] = head.SerializeAsString();
+  fleet.store.values[GetHeadKey()] = head.SerializeAsString();
   fleet.RunFor(seconds(3));
   EXPECT_EQ(fleet.transaction_count, 0);
 }

@@ -65,14 +65,14 @@ proto::Allocation RunningFleet::WaitUntilServing(const proto::Allocation& alloca
   return allocation;
 }
 
-proto::AllocationList RunningFleet::List(uint32_t cell) {
-  proto::CellRequest request = MakeOperatorRequest(cell);
+proto::AllocationList RunningFleet::List() {
+  proto::CellRequest request = MakeOperatorRequest();
   request.mutable_list()->set_include_layout(true);
   return Run(request).allocations();
 }
 
-proto::CellStatus RunningFleet::GetCellStatus(uint32_t cell) {
-  proto::CellRequest request = MakeOperatorRequest(cell);
+proto::CellStatus RunningFleet::GetCellStatus() {
+  proto::CellRequest request = MakeOperatorRequest();
   request.mutable_status();
   return Run(request).cell_status();
 }
@@ -82,11 +82,10 @@ void RunningFleet::WaitUntilSwitchesAreUp() {
     return status.state() == proto::SWITCH_STATE_UP;
   };
   const TimePoint deadline = now() + seconds(15);
-  for (uint32_t cell = 0; cell < shape().GetLedgerCount(); ++cell) {
-    while (!std::ranges::all_of(GetCellStatus(cell).switches(), is_up)) {
-      ASSERT_LT(now(), deadline) << GetCellStatus(cell).DebugString();
-      RunFor(kTickInterval);
-    }
+
+  while (!std::ranges::all_of(GetCellStatus().switches(), is_up)) {
+    ASSERT_LT(now(), deadline) << GetCellStatus().DebugString();
+    RunFor(kTickInterval);
   }
 }
 
@@ -107,20 +106,19 @@ std::optional<Word> RunningFleet::Increment(const proto::Allocation& allocation,
 
 void RunningFleet::ExpectConsistent() {
   RunFor(milliseconds(300));
-  for (uint32_t cell = 0; cell < shape().GetLedgerCount(); ++cell) {
-    proto::CellRequest request = MakeOperatorRequest(cell);
-    request.mutable_verify();
-    const proto::VerifyResult result = Run(request).verify_result();
-    EXPECT_THAT(result.problems(), testing::IsEmpty());
-    const proto::AllocationList list = List(cell);
-    EXPECT_EQ(result.allocation_count(), list.allocations_size()) << list.DebugString();
-    uint64_t granted_count = 0;
-    const proto::CellStatus status = GetCellStatus(cell);
-    for (const proto::SwitchStatus& node : status.switches()) {
-      granted_count += std::reduce(node.used_blocks().begin(), node.used_blocks().end());
-    }
-    EXPECT_EQ(granted_count, result.block_count());
+
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_verify();
+  const proto::VerifyResult result = Run(request).verify_result();
+  EXPECT_THAT(result.problems(), testing::IsEmpty());
+  const proto::AllocationList list = List();
+  EXPECT_EQ(result.allocation_count(), list.allocations_size()) << list.DebugString();
+  uint64_t granted_count = 0;
+  const proto::CellStatus status = GetCellStatus();
+  for (const proto::SwitchStatus& node : status.switches()) {
+    granted_count += std::reduce(node.used_blocks().begin(), node.used_blocks().end());
   }
+  EXPECT_EQ(granted_count, result.block_count());
 }
 
 }  // namespace capsule::allocator

@@ -49,8 +49,8 @@ class RunningFleet : public TestFleet {
   proto::Allocation CreateOn(SwitchId switch_id, uint32_t row_count, uint32_t array_count = 1);
   proto::Allocation Get(const proto::Allocation& allocation);
   proto::Allocation WaitUntilServing(const proto::Allocation& allocation, uint32_t min_epoch = 1);
-  proto::AllocationList List(uint32_t cell = 0);
-  proto::CellStatus GetCellStatus(uint32_t cell = 0);
+  proto::AllocationList List();
+  proto::CellStatus GetCellStatus();
   void WaitUntilSwitchesAreUp();
 
   // Adds 1 to the allocation's first word, with a capsule sent straight to the switch. Returns the

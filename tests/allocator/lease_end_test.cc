@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Delays, LeaseEndFailoverTest, testing::Range(0, 1400, 1
 
 TEST_F(LeaseEndTest, ASilentSwitchOfAnEarlierReleaseIsLostOnlyByItsExit) {
   StoreWrite write;
-  write.compare_key = GetSwitchKey(0, 1);
+  write.compare_key = GetSwitchKey(1);
   const std::string value =
       fleet_.store.Apply(StoreRead{0, write.compare_key, false}).entries.at(0).value;
   proto::SwitchRecord record;

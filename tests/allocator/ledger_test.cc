@@ -34,7 +34,7 @@ class LedgerTest : public testing::Test {
   }
 
   Context context_{{}, TimePoint(std::chrono::hours(1))};
-  MemoryStore store_{{{GetHeadKey(0), MakeFirstHead().SerializeAsString()}}};
+  MemoryStore store_{{{GetHeadKey(), MakeFirstHead().SerializeAsString()}}};
   Ledger ledger_{context_, MakeFirstHead()};
   std::vector<std::string> confirmed_keys_;
   const StoreWrite first_ = AppendAndFlush("a").at(0);
@@ -59,7 +59,7 @@ TEST_F(LedgerTest, ConfirmsATransactionWhoseRepetitionFindsItsHead) {
 }
 
 TEST_F(LedgerTest, IsDeposedByATakeover) {
-  store_.values[GetHeadKey(0)] = "the head of another leader";
+  store_.values[GetHeadKey()] = "the head of another leader";
   EXPECT_EQ(ApplyWrite(first_), Progress::kDeposed);
   EXPECT_THAT(confirmed_keys_, IsEmpty());
 }

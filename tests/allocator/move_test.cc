@@ -1,7 +1,6 @@
 // Moves, within a cell and between cells, with a fault at every step.
 #include <tuple>
 
-#include "allocator/attempt_sequence.h"
 #include "allocator/fleet_fixture.h"
 #include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
@@ -12,12 +11,6 @@ namespace {
 constexpr SwitchId kSourceId = 1;
 constexpr uint32_t kSwitchesPerCell = 5;
 const FleetShape kTwoCellFleet = {.switches_per_cell = kSwitchesPerCell, .cell_count = 2};
-
-proto::CellRequest MakeMoveToCell(const proto::Allocation& allocation, SwitchId switch_id) {
-  proto::CellRequest request = MakeMove(allocation, switch_id);
-  request.set_destination_cell((switch_id - 1) / kSwitchesPerCell);
-  return request;
-}
 
 // A client that sends a capsule of every epoch to every switch. Within an epoch each sum must be
 // the last plus one, and no epoch may answer after a later one has.
@@ -54,8 +47,7 @@ class CounterChecker {
 };
 
 enum class Fault {
-  kKillSourceLeader,
-  kKillDestinationLeader,
+  kKillLeader,
   kLoseTransfers,
   // The faults from here on may lose the contents.
   kRestartSource,
@@ -68,12 +60,9 @@ enum class Fault {
 };
 
 void InjectFault(TestFleet& fleet, Fault fault, SwitchId destination_id) {
-  const uint32_t destination_cell = fleet.GetSwitch(destination_id).spec.cell();
-  if (fault == Fault::kKillSourceLeader || fault == Fault::kIsolateDestinationAndKillLeader) {
-    fleet.KillReplica(*fleet.FindLeader(0));
+  if (fault == Fault::kKillLeader || fault == Fault::kIsolateDestinationAndKillLeader) {
+    fleet.KillReplica(*fleet.FindLeader());
   }
-  if (fault == Fault::kKillDestinationLeader)
-    fleet.KillReplica(*fleet.FindLeader(destination_cell));
   if (fault == Fault::kLoseTransfers) {
     fleet.node_message_filter = [](const proto::NodeMessage& message) {
       return !message.has_transfer() && !message.has_transfer_ack();
@@ -98,7 +87,7 @@ TEST_P(MoveFaultTest, ExactlyOneSideServesWheneverTheFaultStrikes) {
     RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 20'000, 2);
     CounterChecker checker(fleet, allocation);
-    const auto call = fleet.Submit(MakeMoveToCell(allocation, destination_id));
+    const auto call = fleet.Submit(MakeMove(allocation, destination_id));
     checker.RunFor(step_count * kStepDuration);
     was_finished_before_fault = call->response.has_value();
     InjectFault(fleet, fault, destination_id);
@@ -159,7 +148,7 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   Word sum = 0;
   std::map<uint64_t, proto::CellRequest> requests_by_revision;
   for (const SwitchId switch_id : {6, 11, 1, 12, 7}) {
-    const proto::CellRequest request = MakeMoveToCell(created, switch_id);
+    const proto::CellRequest request = MakeMove(created, switch_id);
     const proto::Allocation moved = fleet.RunChange(request).allocation();
     EXPECT_EQ(moved.switch_id(), switch_id);
     EXPECT_GT(moved.revision(), std::exchange(revision, moved.revision()));
@@ -170,212 +159,68 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
     }
   }
   EXPECT_EQ(fleet.RunChange(MakeResize(created, {300})).allocation().switch_id(), 7);
-  proto::CellRequest list = MakeGet(created);
-  list.mutable_list();
-  EXPECT_THAT(fleet.Run(list).forwarded_allocation_ids(), testing::ElementsAre(created.id()));
   fleet.ExpectConsistent();
 
   const proto::CellRequest deletion = MakeDelete(created);
   fleet.RunChange(deletion);
   fleet.RunFor(seconds(4));
   EXPECT_OK(GetStatus(fleet.Run(deletion)));
-  for (uint32_t cell = 0; cell < 3; ++cell) {
-    EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(cell) + "allocations/"), 0);
-  }
+  EXPECT_EQ(fleet.store.CountKeys(GetLedgerPrefix() + "allocations/"), 0);
 }
 
-TEST(MoveTest, AnOldQueuedGrowthFollowsItsAllocationAfterALostCommitAndAFailover) {
+TEST(MoveTest, AGrowthMovesToAnotherCellUnlessThatIsFull) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  fleet.Create(kStageWords / 2, kStageCount);
-  const proto::Allocation allocation = fleet.Create(1, kStageCount);
-  proto::CellRequest growth = MakeResize(allocation, {kStageWords});
-  growth.mutable_resize()->set_queue_timeout_ms(25'000);
-  growth.set_request_time_ms(fleet.GetUnixTimeMs());
-  const auto call = fleet.Submit(growth);
-  for (size_t index = 0; index <= kMaxExportedResults; ++index) {
-    proto::CellRequest request = MakeMove(allocation, 1);
-    request.set_request_time_ms(fleet.GetUnixTimeMs());
-    fleet.RunChange(request);
-  }
-
-  bool has_lost_commit = false;
-  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
-    const bool is_commit = message.kind() == proto::CellMessage::KIND_COMMIT;
-    has_lost_commit |= is_commit;
-    return !is_commit;
-  };
-  proto::CellRequest move = MakeMove(allocation, 2);
-  move.set_destination_cell(1);
-  fleet.Submit(move);
-  ASSERT_TRUE(fleet.RunUntil([&] { return has_lost_commit; }));
-  fleet.KillReplica(fleet.FindLeader().value_or(0));
-  fleet.cell_message_filter = nullptr;
-
-  EXPECT_EQ(GetStatus(fleet.Wait(call)), absl::OkStatus());
-  EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), kStageWords);
-}
-
-TEST(MoveTest, ARefusalForADeletedAllocationOutlastsItsForwardingRecord) {
-  RunningFleet fleet(kTwoCellFleet);
-  const proto::Allocation allocation = fleet.Create(1);
-  fleet.RunChange(MakeMoveToCell(allocation, kSwitchesPerCell + 1));
-  bool has_returned_results = false;
-  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
-    has_returned_results |= message.kind() == proto::CellMessage::KIND_DELETED;
-    return true;
-  };
-  fleet.RunChange(MakeDelete(allocation));
-  ASSERT_TRUE(fleet.RunUntil([&] { return has_returned_results; }));
-
-  // Cell 0 has forwarded this copy before it learned of the deletion.
-  proto::CellRequest request = MakeDelete(allocation);
-  request.set_cell(1);
-  EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, ""));
-  request.set_cell(0);
-  proto::CellRequest cancellation = request;
-  cancellation.mutable_cancel()->set_request_id(request.remove().request_id());
-  EXPECT_THAT(fleet.Run(cancellation), FailsWith(StatusCode::kFailedPrecondition, "failed"));
-  EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, ""));
-}
-
-TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  const proto::Allocation first = fleet.Create(kStageWords / 2, kStageCount);
-  const proto::Allocation second = fleet.Create(kStageWords / 2, kStageCount);
-  const auto grow_in_other_cell = [&](const proto::Allocation& allocation) {
-    proto::CellRequest request = MakeResize(allocation, {kStageWords});
-    request.set_destination_cell(1);
-    return fleet.Run(request);
-  };
+  const proto::Allocation first = fleet.CreateOn(1, kStageWords / 2, kStageCount);
+  const proto::Allocation second = fleet.CreateOn(1, kStageWords / 4, kStageCount);
+  fleet.CreateOn(1, kStageWords / 4, kStageCount);
   fleet.Increment(first);
-  const proto::Allocation grown = grow_in_other_cell(first).change().allocation();
+  const proto::Allocation grown = fleet.RunChange(MakeResize(first, {kStageWords})).allocation();
   EXPECT_EQ(grown.spec().tables(0).row_count(), kStageWords);
   EXPECT_EQ(fleet.Increment(grown, 2), 2);
-  EXPECT_THAT(grow_in_other_cell(second), FailsWith(StatusCode::kResourceExhausted, "cell 1"));
-  EXPECT_EQ(fleet.Get(second).spec().tables(0).row_count(), kStageWords / 2);
-  fleet.ExpectConsistent();
-}
-
-TEST(MoveTest, AGrowthThatIsLostOnItsWayToAnotherCellKeepsItsSize) {
-  RunningFleet fleet(kTwoCellFleet);
-  const auto create = [&fleet] {
-    proto::CellRequest request = MakeCreate(400'000);
-    request.mutable_tenant()->set_quota_words(1'000'000);
-    request.mutable_tenant()->set_is_quota_per_cell(true);
-    return fleet.RunChange(request).allocation();
-  };
-  const proto::Allocation allocation = create();
-  create();
-  // The destination switch has confirmed its blocks, and reports nothing more.
-  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
-  proto::CellRequest growth = MakeResize(allocation, {700'000});
-  growth.set_destination_cell(1);
-  const auto call = fleet.Submit(growth);
-  fleet.RunFor(milliseconds(100));
-  fleet.cell_message_filter = [](const auto&) { return false; };
-  fleet.KillSupervisedSwitch(allocation.switch_id());
-
-  fleet.RunFor(seconds(3));
-  EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
-  fleet.cell_message_filter = nullptr;
-  EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kAborted, "lost its contents"));
-  EXPECT_EQ(fleet.WaitUntilServing(allocation, 2).spec().tables(0).row_count(), 400'000);
-}
-
-TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
-  RunningFleet fleet(kTwoCellFleet);
-  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
-  std::vector<proto::CellMessage> history;
-  bool are_replies_lost = true;
-  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
-    history.push_back(message);
-    return !are_replies_lost || message.to_cell() != 0;
-  };
-  EXPECT_THAT(fleet.Run(MakeMoveToCell(allocation, 6)),
-              FailsWith(StatusCode::kAborted, "cell 1 did not answer"));
-  are_replies_lost = false;
-  fleet.ExpectConsistent();
-  fleet.RunChange(MakeMoveToCell(allocation, 7));
-  fleet.RunChange(MakeMoveToCell(allocation, 2));
-  fleet.RunFor(milliseconds(100));
-
-  const uint64_t sequence_sum =
-      fleet.GetCellStatus(0).sequence() + fleet.GetCellStatus(1).sequence();
-  fleet.cell_message_filter = nullptr;
-  for (const proto::CellMessage& message : history) {
-    fleet.SendCellMessage(message);
-    fleet.RunFor(milliseconds(5));
-  }
-  EXPECT_EQ(fleet.GetCellStatus(0).sequence() + fleet.GetCellStatus(1).sequence(), sequence_sum);
-  EXPECT_EQ(fleet.Increment(allocation, 2), 1);
+  EXPECT_THAT(fleet.Run(MakeResize(second, {kStageWords})),
+              FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_EQ(fleet.Get(second).spec().tables(0).row_count(), kStageWords / 4);
   fleet.ExpectConsistent();
 }
 
 TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
-  for (int index = 0; index < 90 && !HasFailure(); ++index) {
+  for (int index = 0; index < 60 && !HasFailure(); ++index) {
     SCOPED_TRACE(index);
     RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
     fleet.Increment(allocation);
-    proto::CellRequest growth = MakeResize(allocation, {200});
-    growth.set_destination_cell(1);
-    const std::array requests = {MakeMove(allocation, 2), MakeMoveToCell(allocation, 6), growth};
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
       return !has_transfer || message.report().statuses().empty();
     };
-    const auto call = fleet.Submit(requests.at(index % 3));
-    fleet.RunFor(index / 3 * kStepDuration);
+    const auto call = fleet.Submit(MakeMove(allocation, index % 2 == 0 ? 2 : 6));
+    fleet.RunFor(index / 2 * kStepDuration);
     fleet.KillSwitch(kSourceId);
     has_transfer = true;
     fleet.RunFor(milliseconds(1900));
-    // Between cells, the loss waits for the destination, which may have the contents.
     const bool is_lost = fleet.watched_allocations[allocation.id()].epoch() == 2;
     Word sum = 0;
     for (SwitchId id = 2; id <= fleet.switch_count(); ++id)
       sum += fleet.Increment(allocation, id).value_or(0);
-    const bool has_moved = sum == 2 && fleet.Get(allocation).switch_id() == 2;
-    EXPECT_TRUE(is_lost || has_moved || call->request.has_destination_cell());
+    const bool has_moved = sum == 2 && fleet.Get(allocation).switch_id() != kSourceId;
+    EXPECT_TRUE(is_lost || has_moved);
     EXPECT_TRUE(sum == 0 || (sum == 2 && !is_lost)) << sum;
     fleet.node_message_filter = nullptr;
-    const bool has_grown = GetStatus(fleet.Wait(call)).ok() && call->request.has_resize();
+    fleet.Wait(call);
     const uint32_t expected_epoch = sum == 0 ? 2 : 1;
     const proto::Allocation current = fleet.WaitUntilServing(allocation, expected_epoch);
     EXPECT_EQ(current.epoch(), expected_epoch);
-    EXPECT_EQ(current.spec().tables(0).row_count(), has_grown ? 200 : 100);
     EXPECT_EQ(fleet.Increment(current), sum + 1);
     fleet.ExpectConsistent();
   }
 }
 
-TEST(MoveTest, ACellThatFailsBeforeTheSealBlocksTheAllocationForUnderASecond) {
-  for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
-    SCOPED_TRACE(step_count);
-    RunningFleet fleet(kTwoCellFleet);
-    const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
-    fleet.Increment(allocation);
-    fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
-    const auto move = fleet.Submit(MakeMoveToCell(allocation, 6));
-    fleet.RunFor(step_count * kStepDuration);
-    for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
-    const TimePoint start_time = fleet.now();
-    fleet.RunChange(MakeResize(allocation, {50}));
-    EXPECT_LT(fleet.now() - start_time, seconds(1));
-    EXPECT_THAT(fleet.Wait(move), FailsWith(StatusCode::kAborted, "nothing changed"));
-    EXPECT_EQ(fleet.Increment(allocation), 2);
-
-    for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.RestartSwitch(id);
-    fleet.RunFor(seconds(1));
-    fleet.ExpectConsistent();
-  }
-}
-
-TEST(MoveTest, ASourceThatCrashesDuringAnOfferToAFailedCellGetsANewEpoch) {
-  RunningFleet fleet(kTwoCellFleet);
+TEST(MoveTest, ASourceThatCrashesDuringAMoveToAFailedCellGetsANewEpoch) {
+  RunningFleet fleet({.switches_per_cell = 5, .cell_count = 4});
   const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
-  for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
-  fleet.Submit(MakeMoveToCell(allocation, 6));
+  for (SwitchId id = 6; id <= 10; ++id) fleet.KillSupervisedSwitch(id);
+  fleet.Submit(MakeMove(allocation, 6));
   fleet.RunFor(milliseconds(50));
   fleet.KillSwitch(kSourceId);
   EXPECT_TRUE(fleet.RunUntil(
@@ -413,7 +258,6 @@ TEST(MoveTest, AMoveWhoseDestinationFailsBeforeTheAnswerIsAborted) {
 SwitchId CreateDuringBlockedMove(uint32_t cell_count, bool resumes_move, Duration max_duration) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = cell_count});
   proto::CellRequest move = MakeMove(fleet.Create(40'000, kStageCount), 2);
-  move.set_destination_cell(1);
   const TimePoint resume_time = resumes_move ? fleet.now() + seconds(1) : TimePoint::max();
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
     return !message.has_transfer() || fleet.now() >= resume_time;
@@ -422,13 +266,11 @@ SwitchId CreateDuringBlockedMove(uint32_t cell_count, bool resumes_move, Duratio
   fleet.RunFor(milliseconds(200));
 
   const TimePoint deadline = fleet.now() + max_duration;
-  AttemptSequence attempts(MakeCreate(40'000, kStageCount), cell_count);
-  std::optional<proto::CellResponse> result;
-  while (!result) result = attempts.HandleResponse(fleet.Run(attempts.request()));
+  const proto::Allocation created = fleet.Create(40'000, kStageCount);
 
   EXPECT_LT(fleet.now(), deadline);
   EXPECT_EQ(GetStatus(fleet.Wait(move_call)).ok(), resumes_move);
-  return result->change().allocation().switch_id();
+  return created.switch_id();
 }
 
 TEST(BlockedMoveTest, ACreateTakesAThirdCellWithoutWaiting) {

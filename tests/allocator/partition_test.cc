@@ -240,29 +240,6 @@ TEST_F(FourSwitchPartitionTest, ASwitchThatIsRemovedAndAddedAgainGetsNoLeaseForI
   EXPECT_EQ(fleet_.Increment(fleet_.CreateOn(1, 100)), 1);
 }
 
-TEST_F(PartitionTest, AnAnswerToTheProbeOfAnotherCellChangesNothing) {
-  proto::Probe probe;
-  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
-    if (message.has_probe() && message.probe().sequence() == 0) probe = message.probe();
-    return true;
-  };
-  fleet_.RunFor(kHeartbeatInterval);
-  probe.set_cell(1);
-  proto::NodeMessage heartbeat;
-  heartbeat.mutable_heartbeat()->set_switch_id(1);
-  heartbeat.mutable_heartbeat()->set_max_renewal(probe.renewal() + 1000);
-  *heartbeat.mutable_heartbeat()->mutable_probe() = probe;
-  proto::NodeMessage exit_report;
-  exit_report.mutable_exit_report()->set_switch_id(1);
-  *exit_report.mutable_exit_report()->mutable_probe() = probe;
-  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
-  leader.cells[0]->HandleNodeMessage(leader.now, exit_report);
-  leader.cells[0]->HandleNodeMessage(leader.now, heartbeat);
-  fleet_.RunFor(seconds(1));
-  EXPECT_EQ(fleet_.GetCellStatus().halt_reason(), "");
-  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
-}
-
 TEST_F(PartitionTest, MostOfTheCellServesWithoutAnAllocatorAndLosesNothing) {
   CutOff(ListSide(kSwitchCount / 2 + 1));
   EXPECT_TRUE(ServesThroughout(seconds(10)));
@@ -290,7 +267,7 @@ TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayRe
   const auto read_switch_records = [this] {
     std::string values;
     for (SwitchId id = 1; id <= kSwitchCount; ++id) {
-      values += fleet_.store.Apply(StoreRead{0, GetSwitchKey(0, id), false}).entries.at(0).value;
+      values += fleet_.store.Apply(StoreRead{0, GetSwitchKey(id), false}).entries.at(0).value;
     }
     return values;
   };

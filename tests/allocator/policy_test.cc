@@ -4,16 +4,16 @@
 namespace capsule::allocator {
 namespace {
 
-proto::CellRequest MakeTenantUpdate(uint32_t tenant_id, uint32_t cell = 0) {
-  proto::CellRequest request = MakeOperatorRequest(cell);
+proto::CellRequest MakeTenantUpdate(uint32_t tenant_id) {
+  proto::CellRequest request = MakeOperatorRequest();
   *request.mutable_tenant() = MakeTenant(tenant_id);
   request.set_tenant_revision(2);
   request.mutable_apply_tenant();
   return request;
 }
 
-proto::CellRequest MakeSuspension(uint32_t tenant_id, uint32_t cell = 0) {
-  proto::CellRequest request = MakeTenantUpdate(tenant_id, cell);
+proto::CellRequest MakeSuspension(uint32_t tenant_id) {
+  proto::CellRequest request = MakeTenantUpdate(tenant_id);
   request.mutable_tenant()->set_suspended(true);
   return request;
 }
@@ -110,47 +110,17 @@ TEST(PolicyTest, ASuspensionWaitsForTheJobThatDelaysItOnTheSwitch) {
   EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
 }
 
-TEST(PolicyTest, ASuspensionReachesAnAllocationBetweenCells) {
+TEST(PolicyTest, ASuspensionReachesAMovingAllocation) {
   RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(100);
-  fleet.cell_message_filter = [](const proto::CellMessage& message) {
-    return message.kind() != proto::CellMessage::KIND_COMMIT;
-  };
   proto::CellRequest move = MakeMove(allocation, 4);
-  move.set_destination_cell(1);
   const auto call = fleet.Submit(move);
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.Increment(allocation, 4).has_value(); }));
-  for (const uint32_t cell : {0, 1}) ASSERT_OK(GetStatus(fleet.Run(MakeSuspension(1, cell))));
+  ASSERT_OK(GetStatus(fleet.Run(MakeSuspension(1))));
   EXPECT_EQ(fleet.Increment(allocation, 4), std::nullopt);
-  fleet.cell_message_filter = nullptr;
   EXPECT_OK(GetStatus(fleet.Wait(call)));
   fleet.ExpectConsistent();
   EXPECT_EQ(fleet.Increment(allocation, 4), std::nullopt);
-}
-
-proto::CellRequest MakeHomeCellCreate(uint32_t home_generation) {
-  proto::CellRequest request = MakeCreate(100);
-  request.mutable_tenant()->set_quota_words(10'000);
-  request.set_tenant_revision(1);
-  request.set_home_cell(0);
-  request.set_home_generation(home_generation);
-  request.set_may_release_home_cell(true);
-  return request;
-}
-
-TEST(HomeCellTest, AReleasedGenerationGetsNoMemoryAfterAFailoverAndANewSwitch) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 1));
-  ASSERT_TRUE(fleet.Run(MakeHomeCellCreate(0)).has_released_home_cell());
-
-  fleet.RestartReplica(fleet.FindLeader().value_or(0));
-  proto::CellRequest addition = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 1);
-  *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
-  fleet.RunChange(addition);
-  fleet.WaitUntilSwitchesAreUp();
-
-  EXPECT_TRUE(fleet.Run(MakeHomeCellCreate(0)).has_released_home_cell());
-  fleet.RunChange(MakeHomeCellCreate(2));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Recoveries of several cells from a store that lacks moves and switches.
 #include <gtest/gtest-spi.h>
 
+#include "allocator/ledger_format.h"
 #include "allocator/partition_fixture.h"
 
 namespace capsule::allocator {
@@ -10,28 +11,19 @@ using testing::HasSubstr;
 
 const FleetShape kTwoCells{.switches_per_cell = 3, .cell_count = 2};
 
-proto::CellRequest MakeMoveToCellOne(const proto::Allocation& allocation) {
-  proto::CellRequest move = MakeMove(allocation, 4);
-  move.set_destination_cell(1);
-  return move;
-}
-
 void RestoreStore(RunningFleet& fleet, const MemoryStore& backup) {
   fleet.store = backup;
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
 }
 
-// As the front end does, it halts every cell before it recovers the first.
 void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
-  RestoreStore(fleet, backup);
-  for (const bool halt_only : {true, false}) {
-    for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
-      proto::CellRequest request = halt_only ? MakeOperatorRequest() : MakeRecover();
-      request.set_cell(cell);
-      request.mutable_recovery_step()->set_halt_only(halt_only);
-      ASSERT_OK(GetStatus(fleet.Run(request)));
-    }
-  }
+  MemoryStore halted = backup;
+  proto::CellRecord cell;
+  ASSERT_TRUE(cell.ParseFromString(halted.values[GetCellRecordKey()]));
+  cell.set_halt_reason("the store was restored from a backup");
+  halted.values[GetCellRecordKey()] = cell.SerializeAsString();
+  RestoreStore(fleet, halted);
+  ASSERT_OK(GetStatus(fleet.Run(MakeRecover())));
 }
 
 // The earlier epoch must stop answering before the allocation serves again.
@@ -54,7 +46,7 @@ TEST(RecoveryTest, RenewsAnAllocationFromEveryStepOfAMoveBetweenCells) {
   for (int step_count = 0, steps_after_answer = 0; steps_after_answer < 2; ++step_count) {
     SCOPED_TRACE(step_count);
     RunningFleet fleet(kTwoCells);
-    const auto move = fleet.Submit(MakeMoveToCellOne(fleet.CreateOn(1, 100)));
+    const auto move = fleet.Submit(MakeMove(fleet.CreateOn(1, 100), 4));
     fleet.RunFor(step_count * kStepDuration);
     steps_after_answer += move->response.has_value();
     const MemoryStore backup = fleet.store;
@@ -72,42 +64,19 @@ TEST(RecoveryTest, RenewsAnAllocationFromEveryStepOfAMoveBetweenCells) {
   }
 }
 
-TEST(RecoveryTest, BillsNoTimeSinceABackupThatHasAnUnconfirmedExport) {
-  RunningFleet fleet(kTwoCells);
-  const proto::Allocation allocation = fleet.CreateOn(1, 1280);
-  fleet.cell_message_filter = [](const proto::CellMessage& message) {
-    return message.kind() != proto::CellMessage::KIND_COMMIT;
-  };
-  const auto move = fleet.Submit(MakeMoveToCellOne(allocation));
-  fleet.RunFor(milliseconds(200));
-  const MemoryStore backup = fleet.store;
-  fleet.cell_message_filter = nullptr;
-  ASSERT_OK(GetStatus(fleet.Wait(move)));
-  fleet.RunFor(seconds(30));
-
-  RestoreAndRecover(fleet, backup);
-  fleet.WaitUntilServing(allocation, 2);
-  proto::CellRequest request = MakeOperatorRequest(1);
-  request.mutable_tenant()->set_id(1);
-  request.mutable_usage();
-  EXPECT_LT(fleet.Run(request).tenant_usage(0).word_hours() * 3600 / 1280, 15);
-}
-
 TEST(RecoveryTest, ANewEpochWaitsForTheSwitchesOfOtherCells) {
   RunningFleet fleet(kTwoCells);
   const proto::Allocation allocation = fleet.CreateOn(1, 100);
   fleet.RunFor(milliseconds(200));
   const MemoryStore backup = fleet.store;
-  const proto::Allocation moved = fleet.RunChange(MakeMoveToCellOne(allocation)).allocation();
+  const proto::Allocation moved = fleet.RunChange(MakeMove(allocation, 4)).allocation();
   fleet.node_message_filter = [](const proto::NodeMessage& message) {
-    return message.heartbeat().switch_id() < 4;
+    return message.heartbeat().switch_id() != 4;
   };
   RestoreAndRecover(fleet, backup);
   fleet.RunFor(seconds(5));
-  EXPECT_EQ(fleet.Increment(moved), 1);
   ExpectNoLossNotice(fleet, allocation);
-  EXPECT_THAT(fleet.GetCellStatus(0).wait_reason(), HasSubstr("every other cell"));
-  EXPECT_THAT(fleet.GetCellStatus(1).wait_reason(), HasSubstr("4, 5, 6"));
+  EXPECT_THAT(fleet.GetCellStatus().wait_reason(), HasSubstr("empty: 4."));
   fleet.node_message_filter = nullptr;
   ExpectFenceBeforeNewEpoch(fleet, moved);
 }
@@ -150,17 +119,12 @@ TEST(RecoveryTest, ANewEpochWaitsForAnIncarnationThatTheBackupDoesNotKnow) {
   ExpectFenceBeforeNewEpoch(fleet, moved);
 }
 
-TEST(RecoveryTest, ALateRequestNeitherHaltsNorRecoversAgain) {
+TEST(RecoveryTest, ALateRequestDoesNotRecoverAgain) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
-  const uint64_t sequence = fleet.GetCellStatus().sequence();
   RestoreAndRecover(fleet, fleet.store);
   const proto::Allocation recovered = fleet.WaitUntilServing(allocation, 2);
   EXPECT_THAT(fleet.Run(MakeRecover()), FailsWith(StatusCode::kCancelled, ""));
-  proto::CellRequest halt = MakeOperatorRequest();
-  halt.mutable_recovery_step()->set_halt_only(true);
-  halt.mutable_recovery_step()->set_observed_sequence(sequence);
-  EXPECT_OK(GetStatus(fleet.Run(halt)));
   EXPECT_EQ(fleet.Get(allocation).epoch(), recovered.epoch());
 }
 

@@ -19,7 +19,6 @@ class RelocationFleet : public RunningFleet {
   proto::Allocation Fill(SwitchId switch_id, uint32_t percent, bool has_quota = false) {
     proto::CellRequest request =
         MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount, has_quota ? 2 : 1);
-    request.set_cell(GetSwitch(switch_id).spec.cell());
     if (has_quota) request.mutable_tenant()->set_quota_words(UINT32_MAX);
     const proto::Allocation created = RunChange(request).allocation();
     const proto::Allocation& moved =
@@ -84,13 +83,13 @@ TEST(RelocationTest, AnotherCellMakesRoomForADrain) {
   fleet.ExpectContentsIntact();
 }
 
-TEST(RelocationTest, NeighborsLeaveTheCellForAnAllocationThatCannot) {
+TEST(RelocationTest, ADrainTakesAnAllocationWithAQuotaToAnotherCell) {
   RelocationFleet fleet(kTwoSmallCells);
   const proto::Allocation confined = fleet.Fill(1, 70, true);
   fleet.Fill(2, 90, true);
   for (int index = 0; index < 3; ++index) fleet.Fill(3, 30);
   EXPECT_TRUE(fleet.DrainFirstSwitch());
-  EXPECT_EQ(fleet.Get(confined).switch_id(), 3);
+  EXPECT_GT(fleet.Get(confined).switch_id(), 3);
   fleet.ExpectContentsIntact();
 }
 
@@ -98,12 +97,10 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(kStageWords, kStageCount);
   proto::CellRequest create = MakeCreate(100);
-  create.set_cell(1);
   const proto::Allocation blocker = fleet.RunChange(create).allocation();
   fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
   fleet.RunFor(seconds(20));
-  EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(),
-              HasSubstr("no other cell accepts it"));
+  EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(), HasSubstr("fits nowhere"));
   // Retries back off: each takes a few revisions.
   EXPECT_LT(fleet.Get(allocation).revision(), 200);
 
@@ -117,7 +114,6 @@ TEST(RelocationTest, ADrainIsNotFinishedWhileAMoveOntoTheSwitchIsUndecided) {
   for (const SwitchId source_id : {2, 4}) {
     RelocationFleet fleet(kTwoSmallCells);
     proto::CellRequest move = MakeMove(fleet.Fill(source_id, 10), 1);
-    move.set_destination_cell(0);
     fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
     const auto call = fleet.Submit(move);
     fleet.RunFor(milliseconds(50));
@@ -136,19 +132,6 @@ TEST(RelocationTest, AQuotaKeepsNoAllocationInAFullCell) {
   fleet.Fill(1, 10, true);
   EXPECT_TRUE(fleet.DrainFirstSwitch());
   fleet.ExpectContentsIntact();
-}
-
-TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
-  RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  for (uint32_t cell = 0; cell < 2; ++cell) {
-    proto::CellRequest request = MakeCreate(100);
-    request.set_cell(cell);
-    request.mutable_tenant()->set_quota_words(150);
-    request.mutable_tenant()->set_is_quota_per_cell(true);
-    fleet.RunChange(request);
-  }
-  EXPECT_FALSE(fleet.DrainFirstSwitch());
-  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its tenant's quota"));
 }
 
 TEST(RelocationTest, AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows) {
@@ -197,20 +180,17 @@ TEST(RelocationTest, NeighborsMakeRoomForALostAllocation) {
 }
 
 // The parameter is the cell whose leader dies.
-class LostExportTest : public testing::TestWithParam<uint32_t> {};
 
-TEST_P(LostExportTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
+TEST(RelocationTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
   for (int step_count = 0; step_count < 20 && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);
     RelocationFleet fleet(kTwoSmallCells);
     const proto::Allocation lost = fleet.Fill(1, 60);
     for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
-    bool has_offered = false;
-    fleet.cell_message_filter = [&](const auto& /*message*/) { return has_offered = true; };
     fleet.KillSwitch(1);
-    ASSERT_TRUE(fleet.RunUntil([&] { return has_offered; }));
+    ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["switch_fenced"] > 0; }));
     fleet.RunFor(step_count * kStepDuration);
-    fleet.KillReplica(*fleet.FindLeader(GetParam()));
+    fleet.KillReplica(*fleet.FindLeader());
 
     const proto::Allocation placed = fleet.WaitUntilServing(lost, 2);
     EXPECT_EQ(placed.epoch(), 2);
@@ -218,26 +198,9 @@ TEST_P(LostExportTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
     EXPECT_EQ(fleet.Increment(placed), 1);
     fleet.RunChange(MakeDelete(lost));
     fleet.RunFor(seconds(3));
-    EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(0, lost.id())), 0);
-    EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
+    EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(lost.id())), 0);
     fleet.ExpectConsistent();
   }
-}
-
-INSTANTIATE_TEST_SUITE_P(Cells, LostExportTest, testing::Values(0, 1));
-
-TEST(RelocationTest, AnUnansweredOfferOfALostAllocationLeavesNothingBehind) {
-  RelocationFleet fleet(kTwoSmallCells);
-  const proto::Allocation lost = fleet.Fill(1, 60);
-  for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
-  fleet.cell_message_filter = [](const auto& message) { return message.to_cell() == 1; };
-  fleet.KillSwitch(1);
-  ASSERT_TRUE(
-      fleet.RunUntil([&] { return fleet.store.CountKeys(GetAllocationKey(1, lost.id())); }));
-  fleet.RunChange(MakeDelete(lost));
-  fleet.cell_message_filter = nullptr;
-  fleet.ExpectConsistent();
-  EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
 }
 
 TEST(RelocationTest, ADrainNeverSplitsAnAffinityGroupAndGivesTheReason) {
@@ -293,7 +256,7 @@ TEST(RelocationTest, ANewLeaderReturnsLostAllocationsToTheirFormerSwitch) {
   // Their new epochs take several transactions, and the leader fails after the first.
   const auto is_placed_again = [](const auto& entry) {
     proto::AllocationRecord record;
-    return entry.first.starts_with(GetCellPrefix(0) + "allocations/") &&
+    return entry.first.starts_with(GetLedgerPrefix() + "allocations/") &&
            record.ParseFromString(entry.second) && record.epoch() == 2 && record.has_primary();
   };
   const auto count_placed = [&] {

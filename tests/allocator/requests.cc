@@ -16,7 +16,6 @@ std::string GenerateRequestId() {
 
 proto::CellRequest MakeTenantRequest(const proto::Allocation& allocation) {
   proto::CellRequest request;
-  request.set_cell(GetCreatingCell(allocation.id()));
   *request.mutable_tenant() = MakeTenant(allocation.tenant_id());
   return request;
 }
@@ -89,9 +88,8 @@ proto::CellRequest MakeCancel(const proto::CellRequest& create) {
   return request;
 }
 
-proto::CellRequest MakeOperatorRequest(uint32_t cell) {
+proto::CellRequest MakeOperatorRequest() {
   proto::CellRequest request;
-  request.set_cell(cell);
   request.set_is_operator(true);
   return request;
 }

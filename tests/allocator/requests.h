@@ -1,4 +1,4 @@
-// Builds cell requests. Each change gets a new request ID.
+// Builds requests to the leader. Each change gets a new request ID.
 #pragma once
 
 #include <optional>
@@ -15,7 +15,7 @@ proto::Tenant MakeTenant(uint32_t tenant_id);
 // One direct table.
 proto::CellRequest MakeCreate(uint32_t row_count, uint32_t array_count = 1, uint32_t tenant_id = 1);
 
-// These come from the allocation's tenant, and go to the cell that created it.
+// These come from the allocation's tenant.
 proto::CellRequest MakeResize(const proto::Allocation& allocation,
                               const std::vector<uint32_t>& row_counts);
 proto::CellRequest MakeMove(const proto::Allocation& allocation,
@@ -27,7 +27,7 @@ proto::CellRequest MakeGet(const proto::Allocation& allocation);
 proto::CellRequest MakeCancel(const proto::CellRequest& create);
 
 // Without a body.
-proto::CellRequest MakeOperatorRequest(uint32_t cell = 0);
+proto::CellRequest MakeOperatorRequest();
 proto::CellRequest MakeSwitchChange(proto::ChangeSwitchRequest::Action action, SwitchId switch_id);
 proto::CellRequest MakeRecover();
 

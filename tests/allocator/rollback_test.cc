@@ -172,7 +172,7 @@ TEST_F(RollbackTest, ARestartOfMostMembersOfTheStoreIsAColdStart) {
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
     if (id == stale_id) continue;
     fleet_.KillReplica(id);
-    stale.cells[0]->HandleMemberStart(stale.now, id, TestFleet::kReplicaCount);
+    stale.cell->HandleMemberStart(stale.now, id, TestFleet::kReplicaCount);
   }
   stale.store_access = TestFleet::StoreAccess::kNormal;
   ExpectWaitAndHalt();
@@ -326,14 +326,6 @@ TEST_F(RollbackTest, ARefillOfTheTenantLogEvictsNoNewerChange) {
   EXPECT_EQ(entries.size(), control::kMaxTenantLogEntries);
   EXPECT_TRUE(entries.contains("99999"));
   EXPECT_FALSE(entries.contains("1"));
-}
-
-TEST_F(RollbackTest, AWaitingCellAcceptsTheAddressesOfAnAddedSwitch) {
-  fleet_.node_message_filter = [](const auto&) { return false; };
-  RestartReplicas();
-  proto::CellRequest request = MakeOperatorRequest();
-  *request.mutable_announce_switch() = fleet_.GetSwitch(1).spec;
-  EXPECT_OK(GetStatus(fleet_.Run(request)));
 }
 
 TEST_F(RollbackTest, ASwitchThatMissedTheColdStartOfACurrentStoreRejoins) {

@@ -66,7 +66,7 @@ TEST(StoredFormatTest, ReadsAResultPageOfTheFirstReleaseAndRefusesADamagedOne) {
   const proto::CellRequest create = MakeCreate(100);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
   fleet.RunFor(milliseconds(200));
-  std::string& bytes = fleet.store.values.at(GetResultPageKey(0, 0));
+  std::string& bytes = fleet.store.values.at(GetResultPageKey(0));
   proto::ResultPage page;
   ASSERT_TRUE(page.ParseFromString(bytes));
   page.clear_start_unix_ms();
@@ -97,11 +97,11 @@ TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt
 
 TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
   constexpr int64_t kDayMs = 86'400'000;
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 8});
+  RunningFleet fleet({.switches_per_cell = 1});
   proto::CellRequest create = MakeCreate(100);
   create.set_request_time_ms(fleet.GetUnixTimeMs() + kDayMs);
   fleet.RunChange(create);
-  FillResultPages(fleet, 600);
+  FillResultPages(fleet, kMinResultPageCount + 100);
   fleet.RunFor(kRetryWindow + seconds(2));
   fleet.RestartReplica(*fleet.FindLeader());
   EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
@@ -138,25 +138,16 @@ TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   const proto::CellRequest create = MakeTimedCreate(fleet);
   fleet.RunChange(create);
   FillResultPages(fleet, 17'000);
-  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 16'384);
+  EXPECT_EQ(fleet.store.CountKeys(GetLedgerPrefix() + "results/"), 16'384);
   EXPECT_LT(fleet.store.CountBytes(), size_t{32} << 20);
   EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
   EXPECT_LT(fleet.now() - start_time, kRetryWindow);
 }
 
-TEST(RetryWindowTest, CellsShareTheResultsThatOutlastTheWindow) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 4});
-  FillResultPages(fleet, 1500);
-  fleet.RunFor(kRetryWindow + std::chrono::seconds(2));
-  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 1024);
-}
-
-TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
+TEST(RetryWindowTest, ARetryGetsItsResultAfterMovesBetweenCells) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const auto move_to_cell = [&](const proto::Allocation& allocation, uint32_t cell) {
-    proto::CellRequest move = MakeMove(allocation);
-    move.set_destination_cell(cell);
-    fleet.RunChange(move);
+    fleet.RunChange(MakeMove(allocation, cell + 1));
   };
   const proto::Allocation allocation = fleet.Create(100);
   move_to_cell(allocation, 1);
@@ -165,7 +156,7 @@ TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   fleet.RunChange(resize);
   for (int index = 0; index < 300; ++index) fleet.RunChange(MakeResize(allocation, {300}));
   move_to_cell(allocation, 0);
-  EXPECT_THAT(fleet.Run(resize), FailsWith(StatusCode::kUnknown, "may have run"));
+  EXPECT_EQ(fleet.RunChange(resize).allocation().spec().tables(0).row_count(), 200);
   EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), 300);
 
   proto::CellRequest next = MakeResize(allocation, {400});
@@ -177,7 +168,7 @@ TEST(StoredFormatTest, ARecoveryThatStoredNoSkippedEpochCountIsOneLoss) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   fleet.KillReplica(*fleet.FindLeader());
-  std::string& value = fleet.store.values.at(GetAllocationKey(0, allocation.id()));
+  std::string& value = fleet.store.values.at(GetAllocationKey(allocation.id()));
   proto::AllocationRecord record;
   ASSERT_TRUE(record.ParseFromString(value));
   record.set_epoch(1'700'000'001);

@@ -85,9 +85,8 @@ std::shared_ptr<Call> TestFleet::Submit(proto::CellRequest request) {
     for (const Switch& node : switches_)
       *request.mutable_recovery_step()->add_switches() = node.spec;
   }
-  const uint32_t cell = request.cell();
   auto call = std::make_shared<Call>(Call{std::move(request), std::nullopt});
-  attempts_[++last_handle_] = {.call = call, .cell = cell};
+  attempts_[++last_handle_] = {.call = call};
   return call;
 }
 
@@ -97,19 +96,19 @@ std::shared_ptr<Call> TestFleet::SubmitTo(uint32_t replica_id, proto::CellReques
   attempt.replica_id = replica_id;
   attempt.retries = false;
   Replica& replica = GetReplica(replica_id);
-  replica.cells.at(attempt.cell)->HandleRequest(replica.now, last_handle_, call->request);
+  replica.cell->HandleRequest(replica.now, last_handle_, call->request);
   return call;
 }
 
-std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
+std::optional<uint32_t> TestFleet::FindLeader() {
   std::optional<uint32_t> leader_id;
   uint64_t term = 0;
   for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) {
     const Replica& replica = GetReplica(replica_id);
-    if (replica.cells.empty() || replica.is_paused) continue;
-    if (replica.cells[cell]->IsLeader() && replica.cells[cell]->GetTerm() > term) {
+    if (!replica.cell || replica.is_paused) continue;
+    if (replica.cell->IsLeader() && replica.cell->GetTerm() > term) {
       leader_id = replica_id;
-      term = replica.cells[cell]->GetTerm();
+      term = replica.cell->GetTerm();
     }
   }
   return leader_id;
@@ -117,10 +116,8 @@ std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
 
 void TestFleet::KillReplica(uint32_t replica_id) {
   // Every second kill is a loss of power, which leaves no evidence.
-  for (uint32_t cell = 0;
-       cell < shape_.GetLedgerCount() && (GetReplica(replica_id).kill_count + replica_id) % 2 == 0;
-       ++cell) {
-    SendToOtherReplicas(GetReplica(replica_id), cell, [replica_id](Cell& other, TimePoint now) {
+  if ((GetReplica(replica_id).kill_count + replica_id) % 2 == 0) {
+    SendToOtherReplicas(GetReplica(replica_id), [replica_id](Cell& other, TimePoint now) {
       other.HandleReplicaCrash(now, replica_id);
     });
   }
@@ -135,38 +132,30 @@ void TestFleet::KillReplica(uint32_t replica_id) {
 
 void TestFleet::RestartReplica(uint32_t replica_id) {
   KillReplica(replica_id);
-  for (uint32_t cell = 0; cell < shape_.GetLedgerCount(); ++cell) {
-    CellOptions options;
-    options.cell = cell;
-    options.cell_count = shape_.GetLedgerCount();
-    options.replica_id = replica_id;
-    options.election_rank = (replica_id - 1 + cell) % kReplicaCount;
-    for (const Switch& node : switches_) {
-      if (shape_.has_one_ledger || node.spec.cell() == cell)
-        options.initial_switches.push_back(node.spec);
-    }
-    options.fleet_addresses = {GetReplicaAddress(1)};
-    options.generate_random = [this] { return random_(); };
-    options.get_unix_time_ms = [this, replica_id] {
-      const auto lead = wall_clock_leads_ms.find(replica_id);
-      return GetUnixTimeMs() + (lead == wall_clock_leads_ms.end() ? 0 : lead->second);
-    };
-    options.steady_clock = GetReplica(replica_id).steady_clock;
-    options.estimate_steady_time_ms = options.get_unix_time_ms;
-    options.get_fleet_time_ms = [this] {
-      int64_t time_ms = 0;
-      for (const auto& [id, lead_ms] : wall_clock_leads_ms)
-        time_ms = std::max(time_ms, GetUnixTimeMs() + lead_ms);
-      return time_ms;
-    };
-    options.advance_fleet_time = [this](int64_t time_ms) {
-      min_fleet_time_ms = std::max(min_fleet_time_ms, time_ms);
-    };
-    options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
-    options.allows_two_step_resize = [this] { return !shape_.has_old_replica; };
-    Replica& replica = GetReplica(replica_id);
-    replica.cells.push_back(std::make_unique<Cell>(std::move(options), replica.now));
-  }
+  CellOptions options;
+  options.replica_id = replica_id;
+  options.election_rank = replica_id - 1;
+  for (const Switch& node : switches_) options.initial_switches.push_back(node.spec);
+  options.fleet_addresses = {GetReplicaAddress(1)};
+  options.generate_random = [this] { return random_(); };
+  options.get_unix_time_ms = [this, replica_id] {
+    const auto lead = wall_clock_leads_ms.find(replica_id);
+    return GetUnixTimeMs() + (lead == wall_clock_leads_ms.end() ? 0 : lead->second);
+  };
+  options.steady_clock = GetReplica(replica_id).steady_clock;
+  options.estimate_steady_time_ms = options.get_unix_time_ms;
+  options.get_fleet_time_ms = [this] {
+    int64_t time_ms = 0;
+    for (const auto& [id, lead_ms] : wall_clock_leads_ms)
+      time_ms = std::max(time_ms, GetUnixTimeMs() + lead_ms);
+    return time_ms;
+  };
+  options.advance_fleet_time = [this](int64_t time_ms) {
+    min_fleet_time_ms = std::max(min_fleet_time_ms, time_ms);
+  };
+  options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
+  Replica& replica = GetReplica(replica_id);
+  replica.cell = std::make_unique<Cell>(std::move(options), replica.now);
 }
 
 void TestFleet::KillSwitch(SwitchId switch_id) {
@@ -198,48 +187,33 @@ void TestFleet::RequestProbes(const Switch& node) {
   }
 }
 
-void TestFleet::SendCellMessage(const proto::CellMessage& message, const Node* sender) {
-  const std::optional<uint32_t> leader_id = FindLeader(message.to_cell());
-  if (!leader_id) return;
-  Replica& leader = GetReplica(*leader_id);
-  Transmit(sender, leader, [&leader, message] {
-    leader.cells[message.to_cell()]->HandleCellMessage(leader.now, message);
-  });
-}
-
 void TestFleet::SendAttempts() {
   std::vector<RequestHandle> handles;
   for (const auto& [handle, attempt] : attempts_) {
-    const std::optional<uint32_t> leader_id = FindLeader(attempt.cell);
+    const std::optional<uint32_t> leader_id = FindLeader();
     if (attempt.retries && leader_id && *leader_id != attempt.replica_id) handles.push_back(handle);
   }
   for (const RequestHandle old_handle : handles) {
     Attempt& attempt = attempts_[++last_handle_] = attempts_.extract(old_handle).mapped();
-    attempt.replica_id = *FindLeader(attempt.cell);
+    attempt.replica_id = *FindLeader();
     Replica& replica = GetReplica(attempt.replica_id);
     replica.inbox.emplace_back([&replica, handle = last_handle_, attempt] {
-      replica.cells[attempt.cell]->HandleRequest(replica.now, handle, attempt.call->request);
+      replica.cell->HandleRequest(replica.now, handle, attempt.call->request);
     });
   }
 }
 
 void TestFleet::StepReplica(uint32_t replica_id) {
   Replica& replica = GetReplica(replica_id);
-  if (replica.cells.empty()) replica.inbox.clear();
+  if (!replica.cell) return replica.inbox.clear();
   if (replica.is_paused) return;
   const TimePoint start_time = Clock::now();
-  std::vector<Effects> effects;
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
-  if (now_.time_since_epoch() % kTickInterval == Duration::zero()) {
-    for (const auto& cell : replica.cells) cell->Tick(replica.now);
-  }
+  if (now_.time_since_epoch() % kTickInterval == Duration::zero()) replica.cell->Tick(replica.now);
   for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
-  effects.reserve(replica.cells.size());
-  for (const auto& cell : replica.cells) effects.push_back(cell->TakeEffects(replica.now));
+  Effects effects = replica.cell->TakeEffects(replica.now);
   replica.busy_time += Clock::now() - start_time;
-  for (uint32_t cell = 0; cell < effects.size(); ++cell) {
-    PerformEffects(replica_id, cell, std::move(effects[cell]));
-  }
+  PerformEffects(replica_id, std::move(effects));
   if (now_.time_since_epoch() % kHeartbeatInterval != Duration::zero()) return;
   ShareSteadyTime(replica);
   if (shape_.has_replica_heartbeats) SendReplicaHeartbeats(replica_id);
@@ -255,21 +229,19 @@ void TestFleet::ShareSteadyTime(const Replica& sender) {
 
 void TestFleet::SendReplicaHeartbeats(uint32_t replica_id) {
   const Replica& sender = GetReplica(replica_id);
-  for (uint32_t cell = 0; cell < sender.cells.size(); ++cell) {
-    if (!sender.cells[cell]->IsLeader()) continue;
-    SendToOtherReplicas(sender, cell, [replica_id](Cell& other, TimePoint now) {
-      other.PostponeElection(now, replica_id);
-    });
-  }
+  if (!sender.cell->IsLeader()) return;
+  SendToOtherReplicas(sender, [replica_id](Cell& other, TimePoint now) {
+    other.PostponeElection(now, replica_id);
+  });
 }
 
-void TestFleet::SendToOtherReplicas(const Replica& sender, uint32_t cell,
+void TestFleet::SendToOtherReplicas(const Replica& sender,
                                     const std::function<void(Cell&, TimePoint)>& deliver) {
   if (!shape_.has_replica_heartbeats || sender.is_isolated) return;
   for (Replica& recipient : replicas_) {
     if (&recipient == &sender || recipient.is_isolated) continue;
     Transmit(&sender, recipient,
-             [&recipient, cell, deliver] { deliver(*recipient.cells[cell], recipient.now); });
+             [&recipient, deliver] { deliver(*recipient.cell, recipient.now); });
   }
 }
 
@@ -287,13 +259,13 @@ void TestFleet::StepSwitch(Switch& node) {
 }
 
 template <typename StoreCall>
-void TestFleet::CallStore(Replica& replica, uint32_t cell, const StoreCall& call) {
-  const auto send_result = [this, &replica, cell, call_id = call.call_id,
+void TestFleet::CallStore(Replica& replica, const StoreCall& call) {
+  const auto send_result = [this, &replica, call_id = call.call_id,
                             kill_count = replica.kill_count](StoreResult result) {
     result.call_id = call_id;
-    Transmit(nullptr, replica, [&replica, cell, kill_count, result = std::move(result)] {
+    Transmit(nullptr, replica, [&replica, kill_count, result = std::move(result)] {
       if (replica.kill_count != kill_count) return;
-      replica.cells[cell]->HandleStoreResult(replica.now, result);
+      replica.cell->HandleStoreResult(replica.now, result);
     });
   };
   // A call whose outcome is unknown may still be applied after the replica has given up on it.
@@ -307,11 +279,11 @@ void TestFleet::CallStore(Replica& replica, uint32_t cell, const StoreCall& call
                       });
 }
 
-void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects) {
+void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
   Replica& replica = GetReplica(replica_id);
-  for (const StoreRead& read : effects.store_reads) CallStore(replica, cell, read);
+  for (const StoreRead& read : effects.store_reads) CallStore(replica, read);
   for (const StoreWrite& write : effects.store_writes) {
-    CallStore(replica, cell, write);
+    CallStore(replica, write);
     for (const auto& [key, value] : write.puts) written_byte_count += key.size() + value.size();
   }
   transaction_count += effects.store_writes.size();
@@ -319,11 +291,8 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
     SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
                     std::move(outgoing.message));
   }
-  for (const proto::CellMessage& message : effects.cell_messages) {
-    if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message, &replica);
-  }
   for (const proto::HeadAnnouncement& announcement : effects.head_announcements) {
-    SendToOtherReplicas(replica, cell, [announcement](Cell& other, TimePoint now) {
+    SendToOtherReplicas(replica, [announcement](Cell& other, TimePoint now) {
       other.HandleHeadAnnouncement(now, announcement);
     });
   }
@@ -344,9 +313,6 @@ void TestFleet::HandleResponse(Response response) {
   Attempt& attempt = entry->second;
   const proto::CellResponse& answer = response.response;
   if (attempt.retries && answer.status_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
-    attempt.cell =
-        answer.has_forwarding_cell() ? answer.forwarding_cell() : attempt.call->request.cell();
-    if (answer.is_allocation_deleted()) attempt.call->request.set_is_allocation_deleted(true);
     attempt.replica_id = 0;
     return;
   }
@@ -364,7 +330,7 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
     Replica& replica = GetReplica(to.ip - kReplicaBaseIp);
     if (replica.is_isolated) return;
     Transmit(&sender, replica, [&replica, message = std::move(message)] {
-      for (const auto& cell : replica.cells) cell->HandleNodeMessage(replica.now, message);
+      replica.cell->HandleNodeMessage(replica.now, message);
     });
   } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
     Switch& node = GetSwitch(to.ip - kSwitchBaseIp);

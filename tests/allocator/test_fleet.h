@@ -1,5 +1,5 @@
 // Allocator replicas, a store and switches on one thread and a simulated clock, for scripted
-// scenarios and the seeded simulator. The cells and the switches are the production cores. By
+// scenarios and the seeded simulator. The allocators and the switches are the production cores. By
 // default each message and each store call takes one step, so a test can inject a fault between any
 // two.
 #pragma once
@@ -26,14 +26,8 @@ struct FleetShape {
   uint32_t switches_per_rack = 1;
   uint32_t cell_count = 1;
   double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
-  // Leaders tell the other replicas which cells they lead, which postpones elections.
+  // Leaders tell the other replicas that they lead, which postpones elections.
   bool has_replica_heartbeats = false;
-  // Leaders believe that another replica runs release 0.2.0.
-  bool has_old_replica = false;
-  // The cells are only liveness groups.
-  bool has_one_ledger = false;
-
-  uint32_t GetLedgerCount() const { return has_one_ledger ? 1 : cell_count; }
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.
@@ -58,13 +52,13 @@ class TestFleet {
     double clock_rate = 1;
   };
   struct Replica : Node {
-    // Empty while the replica is dead.
-    std::vector<std::unique_ptr<Cell>> cells;
+    // Null while the replica is dead.
+    std::unique_ptr<Cell> cell;
     std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
     StoreAccess store_access = StoreAccess::kNormal;
     // Store results reach only the process that made the call.
     uint64_t kill_count = 0;
-    // Real time spent in `cells`.
+    // Real time spent in `cell`.
     Duration busy_time{};
   };
   struct Switch : Node {
@@ -89,7 +83,7 @@ class TestFleet {
   std::shared_ptr<Call> SubmitTo(uint32_t replica_id, proto::CellRequest request);
 
   // Of the replicas that are running and believe that they lead, the one with the highest term.
-  std::optional<uint32_t> FindLeader(uint32_t cell = 0);
+  std::optional<uint32_t> FindLeader();
 
   // Replica IDs count from 1.
   Replica& GetReplica(uint32_t replica_id) { return replicas_.at(replica_id - 1); }
@@ -123,21 +117,16 @@ class TestFleet {
   std::map<AllocationId, proto::Allocation> watched_allocations;
   // Return false to drop a message.
   std::function<bool(const proto::NodeMessage&)> node_message_filter;
-  std::function<bool(const proto::CellMessage&)> cell_message_filter;
-  // The extra delay of each copy of a node or cell message. Empty: the message is lost.
+  // The extra delay of each copy of a node message. Empty: the message is lost.
   std::function<std::vector<Duration>(const Node& sender, const Node& recipient)> draw_link_delays;
   // The extra delay before the store applies a call.
   std::function<Duration()> draw_store_delay;
   // How many job slices a switch runs in one step.
   uint32_t max_slices_per_step = UINT32_MAX;
 
-  // Delivers a message to the leader of its cell in the next step.
-  void SendCellMessage(const proto::CellMessage& message, const Node* sender = nullptr);
-
  private:
   struct Attempt {
     std::shared_ptr<Call> call;
-    uint32_t cell = 0;
     // 0: not sent yet.
     uint32_t replica_id = 0;
     bool retries = true;
@@ -149,13 +138,13 @@ class TestFleet {
   void ShareSteadyTime(const Replica& sender);
   void SendReplicaHeartbeats(uint32_t replica_id);
   // Does nothing without FleetShape::has_replica_heartbeats.
-  void SendToOtherReplicas(const Replica& sender, uint32_t cell,
+  void SendToOtherReplicas(const Replica& sender,
                            const std::function<void(Cell&, TimePoint)>& deliver);
   void StepSwitch(Switch& node);
   void RequestProbes(const Switch& node);
-  void PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects);
+  void PerformEffects(uint32_t replica_id, Effects effects);
   template <typename StoreCall>
-  void CallStore(Replica& replica, uint32_t cell, const StoreCall& call);
+  void CallStore(Replica& replica, const StoreCall& call);
   void HandleResponse(Response response);
   void SendNodeMessage(const Node& sender, Address from, Address to, proto::NodeMessage message);
   void Watch(const proto::Allocation& allocation);

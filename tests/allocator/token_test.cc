@@ -37,7 +37,7 @@ class TokenTest : public testing::Test {
     EXPECT_EQ(fleet_.Increment(current), 2);
   }
 
-  RunningFleet fleet_{{.switches_per_cell = 3, .cell_count = 2}};
+  RunningFleet fleet_{{.switches_per_cell = 3}};
   const proto::Allocation first_ = fleet_.CreateOn(1, 100);
 };
 
@@ -91,13 +91,12 @@ TEST_F(TokenTest, ARotationIsNotConfirmedWhileItsSwitchCannotBeFenced) {
 TEST_F(TokenTest, MovesAndANewEpochKeepTheDeadline) {
   RunRotation(seconds(4));
   const TimePoint expiry = fleet_.now() + seconds(4);
-  for (const SwitchId switch_id : {2, 4}) {
+  for (const SwitchId switch_id : {2, 3}) {
     proto::CellRequest move = MakeMove(first_, switch_id);
-    move.set_destination_cell(fleet_.GetSwitch(switch_id).spec.cell());
     fleet_.RunChange(move);
     fleet_.RunFor(seconds(1));
   }
-  fleet_.KillSupervisedSwitch(4);
+  fleet_.KillSupervisedSwitch(3);
   ExpectFirstTokenExpiresWithoutAllocators(fleet_.WaitUntilServing(first_, 2), expiry);
 }
 

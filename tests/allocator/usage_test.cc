@@ -8,21 +8,13 @@ namespace {
 // Exceeds the time between two periodic reports of a switch.
 constexpr milliseconds kReportDelay{1100};
 
-// Of tenant 1, summed over the cells.
+// Of tenant 1.
 proto::TenantUsage GetUsage(RunningFleet& fleet) {
   proto::CellRequest request;
   request.set_is_operator(true);
   request.mutable_tenant()->set_id(1);
   request.mutable_usage();
-  proto::TenantUsage total;
-  for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
-    request.set_cell(cell);
-    const proto::TenantUsage usage = fleet.Run(request).tenant_usage(0);
-    total.set_capsule_count(total.capsule_count() + usage.capsule_count());
-    total.set_word_hours(total.word_hours() + usage.word_hours());
-    total.set_gap_count(total.gap_count() + usage.gap_count());
-  }
-  return total;
+  return fleet.Run(request).tenant_usage(0);
 }
 
 TEST(UsageTest, CountsEachCapsuleOnceAcrossMovesFailoversAndDeletion) {
@@ -33,14 +25,13 @@ TEST(UsageTest, CountsEachCapsuleOnceAcrossMovesFailoversAndDeletion) {
   uint64_t executed_count = 0;
   for (int round = 0; round < 40; ++round) {
     proto::CellRequest move = MakeMove(allocation);
-    move.set_destination_cell(random() % 2);
     const auto call = fleet.Submit(move);
     for (uint32_t step_count = random() % 700; step_count > 0; --step_count) {
       executed_count += fleet.Increment(allocation, 1 + random() % 6).has_value();
       fleet.Increment(foreign);
       fleet.Step();
     }
-    if (round % 4 == 0) fleet.RestartReplica(fleet.FindLeader(random() % 2).value_or(1));
+    if (round % 4 == 0) fleet.RestartReplica(fleet.FindLeader().value_or(1));
     ASSERT_OK(GetStatus(fleet.Wait(call)));
   }
   fleet.RunChange(MakeDelete(allocation));
@@ -150,67 +141,33 @@ TEST(UsageTest, APageOfAnOldLeaderEndsTheAccrualOfAnEarlierChange) {
     const proto::Allocation allocation = fleet.Create(1280);
     fleet.RunFor(seconds(3));
     fleet.RunChange(MakeResize(allocation, {2560}));
-    const std::string memory_usage = fleet.store.values.at(GetMemoryUsageKey(0, 1));
+    const std::string memory_usage = fleet.store.values.at(GetMemoryUsageKey(1));
     fleet.RunChange(MakeDelete(allocation));
     // A leader of release 0.2.0 neither reads nor writes the record of the resize.
     proto::UsagePage page;
     page.set_unix_time_ms(fleet.GetUnixTimeMs() + clock_lead_ms);
     page.add_entries()->mutable_usage()->set_tenant_id(1);
     fleet.RunFor(seconds(20));
-    fleet.store.values[GetMemoryUsageKey(0, 1)] = memory_usage;
-    fleet.store.values[GetUsagePageKey(0, 0)] = page.SerializeAsString();
+    fleet.store.values[GetMemoryUsageKey(1)] = memory_usage;
+    fleet.store.values[GetUsagePageKey(0)] = page.SerializeAsString();
     for (uint32_t id = 1; id <= 3; ++id) fleet.RestartReplica(id);
     EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 3, 100) << clock_lead_ms;
   }
 }
 
-TEST(UsageTest, BillsMovesBetweenCellsOnceAndCountsTheirGaps) {
-  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+TEST(UsageTest, BillsTheWholeTimeOfMovesBetweenCells) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(1280);
   const TimePoint start_time = fleet.now();
   for (uint32_t round = 1; round <= 40; ++round) {
-    proto::CellRequest move = MakeMove(allocation);
-    move.set_destination_cell(round % 2);
-    const auto call = fleet.Submit(move);
-    if (round % 5 == 0) {
-      fleet.cell_message_filter = [](const proto::CellMessage& message) {
-        return message.kind() != proto::CellMessage::KIND_COMMIT;
-      };
-      fleet.RunFor(seconds(1));
-      fleet.RestartReplica(*fleet.FindLeader(round / 10 % 2));
-      fleet.cell_message_filter = nullptr;
-    }
-    ASSERT_OK(GetStatus(fleet.Wait(call)));
+    fleet.RunChange(MakeMove(allocation));
     fleet.RunFor(milliseconds(500));
   }
   const std::chrono::duration<double> held_time = fleet.now() - start_time;
   fleet.RunChange(MakeDelete(allocation));
   const proto::TenantUsage usage = GetUsage(fleet);
-  // No cell owns the allocation while its commit is withheld.
-  EXPECT_LE(usage.word_hours() * 3600 / 1280, held_time.count() - 8 * 0.9);
-  EXPECT_GE(usage.word_hours() * 3600 / 1280, 40 * 0.5);
-  EXPECT_GE(usage.gap_count(), 40);
-}
-
-TEST(UsageTest, AClockStepDuringAMoveBetweenCellsAddsNoWordHours) {
-  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
-  proto::CellRequest move = MakeMove(fleet.Create(1280));
-  move.set_destination_cell(1);
-  fleet.cell_message_filter = [](const proto::CellMessage& message) {
-    return message.kind() != proto::CellMessage::KIND_COMMIT;
-  };
-  fleet.Submit(move);
-  fleet.RunFor(seconds(1));
-  EXPECT_EQ(GetUsage(fleet).gap_count(), 1);
-  for (uint32_t id = 1; id <= 3; ++id) {
-    fleet.wall_clock_leads_ms[id] = 600'000;
-    fleet.RestartReplica(id);
-  }
-  for (const SwitchId switch_id : {1, 2}) fleet.RestartSwitch(switch_id);
-  fleet.cell_message_filter = nullptr;
-  fleet.RunFor(seconds(3));
-  EXPECT_THAT(GetUsage(fleet).word_hours() * 3600 / 1280,
-              testing::AllOf(testing::Gt(2.5), testing::Lt(3.1)));
+  EXPECT_NEAR(usage.word_hours() * 3600 / 1280, held_time.count(), 0.02);
+  EXPECT_EQ(usage.gap_count(), 0);
 }
 
 TEST(UsageTest, CountsAGapForEachCrashAndFailoverThatConcernsTheTenant) {

@@ -9,7 +9,7 @@ namespace {
 
 proto::CellRecord ReadStoredCellRecord(RunningFleet& fleet) {
   proto::CellRecord record;
-  EXPECT_TRUE(record.ParseFromString(fleet.store.values.at(GetCellRecordKey(0))));
+  EXPECT_TRUE(record.ParseFromString(fleet.store.values.at(GetCellRecordKey())));
   return record;
 }
 
@@ -44,7 +44,7 @@ TEST(VoterSetTest, ConvertsTheListsOfEarlierReleases) {
   // The sizes of the list and of the previous one. -1: the record has no lists.
   for (const auto& [count, previous_count] :
        {std::pair(-1, 0), {0, 0}, {2, 0}, {12, 0}, {11, 12}, {0, 2}}) {
-    RunningFleet fleet({.switches_per_cell = 12});
+    RunningFleet fleet({.switches_per_cell = 12, .switches_per_rack = 12});
     const proto::Allocation allocation = fleet.Create(100);
     ASSERT_EQ(fleet.Increment(allocation), 1);
     fleet.RunFor(milliseconds(300));
@@ -54,7 +54,7 @@ TEST(VoterSetTest, ConvertsTheListsOfEarlierReleases) {
     for (int id = 1; id <= previous_count; ++id)
       record.mutable_voters()->add_previous_switch_ids(id);
     if (count < 0) record.clear_voters();
-    fleet.store.values[GetCellRecordKey(0)] = record.SerializeAsString();
+    fleet.store.values[GetCellRecordKey()] = record.SerializeAsString();
     EXPECT_EQ(RunColdStart(fleet), "") << count;
     EXPECT_THAT(WaitForStableVoters(fleet), testing::SizeIs(9)) << count;
     EXPECT_EQ(fleet.Increment(allocation), 2) << count;
@@ -93,7 +93,7 @@ TEST(VoterSetTest, APowerLossEndsWithEveryVoterOrItsForcedRemoval) {
 }
 
 TEST(VoterSetTest, VotersThatWereReplacedInTheLostWritesConfirmNothing) {
-  RunningFleet fleet({.switches_per_cell = 18});
+  RunningFleet fleet({.switches_per_cell = 18, .switches_per_rack = 18});
   const auto set_isolated = [&](const std::function<bool(SwitchId)>& is_isolated) {
     for (SwitchId id = 1; id <= 18; ++id) fleet.GetSwitch(id).is_isolated = is_isolated(id);
   };
@@ -139,18 +139,15 @@ TEST(VoterSetTest, TheOnlyVoterIsReplacedByADrainOrARemoval) {
 }
 
 TEST(VoterSetTest, ANewEpochNeedsNoVoter) {
-  for (const uint32_t cell_count : {1, 2}) {
-    RunningFleet fleet({.switches_per_cell = 4, .cell_count = cell_count});
-    const proto::Allocation allocation = fleet.CreateOn(1, 100);
-    ASSERT_THAT(WaitForStableVoters(fleet), testing::ElementsAre(1, 2, 3));
-    // With two cells, no switch of the first remains.
-    for (SwitchId id = 1; id <= 2 + cell_count; ++id) fleet.KillSupervisedSwitch(id);
-    EXPECT_TRUE(fleet.RunUntil(
-        [&] { return fleet.watched_allocations[allocation.id()].epoch() == 2; }, seconds(2)));
-    fleet.RunFor(seconds(6));
-    EXPECT_EQ(fleet.Increment(fleet.watched_allocations[allocation.id()]), 1) << cell_count;
-    EXPECT_THAT(fleet.GetCellStatus().wait_reason(), testing::HasSubstr("most voters"));
-  }
+  RunningFleet fleet({.switches_per_cell = 4});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  ASSERT_THAT(WaitForStableVoters(fleet), testing::ElementsAre(1, 2, 3));
+  for (SwitchId id = 1; id <= 3; ++id) fleet.KillSupervisedSwitch(id);
+  EXPECT_TRUE(fleet.RunUntil(
+      [&] { return fleet.watched_allocations[allocation.id()].epoch() == 2; }, seconds(2)));
+  fleet.RunFor(seconds(6));
+  EXPECT_EQ(fleet.Increment(fleet.watched_allocations[allocation.id()]), 1);
+  EXPECT_THAT(fleet.GetCellStatus().wait_reason(), testing::HasSubstr("most voters"));
 }
 
 }  // namespace

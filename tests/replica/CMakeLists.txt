@@ -4,8 +4,6 @@ capsule_add_test(change_buffer_test SOURCES change_buffer_test.cc DEPENDS capsul
 capsule_add_test(cell_host_test SOURCES cell_host_test.cc DEPENDS capsule_cell_host LABEL threads)
 capsule_add_test(call_slots_test SOURCES call_slots_test.cc DEPENDS capsule_replica)
 capsule_add_test(request_scan_test SOURCES request_scan_test.cc DEPENDS capsule_replica)
-capsule_add_test(fleet_recovery_test SOURCES fleet_recovery_test.cc DEPENDS capsule_replica)
-capsule_add_test(heartbeat_table_test SOURCES heartbeat_table_test.cc DEPENDS capsule_replica)
 capsule_add_test(task_test SOURCES task_test.cc DEPENDS capsule_replica)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
 capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replica)

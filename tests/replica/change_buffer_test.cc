@@ -9,7 +9,6 @@ namespace {
 proto::ChangeBatch MakeBatch(uint64_t term, uint64_t base_sequence, uint64_t sequence,
                              const std::vector<std::pair<uint64_t, uint64_t>>& revisions) {
   proto::ChangeBatch batch;
-  batch.set_cell(7);
   batch.set_term(term);
   batch.set_base_sequence(base_sequence);
   batch.set_sequence(sequence);

@@ -1,4 +1,4 @@
-// Routing between three cells of two switches each.
+// A fleet of three cells of two switches each.
 #include <future>
 #include <set>
 
@@ -37,13 +37,6 @@ class MultiCellTest : public ControlTest {
     return GetCell(client().GetAllocation(id).value().switch_id);
   }
 
-  bool AreLeadersSpread() {
-    std::set<std::optional<uint32_t>> leader_ids;
-    const FleetInfo fleet = client().GetFleetStatus().value();
-    for (const CellInfo& cell : fleet.cells) leader_ids.insert(cell.leader_id);
-    return leader_ids == std::set<std::optional<uint32_t>>{1, 2, 3};
-  }
-
   // Starts a create call that waits for memory, and returns once it is in a queue.
   std::future<absl::StatusOr<Allocation>> QueueCreate(Client& creator,
                                                       const std::string& request_id,
@@ -64,7 +57,6 @@ class MultiCellTest : public ControlTest {
 };
 
 TEST_F(MultiCellTest, OneClientCallsTheLeaderOfEachCell) {
-  ASSERT_TRUE(WaitUntil([this] { return AreLeadersSpread(); }));
   const FleetInfo fleet = client().GetFleetStatus().value();
   std::set<uint32_t> cells;
   for (const AllocationId id : FillSwitches(kCellCount * kSwitchesPerCell)) {
@@ -85,7 +77,6 @@ TEST_F(MultiCellTest, OneClientCallsTheLeaderOfEachCell) {
 }
 
 TEST_F(MultiCellTest, AReplicaThatForwardsAChangeNamesTheLeader) {
-  ASSERT_TRUE(WaitUntil([this] { return AreLeadersSpread(); }));
   const AllocationId id = client().CreateAllocation(MakeSpec(1)).value().GetId();
   const uint32_t leader_id =
       client().GetFleetStatus().value().cells.at(FindCell(id)).leader_id.value_or(0);
@@ -116,10 +107,7 @@ TEST_F(MultiCellTest, DeletesAnAllocationThatIsGrantedAfterItsTenantWasDeleted) 
     if (reuses_name) CreateTenant({.name = "alpha"});
     ASSERT_OK(client().DeleteAllocation(*std::ranges::find_if(ids, [&](AllocationId id) {
       const auto info = client().GetAllocation(id);
-      return info.ok() && client().GetFleetStatus()
-                                  .value()
-                                  .cells.at(GetCell(info->switch_id))
-                                  .queued_request_count > 0;
+      return info.ok();
     })));
     EXPECT_THAT(queued.get(), HasCode(StatusCode::kUnknown));
     EXPECT_TRUE(
@@ -173,10 +161,14 @@ TEST_F(MultiCellTest, MovesThroughEveryCellWithTheContentsIntact) {
 }
 
 TEST_F(MultiCellTest, GrowsIntoAnotherCellWhenItsOwnIsFull) {
-  FillSwitches(1);
   const AllocationSpec half_switch = MakeSpec(kStageWords / 2, kStageCount);
-  const AllocationId id = client().CreateAllocation(half_switch).value().GetId();
-  ASSERT_OK(client().CreateAllocation(half_switch));
+  const auto create_on = [&](SwitchId switch_id) {
+    const AllocationId id = client().CreateAllocation(half_switch).value().GetId();
+    EXPECT_OK(client().MoveAllocation(id, switch_id));
+    return id;
+  };
+  const AllocationId id = create_on(1);
+  for (const SwitchId switch_id : {1, 2, 2}) create_on(switch_id);
   const uint32_t home_cell = FindCell(id);
   ASSERT_OK_AND_ASSIGN(const AllocationChange change, client().ResizeAllocation(id, {kStageWords}));
   EXPECT_NE(GetCell(change.info.switch_id), home_cell);
@@ -197,14 +189,13 @@ TEST_F(MultiCellTest, EnforcesAQuotaOverEveryCell) {
   EXPECT_OK(tenant->ResizeAllocation(home_id, {640}));
   EXPECT_THAT(tenant->ResizeAllocation(remote_id, {641}), is_refused);
   EXPECT_OK(tenant->ResizeAllocation(remote_id, {512}));
-  EXPECT_OK(tenant->CreateAllocation(MakeSpec(128)));
+  EXPECT_OK(tenant->ResizeAllocation(remote_id, {640}));
   EXPECT_THAT(tenant->CreateAllocation(MakeSpec(1)), is_refused);
-  EXPECT_THAT(tenant->MoveAllocation(home_id, remote_switch),
-              HasCode(StatusCode::kFailedPrecondition));
+  EXPECT_OK(tenant->MoveAllocation(home_id, remote_switch));
 }
 
 TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
-  constexpr uint64_t kQuotaWords = uint64_t{1} << 40;
+  constexpr uint64_t kQuotaWords = uint64_t{kSwitchesPerCell} * kStageCount * kStageWords;
   const auto tenant = Connect(CreateTenant({.name = "alpha", .quota_words = kQuotaWords}));
   const auto create = [&](const std::string& request_id) {
     return tenant->CreateAllocation(MakeWholeSwitchSpec(), {.request_id = request_id});
@@ -222,7 +213,7 @@ TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
   EXPECT_EQ(repeated.GetId(), granted.GetId());
 }
 
-TEST_F(MultiCellTest, RoutesSwitchChangesAndRefusesAnIdOfAnotherCell) {
+TEST_F(MultiCellTest, RefusesTheIdOfASwitchOfAnotherCell) {
   ASSERT_OK_AND_ASSIGN(const SwitchInfo drained,
                        client().ChangeSwitch(SwitchAction::kDrain, {.id = 5}));
   EXPECT_EQ(drained.spec.cell, 2);
@@ -230,12 +221,13 @@ TEST_F(MultiCellTest, RoutesSwitchChangesAndRefusesAnIdOfAnotherCell) {
   duplicate.cell = 0;
   EXPECT_THAT(client().ChangeSwitch(SwitchAction::kAdd, duplicate),
               HasCode(StatusCode::kAlreadyExists));
-  duplicate.cell = kCellCount;
+  duplicate = {
+      .id = 7, .cell = kMaxCellCount, .data_address = "127.0.0.1:1", .node_address = "127.0.0.1:2"};
   EXPECT_THAT(client().ChangeSwitch(SwitchAction::kAdd, duplicate),
               HasCode(StatusCode::kInvalidArgument));
 }
 
-TEST_F(MultiCellTest, SurvivesARollingRestartWithoutErrorsAndSpreadsTheLeadersAgain) {
+TEST_F(MultiCellTest, SurvivesARollingRestartWithoutErrors) {
   ChurnWorkload workload(cluster().GetClientOptions());
   for (uint32_t id = 1; id <= 3; ++id) {
     WaitForEveryMember();
@@ -243,7 +235,6 @@ TEST_F(MultiCellTest, SurvivesARollingRestartWithoutErrorsAndSpreadsTheLeadersAg
     workload.WaitForChanges();
     Restart({id});
   }
-  EXPECT_TRUE(WaitUntil([&] { return AreLeadersSpread(); }, std::chrono::seconds(30)));
   workload.StopAndVerify();
 }
 

@@ -100,7 +100,7 @@ class StalePollTest : public testing::Test {
   }
 
   static std::vector<KeyValue> MakeEntries(const proto::LedgerHead& head) {
-    return {{GetHeadKey(0), head.SerializeAsString()}};
+    return {{GetHeadKey(), head.SerializeAsString()}};
   }
 
   TimePoint now_{std::chrono::hours(1)};

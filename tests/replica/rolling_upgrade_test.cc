@@ -51,8 +51,8 @@ class RollingUpgradeTest : public ControlTest, public testing::WithParamInterfac
     return {.switch_count = kSwitchCount, .rack_count = kSwitchCount, .cell_count = kCellCount};
   }
 
-  // Lognormal sizes of up to a third of a switch. A tenant fills its home cell first, so two cells
-  // end up full. Every eighth allocation is of a tenant with a quota, and cannot leave its cell.
+  // Lognormal sizes of up to a third of a switch.  Every eighth allocation is of a tenant with a
+  // quota.
   std::vector<Counter> FillFleet() {
     EXPECT_OK(client().PutTenant({.name = "confined", .quota_words = 2 * kSwitchWords}));
     std::mt19937_64 random(GetParam());

@@ -77,7 +77,7 @@ class TenantDirectoryRecoveryTest : public TenantDirectoryTest {
   HaltFence HaltCell() {
     proto::CellRecord record;
     record.set_halt_reason("restored");
-    const store::KeyValue entry{allocator::GetCellRecordKey(0), record.SerializeAsString()};
+    const store::KeyValue entry{allocator::GetCellRecordKey(), record.SerializeAsString()};
     CommitOrFail({entry.key, std::nullopt, {entry}, {}});
     return {.observed_sequence = 5, .cell_record = entry};
   }

@@ -79,7 +79,7 @@ TEST_F(TenantLimitsTest, ListsAndWatchesInPagesAcrossCellsOnEveryReplica) {
   EXPECT_LT(list.ByteSizeLong(), 1 << 20);
 }
 
-TEST_F(TenantLimitsTest, TheDefaultQuotaHoldsInEachCellAndAllowsMovesBetweenThem) {
+TEST_F(TenantLimitsTest, TheDefaultQuotaIsOneSwitchForEachCell) {
   ASSERT_OK_AND_ASSIGN(const TenantCredential created, client().CreateTenant("alpha"));
   EXPECT_EQ(created.tenant.quota_words, kDefaultQuotaWords);
   for (int repeat = 0; repeat < 2; ++repeat) {
@@ -91,7 +91,7 @@ TEST_F(TenantLimitsTest, TheDefaultQuotaHoldsInEachCellAndAllowsMovesBetweenThem
   ASSERT_OK(tenant->MoveAllocation(first.GetId(), GetSwitchOfOtherCell(first.GetInfo())));
   ASSERT_OK(tenant->CreateAllocation(spec));
   EXPECT_THAT(GetMessage(tenant->CreateAllocation(MakeSpec(1)).status()),
-              HasSubstr("quota of 1310720 words"));
+              HasSubstr("quota of 2621440 words"));
   ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = 0}}));
   EXPECT_OK(tenant->CreateAllocation(spec));
 }

@@ -68,8 +68,7 @@ void FaultInjector::InjectFault() {
   next_fault_time_ = fleet.now() + random.DrawDuration(1, max_fault_gap_ms_);
   const Duration duration = random.DrawDuration(1, random.DrawChance(0.4) ? 300 : 5000);
   const uint32_t any_replica_id = random.DrawBetween(1, TestFleet::kReplicaCount);
-  const uint32_t leader_id = fleet.FindLeader(random.DrawBetween(0, fleet.shape().cell_count - 1))
-                                 .value_or(any_replica_id);
+  const uint32_t leader_id = fleet.FindLeader().value_or(any_replica_id);
   const SwitchId switch_id = DrawSwitch();
   if (world_.profile == FaultProfile::kCrashes) {
     next_fault_time_ += seconds(8);

@@ -8,7 +8,7 @@
 namespace capsule::simulation {
 namespace {
 
-size_t CheckCell(World& world, const allocator::LedgerSnapshot& ledger) {
+size_t CheckLedger(World& world, const allocator::LedgerSnapshot& ledger) {
   std::map<SwitchId, uint64_t> generations;
   for (const auto& record : ledger.switches) generations[record.spec().id()] = record.generation();
   std::map<SwitchId, std::bitset<kBlocksPerSwitch>> granted;
@@ -39,15 +39,9 @@ size_t CheckCell(World& world, const allocator::LedgerSnapshot& ledger) {
 }  // namespace
 
 size_t CheckGrantedBlocks(World& world) {
-  size_t granted_count = 0;
-  for (uint32_t cell = 0; cell < world.fleet.shape().cell_count; ++cell) {
-    const auto entries =
-        world.fleet.store.Apply(allocator::StoreRead{0, allocator::GetCellPrefix(cell), true})
-            .entries;
-    if (!entries.empty())
-      granted_count += CheckCell(world, allocator::ParseLedger(cell, entries).value());
-  }
-  return granted_count;
+  const auto entries =
+      world.fleet.store.Apply(allocator::StoreRead{0, allocator::GetLedgerPrefix(), true}).entries;
+  return entries.empty() ? 0 : CheckLedger(world, allocator::ParseLedger(entries).value());
 }
 
 }  // namespace capsule::simulation

@@ -5,7 +5,6 @@
 #include <list>
 #include <memory>
 
-#include "allocator/attempt_sequence.h"
 #include "simulation/world.h"
 
 namespace capsule::simulation {
@@ -25,30 +24,24 @@ class RetryChecker {
  private:
   using CallPointer = std::shared_ptr<allocator::Call>;
 
+  // Of a change, or of its cancellation.
   struct Copy {
     CallPointer change;
     TimePoint start_time;
-    allocator::AttemptSequence attempts;
-    CallPointer attempt = nullptr;
-  };
-  struct Cancellation {
-    CallPointer change;
-    TimePoint start_time;
-    allocator::CancellationSequence sequence;
-    // By cell. Null until it is sent.
-    std::vector<CallPointer> calls = {};
-    std::optional<absl::Status> status = std::nullopt;
+    proto::CellRequest request;
+    CallPointer call = nullptr;
   };
 
   TimePoint DrawStartTime();
+  // Sends the copy at its start time. Returns whether it has been answered.
+  bool Poll(Copy& copy);
   // These return true once the call is answered and checked.
   bool AdvanceCopy(Copy& copy);
-  bool AdvanceCancellation(Cancellation& cancellation);
-  void PollCells(Cancellation& cancellation);
+  bool AdvanceCancellation(Copy& cancellation);
 
   World& world_;
   std::list<Copy> copies_;
-  std::list<Cancellation> cancellations_;
+  std::list<Copy> cancellations_;
 };
 
 }  // namespace capsule::simulation

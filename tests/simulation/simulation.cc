@@ -90,7 +90,6 @@ SimulationResult RunSimulation(uint64_t seed) {
                           workload.change_count(), workload.answer_count()};
   for (const auto& [id, allocation] : world.fleet.watched_allocations)
     result.loss_count += allocation.epoch() - 1;
-  result.import_count = world.fleet.event_counts["allocation_imported"];
   return result;
 }
 

@@ -24,8 +24,6 @@ struct SimulationResult {
   uint64_t change_count = 0;
   uint64_t answer_count = 0;
   uint64_t loss_count = 0;
-  // Moves between cells.
-  uint64_t import_count = 0;
 };
 
 SimulationResult RunSimulation(uint64_t seed);

@@ -32,7 +32,7 @@ TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
 
 TEST(SimulationReplayTest, RepeatsAnUpgradeExactly) {
   const SimulationResult first = RunSimulation(kFirstUpgradeSeed + 2);
-  EXPECT_GT(first.import_count, 0);
+  EXPECT_GT(first.change_count, 0);
   EXPECT_EQ(first.log, RunSimulation(kFirstUpgradeSeed + 2).log);
 }
 

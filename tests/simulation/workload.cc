@@ -14,8 +14,8 @@ constexpr size_t kMaxAllocationsPerSwitch = 5;
 constexpr Duration kResponseTimeout = seconds(60);
 // In total since the allocation's last answer, without the pauses of its switches.
 constexpr Duration kMaxHarmlessSilence = milliseconds(500);
-// In an upgrade this tenant has a quota, so its allocations stay in their cells.
-constexpr uint32_t kConfinedTenantId = 5;
+// In an upgrade this tenant has a quota.
+constexpr uint32_t kQuotaTenantId = 5;
 // Exceeds the longest delay between two attempts to relocate an allocation.
 constexpr Duration kRelocationTimeout = seconds(20);
 
@@ -47,8 +47,8 @@ void SetRequestId(proto::CellRequest& request, const std::string& id) {
   VisitChange(request, [&](auto& body) { body.set_request_id(id); });
 }
 
-bool HasWorkingLeader(TestFleet& fleet, uint32_t cell) {
-  const std::optional<uint32_t> leader_id = fleet.FindLeader(cell);
+bool HasWorkingLeader(TestFleet& fleet) {
+  const std::optional<uint32_t> leader_id = fleet.FindLeader();
   return leader_id && !fleet.GetReplica(*leader_id).is_isolated &&
          fleet.GetReplica(*leader_id).store_access == TestFleet::StoreAccess::kNormal;
 }
@@ -72,7 +72,6 @@ void Workload::SubmitRandomRequest() {
     const SwitchId switch_id = draining_switch_.value_or(random.DrawBetween(1, switch_count));
     auto request = allocator::MakeSwitchChange(
         draining_switch_ ? Change::ACTION_ADD : Change::ACTION_DRAIN, switch_id);
-    request.set_cell(world_.fleet.GetSwitch(switch_id).spec.cell());
     draining_switch_ = draining_switch_ ? std::nullopt : std::optional(switch_id);
     return Submit(std::move(request));
   }
@@ -83,10 +82,9 @@ void Workload::SubmitRandomRequest() {
   const uint32_t row_count = random.DrawBetween(1, max_row_count_);
   const uint32_t array_count = random.DrawBetween(2, 8);
   auto request = allocator::MakeCreate(row_count, array_count, random.DrawBetween(1, 5));
-  if (world_.is_upgrade && request.tenant().id() == kConfinedTenantId) {
+  if (world_.is_upgrade && request.tenant().id() == kQuotaTenantId) {
     request.mutable_tenant()->set_quota_words(UINT32_MAX);
   }
-  request.set_cell(random.DrawBetween(0, world_.fleet.shape().cell_count - 1));
   if (random.DrawChance(0.2))
     request.mutable_create()->set_queue_timeout_ms(random.DrawBetween(1, 2000));
   Submit(std::move(request));
@@ -103,9 +101,6 @@ proto::CellRequest Workload::DrawChange(const proto::Allocation& allocation) {
   } else {
     request = allocator::MakeMove(allocation);
   }
-  const uint32_t cell_count = world_.fleet.shape().cell_count;
-  if (cell_count > 1 && random.DrawChance(0.4))
-    request.set_destination_cell(random.DrawBetween(0, cell_count - 1));
   return request;
 }
 
@@ -127,9 +122,7 @@ void Workload::Step() {
     if (call->response) HandleResponse(*call);
     return call->response.has_value();
   });
-  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
-    if (!HasWorkingLeader(world_.fleet, cell)) leaderless_time_ = world_.fleet.now();
-  }
+  if (!HasWorkingLeader(world_.fleet)) leaderless_time_ = world_.fleet.now();
   for (auto& [id, duration] : silence_durations_) {
     if (!HasPausedSwitch(id)) duration += allocator::kStepDuration;
   }
@@ -224,22 +217,16 @@ proto::CellResponse Workload::RunQuery(const proto::CellRequest& request) {
 
 std::string Workload::FindPendingRelocation() {
   std::map<SwitchId, proto::SwitchStatus> switches;
-  std::vector<std::pair<uint32_t, proto::Allocation>> allocations;
-  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
-    proto::CellRequest request = allocator::MakeOperatorRequest(cell);
-    request.mutable_list();
-    const proto::CellResponse list = RunQuery(request);
-    for (const auto& entry : list.allocations().allocations())
-      allocations.emplace_back(cell, entry);
-    request.mutable_status();
-    const proto::CellResponse status = RunQuery(request);
-    for (const auto& entry : status.cell_status().switches()) switches[entry.spec().id()] = entry;
-  }
-  for (const auto& [cell, allocation] : allocations) {
+  proto::CellRequest request = allocator::MakeOperatorRequest();
+  request.mutable_list();
+  const proto::CellResponse list = RunQuery(request);
+  request.mutable_status();
+  const proto::CellResponse fleet = RunQuery(request);
+  for (const auto& entry : fleet.cell_status().switches()) switches[entry.spec().id()] = entry;
+  for (const proto::Allocation& allocation : list.allocations().allocations()) {
     if (allocation.switch_id() != 0 && !switches[allocation.switch_id()].draining()) continue;
-    const bool is_confined = world_.is_upgrade && allocation.tenant_id() == kConfinedTenantId;
     for (const auto& [switch_id, status] : switches) {
-      if ((is_confined && status.spec().cell() != cell) || !HasRoom(status, allocation)) continue;
+      if (!HasRoom(status, allocation)) continue;
       return fmt::format("allocation {:x} needs a switch and switch {} has room", allocation.id(),
                          switch_id);
     }
@@ -257,20 +244,18 @@ void Workload::CheckRelocations() {
 
 void Workload::CheckAcknowledgedState() {
   std::map<AllocationId, proto::Allocation> listed;
-  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
-    proto::CellRequest request = allocator::MakeOperatorRequest(cell);
-    request.mutable_list();
-    const proto::CellResponse list = RunQuery(request);
-    for (const auto& allocation : list.allocations().allocations()) {
-      if (!listed.emplace(allocation.id(), allocation).second) {
-        world_.ReportViolation("P2: two cells own allocation {:x}", allocation.id());
-      }
+  proto::CellRequest request = allocator::MakeOperatorRequest();
+  request.mutable_list();
+  const proto::CellResponse list = RunQuery(request);
+  for (const auto& allocation : list.allocations().allocations()) {
+    if (!listed.emplace(allocation.id(), allocation).second) {
+      world_.ReportViolation("P2: allocation {:x} is listed twice", allocation.id());
     }
-    request.mutable_verify();
-    const proto::CellResponse verification = RunQuery(request);
-    for (const std::string& problem : verification.verify_result().problems()) {
-      world_.ReportViolation("P2: cell {}: {}", cell, problem);
-    }
+  }
+  request.mutable_verify();
+  const proto::CellResponse verification = RunQuery(request);
+  for (const std::string& problem : verification.verify_result().problems()) {
+    world_.ReportViolation("P2: {}", problem);
   }
   if (listed.size() != live_ids_.size()) {
     world_.ReportViolation("P2: {} allocations exist, expected {}", listed.size(),

@@ -53,7 +53,7 @@ struct World {
   bool is_upgrade = false;
   // Most switch crashes get an exit report.
   bool has_supervisors = false;
-  // Changes are repeated and cancelled, and a refused one tries other cells.
+  // Changes are repeated and cancelled.
   bool has_retries = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};

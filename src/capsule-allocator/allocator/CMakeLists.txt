@@ -1,12 +1,12 @@
 capsule_add_library(capsule_allocator
-  SOURCES administration.cc admission_queue.cc allocation_index.cc attempt_sequence.cc
-          cell.cc cell_state.cc change_handler.cc change_handler_quota.cc context.cc election.cc
-          encoded_layout.cc eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc
+  SOURCES administration.cc admission_queue.cc allocation_index.cc
+          cell.cc cell_state.cc change_handler.cc context.cc election.cc
+          encoded_layout.cc eviction_store.cc group_moves.cc leader.cc ledger.cc
           ledger_format.cc failure_detection.cc leader_requests.cc lifecycle.cc
-          maintenance.cc managed_allocation.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
-          home_cell.cc publisher.cc request_identity.cc spec_limits.cc blockage_reason.cc
+          maintenance.cc managed_allocation.cc move_coordinator.cc placer.cc policy_barrier.cc policy_table.cc
+          publisher.cc request_identity.cc spec_limits.cc
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           report_barrier.cc rollback_detector.cc scheduler.cc switch_filler.cc switch_monitor.cc
           switch_session.cc traffic.cc usage_meter.cc validation.cc verifier.cc voter_set.cc
           retired_switches.cc voter_config.cc witness_manager.cc cell_leases.cc
-  DEPENDS capsule_base capsule_placement capsule_proto capsule_requests)
+  DEPENDS capsule_base capsule_fleet capsule_placement capsule_proto capsule_requests)

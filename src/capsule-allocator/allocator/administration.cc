@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/move_protocol.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
 #include "base/origin_generation.h"
@@ -16,7 +15,7 @@ namespace {
 
 using SwitchRequest = proto::ChangeSwitchRequest;
 
-// Recovery assumes that a cell creates fewer than 2^16 allocations a second.
+// Recovery assumes that the fleet creates fewer than 2^16 allocations a second.
 constexpr int kAllocationsPerSecondBits = 16;
 // Versions matter only within an epoch. The jump keeps them rising in all but extreme cases.
 constexpr uint32_t kRecoveryVersionJump = 1 << 20;
@@ -47,14 +46,22 @@ Administration::Administration(Context& context, Ledger& ledger, CellState& stat
       lifecycle_(lifecycle) {}
 
 void Administration::Bootstrap() {
-  if (state_.cell().bootstrapped()) return;
+  // A recovery registers the switches of a halted ledger.
+  if (state_.IsHalted()) return;
+  const uint32_t first_new_cell =
+      std::max({uint32_t{state_.cell().bootstrapped()}, state_.cell().known_cell_count(),
+                state_.switch_counts_by_cell().empty()
+                    ? 0
+                    : state_.switch_counts_by_cell().rbegin()->first + 1});
   for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    if (spec.cell() < first_new_cell) continue;
     if (auto record = PrepareAddition(spec); record.ok()) {
       state_.StoreSwitch(*std::move(record));
     } else {
       context_.AppendEvent("switch_invalid", GetMessage(record.status()));
     }
   }
+  if (state_.cell().bootstrapped()) return;
   proto::CellRecord cell = state_.cell();
   cell.set_bootstrapped(true);
   state_.StoreCell(std::move(cell));
@@ -120,6 +127,9 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   if (request.action() == SwitchRequest::ACTION_REMOVE) {
     context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
     monitor_.PrepareRemoval(*record, request.force(), mutation);
+    proto::CellRecord cell = state_.cell();
+    cell.set_known_cell_count(std::max(cell.known_cell_count(), record->spec().cell() + 1));
+    state_.StoreCell(std::move(cell));
     state_.EraseSwitch(switch_id, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
@@ -128,30 +138,14 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   }
 }
 
-void Administration::RecordOtherSwitch(const proto::SwitchSpec& spec) {
-  proto::CellRecord cell = state_.cell();
-  for (const proto::SwitchSpec& other : cell.other_switches()) {
-    if (other.SerializeAsString() == spec.SerializeAsString()) return;
-  }
-  *cell.add_other_switches() = spec;
-  state_.StoreCell(std::move(cell));
-}
-
 bool Administration::HasRecoveredSince(const proto::RecoveryStep& request) const {
   return request.has_observed_sequence() &&
          request.observed_sequence() < state_.cell().recovery_sequence();
 }
 
-void Administration::Halt(const proto::RecoveryStep& request) {
-  if (HasRecoveredSince(request)) return;
-  proto::CellRecord cell = state_.cell();
-  cell.set_halt_reason(kRecoveryHaltReason);
-  state_.StoreCell(std::move(cell));
-}
-
 void Administration::Recover(const std::string& key, const proto::RecoveryStep& request) {
   if (!state_.IsHalted() || HasRecoveredSince(request)) {
-    return requests_.Fail(key, absl::CancelledError("another call has recovered the cell"));
+    return requests_.Fail(key, absl::CancelledError("another call has recovered the ledger"));
   }
   const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs();
   if (!time_us.ok()) return requests_.Fail(key, time_us.status());
@@ -173,7 +167,6 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   recovery_ = {context_.now};
   cell = state_.cell();
   cell.clear_halt_reason();
-  cell.clear_min_offer_sequences();
   cell.set_recovering(true);
   cell.set_recovery_sequence(ledger_.head().sequence() + 1);
   Mutation mutation;
@@ -203,7 +196,6 @@ void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
   std::set<SwitchId> unlisted_ids;
   for (const auto& [switch_id, record] : state_.switches()) unlisted_ids.insert(switch_id);
   for (const proto::SwitchSpec& spec : request.switches()) {
-    if (context_.options.cell_count > 1 && spec.cell() != context_.options.cell) continue;
     unlisted_ids.erase(spec.id());
     RecoverSwitch(spec);
   }
@@ -227,9 +219,7 @@ void Administration::RecoverSwitch(const proto::SwitchSpec& spec) {
 }
 
 void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
-  // The other cell may not own it yet, and then takes this record.
-  const bool is_in_transit = record.ownership() == Record::OWNERSHIP_EXPORTED && record.has_move();
-  if (!IsVisible(record) && !is_in_transit) return;
+  if (!IsVisible(record)) return;
   record.set_last_version(record.last_version() + kRecoveryVersionJump);
   record.set_revision(std::max(record.revision(), unix_us));
   proto::AllocationSpec& spec = *record.mutable_spec();
@@ -245,12 +235,7 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   const uint32_t epoch = std::max(record.epoch(), static_cast<uint32_t>(unix_us / 1'000'000));
   record.set_skipped_epoch_count(record.skipped_epoch_count() + epoch - record.epoch());
   record.set_epoch(epoch);
-  if (!is_in_transit) return lifecycle_.DeclareLost(std::move(record), kRecoveryLossReason);
-  // That cell declares the loss, because its own recovery has discarded the destination.
-  record.set_state(proto::ALLOCATION_STATE_LOST);
-  record.set_loss_reason(kRecoveryLossReason);
-  record.mutable_move()->set_has_no_contents(true);
-  state_.StoreAllocation(std::move(record));
+  lifecycle_.DeclareLost(std::move(record), kRecoveryLossReason);
 }
 
 void Administration::Tick() {
@@ -267,32 +252,10 @@ void Administration::AdvanceRecovery() {
     recovery_.cleared_time = context_.now;
   }
   if (!IsFenced()) return;
-  if (recovery_.fenced_cells.size() + 1 >= context_.options.cell_count) {
-    context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
-    proto::CellRecord cell = state_.cell();
-    cell.clear_recovering();
-    return state_.StoreCell(std::move(cell));
-  }
-  if (context_.now < recovery_.query_time) return;
-  recovery_.query_time = context_.now + kCellResendInterval;
-  for (uint32_t cell = 0; cell < context_.options.cell_count; ++cell) {
-    if (cell == context_.options.cell || recovery_.fenced_cells.contains(cell)) continue;
-    proto::CellMessage query = MakeCellMessage(proto::CellMessage::KIND_RECOVERY_QUERY, cell, 0, 0);
-    query.set_recovery_term(ledger_.head().term());
-    SendAfterCommit(context_, ledger_, std::move(query));
-  }
-}
-
-void Administration::HandleMessage(const proto::CellMessage& message) {
-  if (message.kind() == proto::CellMessage::KIND_RECOVERY_FENCED) {
-    if (message.recovery_term() == ledger_.head().term()) {
-      recovery_.fenced_cells.insert(message.from_cell());
-    }
-  } else if (!state_.cell().recovering() || IsFenced()) {
-    proto::CellMessage reply = MakeReply(proto::CellMessage::KIND_RECOVERY_FENCED, message);
-    reply.set_recovery_term(message.recovery_term());
-    SendAfterCommit(context_, ledger_, std::move(reply));
-  }
+  context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
+  proto::CellRecord cell = state_.cell();
+  cell.clear_recovering();
+  state_.StoreCell(std::move(cell));
 }
 
 std::vector<SwitchId> Administration::ListUnclearedSwitches() const {
@@ -325,19 +288,11 @@ std::string Administration::DescribeRecoveryWait() const {
   }
   for (const SwitchId switch_id : ListUnclearedSwitches())
     names.push_back(std::to_string(switch_id));
-  if (!names.empty()) {
-    return fmt::format(
-        "the recovery needs these switches to confirm that they are empty: {}. Start or restart "
-        "them. If one is powered off for good, run `capsule switch remove ID --force`",
-        fmt::join(names, ", "));
-  }
-  return IsFenced() ? "the recovery needs the switches of every other cell to be empty" : "";
-}
-
-void Administration::DescribeRecovery(proto::CellResponse& response) const {
-  response.set_is_recovering(state_.cell().recovering());
-  *response.mutable_retired_switches() = retired_.specs();
-  response.set_recovery_refusal(GetMessage(GetRecoveryTimeUs().status()));
+  if (names.empty()) return "";
+  return fmt::format(
+      "the recovery needs these switches to confirm that they are empty: {}. Start or restart "
+      "them. If one is powered off for good, run `capsule switch remove ID --force`",
+      fmt::join(names, ", "));
 }
 
 absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
@@ -360,9 +315,7 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
     record.clear_draining();
     return record;
   }
-  const bool has_one_ledger = context_.options.cell_count == 1;
-  CAPSULE_RETURN_IF_ERROR(
-      ValidateSwitchSpec(spec, has_one_ledger ? spec.cell() : context_.options.cell));
+  CAPSULE_RETURN_IF_ERROR(ValidateSwitchSpec(spec));
   for (const auto& [other_id, other] : state_.switches()) {
     if (SharesAddress(spec, other.spec())) {
       return MakeError(absl::StatusCode::kAlreadyExists, "switch {} has an address of switch {}",
@@ -385,7 +338,7 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
 
 absl::Status Administration::CheckRemoval(const proto::SwitchRecord& record, bool force) const {
   const SwitchId switch_id = record.spec().id();
-  // While most of a cell is silent no switch is declared down, and a dead one cannot be drained.
+  // While most switches are silent, no switch is declared down, and a dead one cannot be drained.
   const bool is_responsive = monitor_.IsResponsive(switch_id) || detector_.HasAnswered(switch_id);
   if (force && !is_responsive) return absl::OkStatus();
   if (const size_t count = state_.memory().switches().at(switch_id).residents.size(); count > 0) {

@@ -1,5 +1,5 @@
-// The operator's changes to a cell: adding, draining and removing switches, and recovery after the
-// store was restored from a backup.
+// The operator's changes to the fleet: adding, draining and removing switches, and recovery after
+// the store was restored from a backup.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,7 @@
 #include "allocator/rollback_detector.h"
 #include "allocator/switch_monitor.h"
 #include "allocator/voter_set.h"
+#include "base/status.h"
 
 namespace capsule::allocator {
 
@@ -23,7 +24,8 @@ class Administration {
                  SwitchMonitor& monitor, RollbackDetector& detector, VoterSet& voters,
                  Lifecycle& lifecycle);
 
-  // Registers the switches of the fleet file, unless an earlier leader has.
+  // Registers those switches of the fleet file whose cells are above every cell that has ever had
+  // a switch.
   void Bootstrap();
 
   // These finish the request `key`, which has begun in the RequestLog.
@@ -36,25 +38,18 @@ class Administration {
   // reached by counting. The switches of `request` replace the registered ones.
   void Recover(const std::string& key, const proto::RecoveryStep& request);
 
-  // See RecoveryStep.halt_only. Such a request has no body, so that release 0.2.0 refuses it.
-  void Halt(const proto::RecoveryStep& request);
-  // See CellRequest.announce_switch.
-  void RecordOtherSwitch(const proto::SwitchSpec& spec);
-
   // Applies the additions that waited, and ends a recovery once every switch of the fleet has
   // removed what it held: an allocation may have moved to any of them since the backup.
   void Tick();
-  // Takes a message that has a recovery_term.
-  void HandleMessage(const proto::CellMessage& message);
-  // Whether a recovery waits for a switch of this cell.
+  // Whether a recovery waits for a switch.
   bool HasUnclearedSwitch() const {
     return state_.cell().recovering() &&
            (!ListUnclearedSwitches().empty() || !retired_.specs().empty());
   }
   // For the operator. Empty unless a recovery is overdue.
   std::string DescribeRecoveryWait() const;
-  // Sets the fields that accompany CellResponse.cell_status.
-  void DescribeRecovery(proto::CellResponse& response) const;
+  // Why a recovery would be refused. Empty if it would not.
+  std::string DescribeRecoveryRefusal() const { return GetMessage(GetRecoveryTimeUs().status()); }
 
   RetiredSwitches& retired_switches() { return retired_; }
 
@@ -69,11 +64,8 @@ class Administration {
   // In memory only. A new leader starts again.
   struct RecoveryProgress {
     TimePoint start_time;
-    TimePoint query_time{};
-    // Since when no switch of this cell has been uncleared.
+    // Since when no switch has been uncleared.
     std::optional<TimePoint> cleared_time{};
-    // The other cells that have answered.
-    std::set<uint32_t> fenced_cells{};
   };
 
   void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);

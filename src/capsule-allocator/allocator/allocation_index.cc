@@ -37,14 +37,11 @@ bool HaveSameTenantAndSwitches(const Record& left, const Record& right) {
 
 }  // namespace
 
-uint64_t CombineWordCounts(uint64_t requested_word_count, uint64_t granted_word_count) {
-  return std::max(requested_word_count,
-                  granted_word_count - std::min(granted_word_count, kQuotaPaddingWords));
-}
-
 uint64_t AllocationIndex::Usage::CountQuotaWords(const Tables& removed, const Tables& added) const {
-  return CombineWordCounts(requested_word_count + CountWords(added) - CountWords(removed),
-                           word_count + CountGrantedWords(added) - CountGrantedWords(removed));
+  const uint64_t granted_word_count =
+      word_count + CountGrantedWords(added) - CountGrantedWords(removed);
+  return std::max(requested_word_count + CountWords(added) - CountWords(removed),
+                  granted_word_count - std::min(granted_word_count, kQuotaPaddingWords));
 }
 
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
@@ -59,8 +56,6 @@ std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& 
 }
 
 RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
-  if (record && record->ownership() == Record::OWNERSHIP_IMPORTING && !moving_ids_.contains(id))
-    ++import_count_;
   RecordPointer& current = records_[id];
   RecordPointer previous = std::exchange(current, std::move(record));
   const bool keeps_ids = previous && current && HaveSameTenantAndSwitches(*previous, *current);
@@ -81,24 +76,6 @@ std::vector<RecordPointer> AllocationIndex::ListRecords() const {
   records.reserve(ids_.size());
   for (const AllocationId id : ids_) records.push_back(Find(id));
   return records;
-}
-
-uint64_t AllocationIndex::CountExportedWords(uint32_t tenant_id, uint64_t export_sequence) const {
-  if (GetTenantUsage(tenant_id).max_export_sequence <= export_sequence) return 0;
-  uint64_t word_count = 0;
-  for (const AllocationId id : forwarded_ids_) {
-    const Record& record = *records_.at(id);
-    if (record.tenant().id() != tenant_id || record.ownership() != Record::OWNERSHIP_EXPORTED ||
-        record.export_sequence() <= export_sequence) {
-      continue;
-    }
-    const uint64_t granted_word_count = record.has_spec()
-                                            ? CountGrantedWords(record.spec().tables())
-                                            : record.exported_word_count();
-    // No allocation is larger than a switch.
-    word_count += granted_word_count > 0 ? granted_word_count : uint64_t{kStageCount} * kStageWords;
-  }
-  return word_count;
 }
 
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {
@@ -129,12 +106,9 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   tenant.requested_word_count += is_added ? requested_word_count : -requested_word_count;
   const uint64_t transient_word_count = CountWordsBeyondTarget(record);
   tenant.transient_word_count += is_added ? transient_word_count : -transient_word_count;
-  const uint64_t unchecked_word_count = HasUncheckedQuota(record) ? requested_word_count : 0;
-  tenant.unchecked_word_count += is_added ? unchecked_word_count : -unchecked_word_count;
   const uint64_t spec_byte_count = requested_word_count == 0 ? 0 : record.spec().ByteSizeLong();
   tenant.spec_byte_count += is_added ? spec_byte_count : -spec_byte_count;
   spec_byte_count_ += is_added ? spec_byte_count : -spec_byte_count;
-  tenant.max_export_sequence = std::max(tenant.max_export_sequence, record.export_sequence());
   if (tenant.ids.empty()) tenants_.erase(tenant_id);
 
   const bool is_waiting = !IsSettled(record);
@@ -159,7 +133,6 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
 
   if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
   if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
-  if (record.has_forwarding_cell()) UpdateSet(forwarded_ids_, id, is_added);
   for (const proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
     if (!IsVisible(record) || replaced.expiry_unix_ms() == 0) continue;
     UpdateSet(token_expiries_, {replaced.expiry_unix_ms(), id}, is_added);

@@ -1,4 +1,4 @@
-// The allocation records of a cell, with the indexes that keep every request and tick from scanning
+// The allocation records, with the indexes that keep every request and tick from scanning
 // them. Each iteration is in ID order.
 #pragma once
 
@@ -23,9 +23,6 @@ using AllocationIdSet = absl::btree_set<AllocationId>;
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
                                       size_t max_count);
 
-// What counts toward a quota, of a tenant that has these words in one cell.
-uint64_t CombineWordCounts(uint64_t requested_word_count, uint64_t granted_word_count);
-
 class AllocationIndex {
  public:
   struct Usage {
@@ -39,15 +36,12 @@ class AllocationIndex {
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
-    // These five are for a tenant only. Imports and the targets of growths are not billed.
+    // These four are for a tenant only. The targets of growths are not billed.
     uint64_t billed_word_count = 0;
     uint64_t spec_byte_count = 0;
     uint64_t requested_word_count = 0;
     // The sum of CountWordsBeyondTarget.
     uint64_t transient_word_count = 0;
-    // The part of `requested_word_count` for which HasUncheckedQuota holds.
-    uint64_t unchecked_word_count = 0;
-    uint64_t max_export_sequence = 0;
 
     // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.
     uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
@@ -67,18 +61,12 @@ class AllocationIndex {
                                   const std::string& name) const;
 
   std::vector<RecordPointer> ListRecords() const;
-  // An upper bound on the words of the tenant's allocations that have left the cell since its
-  // `max_export_sequence` was `export_sequence`, and are not in its usage again.
-  uint64_t CountExportedWords(uint32_t tenant_id, uint64_t export_sequence) const;
   // Of all tenants.
   uint64_t spec_byte_count() const { return spec_byte_count_; }
-  // Rises when an import starts.
-  uint32_t import_count() const { return import_count_; }
   const AllocationIdSet& ids() const { return ids_; }
-  // Records with a move, of any ownership.
+  // Records with a move.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
-  const AllocationIdSet& forwarded_ids() const { return forwarded_ids_; }
   // By expiry of the previous token, in Unix milliseconds.
   const std::set<std::pair<int64_t, AllocationId>>& token_expiries() const {
     return token_expiries_;
@@ -94,11 +82,9 @@ class AllocationIndex {
   placement::SwitchTable<Usage> switches_;
   std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
   uint64_t spec_byte_count_ = 0;
-  uint32_t import_count_ = 0;
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;
-  AllocationIdSet forwarded_ids_;
   std::set<std::pair<int64_t, AllocationId>> token_expiries_;
 };
 

@@ -14,24 +14,12 @@ namespace capsule::allocator {
 // With kSilenceTimeout, it stays below the 2 s in which a crash is reported.
 constexpr Duration kMaxStarvationReportAge = std::chrono::milliseconds(500);
 
-namespace {
-
-// A message is routed by its sender's address, and the sender may have changed cells since it wrote
-// it. Terms, sequences and probe counters mean nothing in another cell.
-bool AnswersOtherCell(const proto::NodeMessage& message, uint32_t cell) {
-  const proto::Probe& probe =
-      message.has_heartbeat() ? message.heartbeat().probe() : message.exit_report().probe();
-  return probe.has_cell() && probe.cell() != cell;
-}
-
-}  // namespace
-
 struct Cell::State {
   State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}
 
   void StepDown(const Leader::Resignation& resignation) {
-    context.RecordEvent("leader_stepped_down", "allocator {} no longer leads cell {}: {}",
-                        context.options.replica_id, context.options.cell, resignation.reason);
+    context.RecordEvent("leader_stepped_down", "allocator {} no longer leads: {}",
+                        context.options.replica_id, resignation.reason);
     election.Restart(leader->ledger().head(), leader->ledger().last_commit_time(),
                      resignation.campaign_backoff);
     if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
@@ -42,16 +30,14 @@ struct Cell::State {
 
   const proto::HeadAnnouncement& AnnounceHead() {
     proto::HeadAnnouncement& announcement = context.effects.head_announcements.emplace_back();
-    announcement.set_cell(context.options.cell);
     announcement.set_head(leader->ledger().head().SerializeAsString());
     return announcement;
   }
 
   void RespondNotLeader(RequestHandle handle) {
-    context.Respond(handle,
-                    MakeResponse(MakeError(absl::StatusCode::kUnavailable,
-                                           "allocator {} does not lead cell {} now; retry",
-                                           context.options.replica_id, context.options.cell)));
+    context.Respond(handle, MakeResponse(MakeError(absl::StatusCode::kUnavailable,
+                                                   "allocator {} does not lead now; retry",
+                                                   context.options.replica_id)));
   }
 
   // A new leader would otherwise take a starved switch for dead before its next report.
@@ -109,17 +95,11 @@ void Cell::HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest
 
 void Cell::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
   state_->context.now = now;
-  if (AnswersOtherCell(message, state_->context.options.cell)) return;
   if (state_->leader && state_->leader->ledger().is_loaded()) {
     state_->leader->HandleNodeMessage(message);
   } else if (message.probe_request().has_starvation()) {
     state_->starvation_reports[message.probe_request().switch_id()] = {now, message};
   }
-}
-
-void Cell::HandleCellMessage(TimePoint now, const proto::CellMessage& message) {
-  state_->context.now = now;
-  if (state_->leader) state_->leader->HandleCellMessage(message);
 }
 
 void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {

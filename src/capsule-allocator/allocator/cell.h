@@ -1,4 +1,4 @@
-// One cell on one allocator replica: follower or leader. It does no I/O, reads no clock and is
+// The ledger on one allocator replica: follower or leader. It does no I/O, reads no clock and is
 // deterministic. The caller feeds it events, then takes and performs the effects:
 //
 //   cell.HandleRequest(now, handle, request);  // Any number of events.
@@ -30,22 +30,20 @@ class Cell {
   // is in progress, and both copies get the same answer. Reads are linearizable.
   void HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest request);
 
-  // Takes a Heartbeat, Report or Inspection. Any other message, or one from a switch of another
-  // cell, is ignored at the cost of one lookup, so the caller may offer each message to every cell.
+  // Ignores the messages of a switch that is not registered.
   void HandleNodeMessage(TimePoint now, const proto::NodeMessage& message);
 
-  void HandleCellMessage(TimePoint now, const proto::CellMessage& message);
   void HandleStoreResult(TimePoint now, const StoreResult& result);
 
   // If this replica leads, it steps down within one transaction and `replica_id` takes over. If
   // that replica is not running, an ordinary election follows.
   void TransferLeadership(TimePoint now, uint32_t replica_id);
 
-  // `leader_id` has just said that it leads the cell, so a late renewal means a slow store, which a
+  // `leader_id` has just said that it leads, so a late renewal means a slow store, which a
   // takeover would only add to. That leader steps down by itself if it cannot commit.
   void PostponeElection(TimePoint now, uint32_t leader_id);
 
-  // The host of `replica_id` says that the process is gone. If it led the cell, the election starts
+  // The host of `replica_id` says that the process is gone. If it led, the election starts
   // without a timeout. A false report costs one takeover.
   void HandleReplicaCrash(TimePoint now, uint32_t replica_id);
 
@@ -57,7 +55,7 @@ class Cell {
 
   Effects TakeEffects(TimePoint now);
 
-  // The replica that held the cell when this one last read or wrote the store. A hint.
+  // The replica that led when this one last read or wrote the store. A hint.
   std::optional<uint32_t> GetLeaderId() const;
   uint64_t GetTerm() const;
   // Whether the store has every write, as far as this replica knows. See RollbackDetector.

@@ -1,4 +1,4 @@
-// The configuration of one cell on one replica.
+// The configuration of one replica's copy of the ledger.
 #pragma once
 
 #include <chrono>
@@ -18,15 +18,10 @@
 namespace capsule::allocator {
 
 struct CellOptions {
-  // Below 65536.
-  uint32_t cell = 0;
-  // Drains and lost allocations may use the other cells.
-  uint32_t cell_count = 1;
   uint32_t replica_id = 0;
-  // This replica's position in the cell's order of preferred leaders, from 0. Use another
-  // order for each cell, which spreads the cells over the replicas.
+  // This replica's position in the order of preferred leaders, from 0.
   uint32_t election_rank = 0;
-  // Registered by the first leader that the cell ever has.
+  // Registered by the first leader that the ledger ever has.
   std::vector<proto::SwitchSpec> initial_switches;
   // Every address of every node in the fleet file. No endpoint may be one of them.
   std::vector<Address> fleet_addresses;
@@ -40,14 +35,6 @@ struct CellOptions {
   std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
   // The time of `steady_clock` if no node remembers it.
   std::function<int64_t()> estimate_steady_time_ms = [] { return int64_t{0}; };
-  // See StoreFormat.first_added_cell.
-  std::function<bool(uint32_t cell)> is_added_cell = [](uint32_t /*cell*/) { return false; };
-  // The cells that pass on no tenant's call, because the store is unconfirmed or has lost writes.
-  std::function<std::vector<uint32_t>()> list_blocked_cells = [] {
-    return std::vector<uint32_t>();
-  };
-  // Whether every replica that may take over can finish a resize in two steps.
-  std::function<bool()> allows_two_step_resize = [] { return true; };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.
   double rebalance_min_packets_per_s = 500'000;
 };

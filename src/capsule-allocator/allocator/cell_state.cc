@@ -22,7 +22,6 @@ placement::RackFilter GetAutomaticMoveRacks(const Record& record, uint32_t curre
 }
 
 void CheckTransition(const Record& before, const Record& after) {
-  if (!IsOwned(before) || !IsOwned(after)) return;
   CAPSULE_CHECK(after.revision() > before.revision() && after.epoch() >= before.epoch() &&
                     after.version() >= before.version() &&
                     after.tenant().id() == before.tenant().id(),
@@ -43,6 +42,7 @@ void CellState::Load(LedgerSnapshot& snapshot) {
   for (proto::SwitchRecord& record : snapshot.switches) {
     const SwitchId switch_id = record.spec().id();
     publisher_.ApplySwitch(switch_id, &record);
+    ++switch_counts_by_cell_[record.spec().cell()];
     switches_.FindOrInsert(switch_id) = std::move(record);
     UpdateAdmission(switch_id);
   }
@@ -71,7 +71,7 @@ void CellState::StoreCell(proto::CellRecord record, Mutation mutation) {
     mutation.commit_callbacks.emplace_back([this, record] { publisher_.ApplyCell(record); });
   }
   cell_ = std::move(record);
-  mutation.writes.push_back({GetCellRecordKey(context_.options.cell), cell_.SerializeAsString()});
+  mutation.writes.push_back({GetCellRecordKey(), cell_.SerializeAsString()});
   ledger_.Append(std::move(mutation));
 }
 
@@ -99,10 +99,14 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
   }
   WakeWaiters(switch_id);
   ++switch_change_count_;
+  if (record) ++switch_counts_by_cell_[record->spec().cell()];
+  if (previous != nullptr && --switch_counts_by_cell_[previous->spec().cell()] == 0) {
+    switch_counts_by_cell_.erase(previous->spec().cell());
+  }
   // Its lost allocations no longer keep their rack from the creates of their groups.
   if (!record || record->draining()) ++release_count_;
   Mutation::Write& write = mutation.writes.emplace_back();
-  write.key = GetSwitchKey(context_.options.cell, switch_id);
+  write.key = GetSwitchKey(switch_id);
   if (record) {
     write.value = record->SerializeAsString();
     switches_.FindOrInsert(switch_id) = *record;
@@ -161,7 +165,7 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record,
   if (!record || released_count > granted_count) ++release_count_;
 
   Mutation::Write& write = mutation.writes.emplace_back();
-  write.key = GetAllocationKey(context_.options.cell, id);
+  write.key = GetAllocationKey(id);
   if (record) {
     write.value = record->SerializeAsString();
     RecordChange(*record);
@@ -209,9 +213,6 @@ size_t CellState::GrantBlocks(const Record& record) {
     memory_.ReserveLostBlocks(record.id(), record.former_switch_id(),
                               placement::CountByStage(former->blocks()));
   }
-  // An export, or an import that its source cell has cancelled.
-  const bool leaves_cell =
-      record.move().has_peer_cell() && (IsOwned(record) || record.move().cancel_at_destination());
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
@@ -222,8 +223,7 @@ size_t CellState::GrantBlocks(const Record& record) {
     placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
                                  .retired_blocks = {retired.begin(), retired.end()},
                                  .movable = residency == &record.primary() && !IsBusy(record),
-                                 .is_leaving = residency != &target || leaves_cell,
-                                 .may_leave_cell = FindCellConfinement(record) == nullptr,
+                                 .is_leaving = residency != &target,
                                  .racks = GetAutomaticMoveRacks(record, residency->rack()),
                                  .packets_per_s = residency == &target ? GetPacketRate(record) : 0};
     if (residency == &target)
@@ -274,8 +274,7 @@ AllocationId CellState::IssueAllocationId() {
 }
 
 AllocationId CellState::GetLastAllocationId() const {
-  return AllocationId{context_.options.cell} << kAllocationNumberBits |
-         (cell_.last_allocation_number() - reserved_number_count_);
+  return cell_.last_allocation_number() - reserved_number_count_;
 }
 
 uint64_t CellState::IssueGeneration() {
@@ -342,7 +341,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());
     if (entry == allocation_traffic_.end()) continue;
-    auto& [primary_generation, is_moving, suspends_ttl, traffic, move_error] = entry->second;
+    auto& [primary_generation, is_moving, suspends_ttl, traffic] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
     traffic.AddAllocationSample(context_.now, generation, sample);

@@ -53,8 +53,15 @@ class CellState {
   const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const {
     return switches_.Find(switch_id);
   }
+  // Without the cells that have no registered switch.
+  const std::map<uint32_t, size_t>& switch_counts_by_cell() const { return switch_counts_by_cell_; }
+  // The cells that have a registered switch, and at least 1.
+  size_t CountCells() const { return std::max<size_t>(switch_counts_by_cell_.size(), 1); }
   const AllocationIndex& allocations() const { return allocations_; }
   const placement::CellMemory& memory() const { return memory_; }
+  void VisitSettledMemory(absl::FunctionRef<void(const placement::CellMemory&)> function) {
+    memory_.VisitSettled(function);
+  }
 
   // The switch still has the contents of `residency`.
   bool IsLive(const proto::Residency& residency) const;
@@ -114,11 +121,6 @@ class CellState {
   void RecordActivity(AllocationId id) {
     allocation_traffic_[id].traffic.activity_time = context_.now;
   }
-  // Why the last failed move of an existing allocation has failed. OK if none has in this term.
-  void RecordMoveError(AllocationId id, absl::Status error) {
-    allocation_traffic_[id].move_error = std::move(error);
-  }
-  absl::Status GetMoveError(AllocationId id) { return allocation_traffic_[id].move_error; }
   const Traffic& GetAllocationTraffic(AllocationId id) const;
   const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
   // Measured, or else the tenant's hint.
@@ -145,7 +147,6 @@ class CellState {
     // A request is in progress, or the tenant is suspended. The idle time restarts afterwards.
     bool suspends_ttl = false;
     Traffic traffic;
-    absl::Status move_error;
   };
 
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
@@ -170,6 +171,7 @@ class CellState {
   uint64_t reserved_number_count_ = 0;
   placement::SwitchTable<proto::SwitchRecord> switches_;
   uint64_t switch_change_count_ = 0;
+  std::map<uint32_t, size_t> switch_counts_by_cell_;
   AllocationIndex allocations_;
   // The blocks of exactly the live residencies.
   placement::CellMemory memory_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "allocator/home_cell.h"
 #include "allocator/lifecycle.h"
 #include "allocator/managed_allocation.h"
 #include "allocator/queries.h"
@@ -24,14 +23,12 @@ constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
 
 // A move holds more memory than the allocation does before or after it.
 bool HoldsTwoCopies(const Record& record) {
-  return record.ownership() == Record::OWNERSHIP_IMPORTING ||
-         (record.has_primary() && (record.has_move() || !record.revoked().empty()));
+  return record.has_primary() && (record.has_move() || !record.revoked().empty());
 }
 
-// Whether `request` tries the other cells before it waits long for a move. It then returns in a
-// second round.
-bool SkipsMoveWait(const Request& request) {
-  return request.has_create() && request.has_fallback() && request.attempt() == 0;
+// Such a request waits in the admission queue, for its own timeout.
+bool MayQueue(const Request& request) {
+  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0;
 }
 
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
@@ -39,11 +36,6 @@ bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
 }
 
 }  // namespace
-
-bool MayQueue(const Request& request) {
-  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0 ||
-         request.route().has_queue_attempt();
-}
 
 AttemptResult WaitFor(AllocationId blocker_id) {
   AttemptResult result;
@@ -57,10 +49,6 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   if (!request.has_create()) {
     CAPSULE_ASSIGN_OR_RETURN(const RecordPointer current,
                              FindAllocation(state_, request, change.identity.allocation_id));
-    if (!IsOwned(*current)) {
-      requests_.Abandon(change.identity.key, MakeForwardingResponse(*current));
-      return {};
-    }
     if (IsBusy(*current)) return WaitFor(current->id());
     record = *current;
     state_.ApplyNewestPolicy(record);
@@ -89,25 +77,13 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  if (auto result = RequestNextHomeCell(request, record)) return *std::move(result);
-  const char* confinement = request.has_home_cell() ? FindCellConfinement(record) : nullptr;
-  if (confinement != nullptr && request.home_cell() != context_.options.cell) {
-    return MakeError(absl::StatusCode::kResourceExhausted,
-                     "only the home cell {} can create the allocation: {}", request.home_cell(),
-                     confinement);
-  }
-  if (auto result = RequestWordCount(request, record)) return *std::move(result);
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record),
-                                     {}, record.spec().tables()));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), {}, record.spec().tables()));
   CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
   record.set_token(context_.GenerateToken());
-  AttemptResult result = Place(change, std::move(record));
-  if (result.is_out_of_memory && confinement != nullptr && state_.switches().size() == 0)
-    result.status = DescribeEmptyHomeCell(context_, state_, request.tenant());
-  return result;
+  return Place(change, std::move(record));
 }
 
 absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
@@ -120,26 +96,20 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
-  // The destination cell checks its own quota.
-  if (record.has_primary() && LeavesCell(request) && record.tenant().is_quota_per_cell())
-    return tables;
-  CAPSULE_RETURN_IF_ERROR(
-      CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record), current, tables));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), current, tables));
   return tables;
 }
 
 bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
-  if (!change.request.has_resize() || LeavesCell(change.request)) return false;
+  if (!change.request.has_resize()) return false;
   if (!state_.policies().AuthorizeChange(change.request).ok()) return false;
-  if (state_.policies().HasReleasedHomeCell(change.request)) return false;
   const auto current = FindAllocation(state_, change.request, change.identity.allocation_id);
-  if (!current.ok() || !IsOwned(**current) || IsBusy(**current) || !(*current)->has_primary())
-    return false;
+  if (!current.ok() || IsBusy(**current) || !(*current)->has_primary()) return false;
   Record record = **current;
   state_.ApplyNewestPolicy(record);
   const SwitchId switch_id = record.primary().host().switch_id();
   const absl::StatusOr<Tables> tables = CheckResize(change.request, record);
-  if (!tables.ok() || RequestWordCount(change.request, record)) return false;
+  if (!tables.ok()) return false;
   absl::StatusOr<placement::Demand> demand = MakeDemand(state_, record, *tables);
   if (!demand.ok()) return false;
   demand->may_move_neighbor = false;
@@ -148,21 +118,12 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
 }
 
 AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
-  if (auto result = RequestNextHomeCell(change.request, record)) return *std::move(result);
-  if (auto result = RequestWordCount(change.request, record)) return *std::move(result);
-  absl::StatusOr<Tables> checked = CheckResize(change.request, record);
-  if (absl::IsResourceExhausted(checked.status()) && IsOutsideHomeCell(change.request, record))
-    return RefuseGrowthOutsideHomeCell(change.request);
-  CAPSULE_ASSIGN_OR_RETURN(Tables tables, std::move(checked));
+  CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change.request, record));
   const Tables& current = record.spec().tables();
   *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
   record.set_last_version(record.last_version() + change.merged_resize_count);
   record.set_revision(record.revision() + change.merged_resize_count);
-  if (record.has_primary()) {
-    return LeavesCell(change.request)
-               ? OfferToCell(change, std::move(record), tables)
-               : ResizeOnSwitch(change, std::move(record), std::move(tables));
-  }
+  if (record.has_primary()) return ResizeOnSwitch(change, std::move(record), std::move(tables));
   const bool grows = HasMoreRows(tables, current);
   if (grows && !AwaitsPlacement(record)) return WaitForFencing(record);
   *record.mutable_spec()->mutable_tables() = std::move(tables);
@@ -183,8 +144,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
     // A move cannot shrink a table. The shrink follows on the new switch.
     tables = TakeLargerRowCounts(std::move(tables), current);
     demand.block_counts = CountArrayBlocks(tables);
-    const absl::Status quota_status = CheckQuota(
-        state_, record.tenant(), GetWordsInOtherCells(change.request, record), current, tables);
+    const absl::Status quota_status = CheckQuota(state_, record.tenant(), current, tables);
     plan = quota_status.ok() ? plan_resize(state_.memory()) : quota_status;
   }
   if (!plan.ok() && HasMoreRows(current, target)) {
@@ -207,22 +167,10 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
 }
 
 AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
-  if (const Request& request = change.request;
-      HasFleetWideQuota(record.tenant()) && request.has_home_cell() &&
-      request.has_destination_cell() && request.destination_cell() != request.home_cell()) {
-    return MakeError(
-        absl::StatusCode::kFailedPrecondition,
-        "switch {} is in cell {}, but a tenant with a quota is confined to its home cell {}",
-        request.move().switch_id(), request.destination_cell(), request.home_cell());
-  }
   if (!record.has_primary()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {:016x} is lost and has no switch yet; move it once it serves",
                      record.id());
-  }
-  if (LeavesCell(change.request)) {
-    const Tables tables = record.spec().tables();
-    return OfferToCell(change, std::move(record), tables);
   }
   std::optional<SwitchId> destination;
   if (change.request.move().has_switch_id()) destination = change.request.move().switch_id();
@@ -288,7 +236,6 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  CAPSULE_RETURN_IF_ERROR(CheckQuotaOfNewEpoch(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
                            MakeDemand(state_, record, record.spec().tables()));
   demand.may_move_neighbor = change.moved_neighbor_count == 0;
@@ -297,35 +244,8 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   };
   const auto plan = plan_create(state_.memory());
   if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
-  if (record.id() == 0) {
-    record.set_id(state_.IssueAllocationId());
-    // Lists show this ID from now on, so no other cell may grant the create under another.
-    requests_.ClearFallback(change.identity.key);
-  }
+  if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
-  state_.StoreAllocation(std::move(record));
-  return {};
-}
-
-AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record record,
-                                         const Tables& tables) {
-  const Request& request = change.request;
-  const bool moves_home = request.has_move() && request.has_home_cell() &&
-                          request.home_cell() == request.destination_cell() &&
-                          !IsInRackGroup(record.spec());
-  const char* refusal_reason = moves_home ? nullptr : FindCellConfinement(record);
-  if (refusal_reason == nullptr && HasMoreRows(record.spec().tables(), tables)) {
-    refusal_reason = "the same request shrinks a table; shrink it first";
-  }
-  if (refusal_reason != nullptr) {
-    return MakeError(absl::StatusCode::kResourceExhausted,
-                     "allocation {:016x} cannot move to cell {}: {}", record.id(),
-                     change.request.destination_cell(), refusal_reason);
-  }
-  proto::MoveRecord& move = BeginExport(record, change.request.destination_cell(), tables);
-  if (change.request.move().has_switch_id()) {
-    move.set_requested_switch_id(change.request.move().switch_id());
-  }
   state_.StoreAllocation(std::move(record));
   return {};
 }
@@ -344,7 +264,6 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
     return *std::move(wait);
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
-  result.has_skipped_move_wait = change.skips_move_wait;
   return result;
 }
 
@@ -354,22 +273,17 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
   if (!change.release_deadline) change.release_deadline = context_.now + kPendingReleaseTimeout;
   if (context_.now >= *change.release_deadline) return std::nullopt;
   const placement::CellMemory& memory = state_.memory();
-  const absl::StatusOr<placement::Plan> settled_plan = planner(memory.CopySettled());
+  absl::StatusOr<placement::Plan> settled_plan;
+  state_.VisitSettledMemory([&](const auto& settled) { settled_plan = planner(settled); });
   const std::optional<AllocationId> blocker_id =
       settled_plan.ok() ? placement::FindBlockingChange(memory, *settled_plan)
                         : FindMemberInTwoRacks(state_, record);
   if (!blocker_id) return std::nullopt;
   AttemptResult result = WaitFor(*blocker_id);
-  const bool is_reserved = memory.reservations().contains(*blocker_id);
-  const bool needs_move_wait =
-      is_reserved ||
-      (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)));
-  if (needs_move_wait && SkipsMoveWait(change.request)) {
-    change.skips_move_wait = true;
-  } else if (is_reserved) {
-    // A reservation hides free blocks, so it must not cause a refusal however long it lasts.
-    return result;
-  } else if (needs_move_wait && !std::exchange(change.has_waited_for_move, true)) {
+  // A reservation hides free blocks, so it must not cause a refusal however long it lasts.
+  if (memory.reservations().contains(*blocker_id)) return result;
+  if (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)) &&
+      !std::exchange(change.has_waited_for_move, true)) {
     change.release_deadline = context_.now + kPendingMoveTimeout;
   }
   result.retry_time = std::min(*change.release_deadline, context_.now + kPendingMoveCheckInterval);
@@ -396,7 +310,7 @@ AttemptResult ChangeHandler::FinishInLedger(Record record) {
 
 absl::Status ChangeHandler::CheckNotRecovering() const {
   if (!state_.cell().recovering()) return absl::OkStatus();
-  return absl::UnavailableError("the cell is recovering and waits for its switches; retry");
+  return absl::UnavailableError("the fleet is recovering and waits for its switches; retry");
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
@@ -406,14 +320,9 @@ absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
       return spec.data_address() == text || spec.node_address() == text;
     };
     return std::ranges::count(context_.options.fleet_addresses, address) > 0 ||
-           std::ranges::any_of(state_.cell().other_switches(), has_address) ||
            std::ranges::any_of(state_.switches(),
                                [&](const auto& entry) { return has_address(entry.second.spec()); });
   });
-}
-
-bool ChangeHandler::LeavesCell(const Request& request) const {
-  return request.has_destination_cell() && request.destination_cell() != context_.options.cell;
 }
 
 }  // namespace capsule::allocator

@@ -21,8 +21,6 @@ struct PendingChange {
   std::optional<TimePoint> release_deadline = std::nullopt;
   // `release_deadline` has been extended for a move, which happens once.
   bool has_waited_for_move = false;
-  // It has not been extended, because the request tries the other cells first.
-  bool skips_move_wait = false;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
   // A resize has already tried a move at the current size, to a switch where it can run.
@@ -43,20 +41,12 @@ struct AttemptResult {
   absl::Status status;
   // `status` is a refusal that freed memory could turn into a grant.
   bool is_out_of_memory = false;
-  // With `status`. See CellResponse.
-  bool has_skipped_move_wait = false;
   // Attempt again once this allocation is idle.
   std::optional<AllocationId> blocker_id;
   // Or at this time, if that is earlier.
   std::optional<TimePoint> retry_time;
-  // Attempt again with the counts that this response asks the front end for.
-  std::optional<proto::CellResponse> word_count_request;
-  // The answer, which is not stored. See home_cell.h.
-  std::optional<proto::CellResponse> home_cell_release;
 };
 
-// Such a request waits in the admission queue, for its own timeout.
-bool MayQueue(const proto::CellRequest& request);
 AttemptResult WaitFor(AllocationId blocker_id);
 
 class ChangeHandler {
@@ -78,7 +68,6 @@ class ChangeHandler {
   AttemptResult Update(PendingChange& change, Record record);
   // Finds a switch for a record that has none.
   AttemptResult Place(PendingChange& change, Record record);
-  AttemptResult OfferToCell(const PendingChange& change, Record record, const Tables& tables);
 
   using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::CellMemory&)>;
   // For a `plan` of `planner` that is a refusal, or that needs a neighbor to move first.
@@ -95,21 +84,8 @@ class ChangeHandler {
 
   // Returns the tables with their new row counts, if those are valid and within the quota.
   absl::StatusOr<Tables> CheckResize(const proto::CellRequest& request, const Record& record) const;
-  // For a request for more memory. Absent unless the tenant's words in other cells may have changed
-  // since they were counted.
-  std::optional<AttemptResult> RequestWordCount(const proto::CellRequest& request,
-                                                const Record& record) const;
-  // For a create or resize. Absent unless `record` needs the home cell, and this cell has released
-  // that role.
-  std::optional<AttemptResult> RequestNextHomeCell(const proto::CellRequest& request,
-                                                   const Record& record);
-  // The tenant has a quota that another cell enforces.
-  bool IsOutsideHomeCell(const proto::CellRequest& request, const Record& record) const;
-  AttemptResult RefuseGrowthOutsideHomeCell(const proto::CellRequest& request) const;
-  uint64_t GetWordsInOtherCells(const proto::CellRequest& request, const Record& record) const;
   absl::Status CheckNotRecovering() const;
   absl::Status CheckEndpoints(const Record& record) const;
-  bool LeavesCell(const proto::CellRequest& request) const;
 
   Context& context_;
   CellState& state_;

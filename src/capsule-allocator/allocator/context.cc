@@ -19,8 +19,6 @@ uint64_t Context::StartWrite(StoreWrite write) {
 void Context::Send(std::string_view node_address, proto::NodeMessage message) {
   const absl::StatusOr<Address> address = Address::Parse(node_address);
   CAPSULE_CHECK(address.ok(), "a registered switch has the invalid address '{}'", node_address);
-  if (message.has_probe()) message.mutable_probe()->set_cell(options.cell);
-  if (message.has_configure()) message.mutable_configure()->set_cell(options.cell);
   effects.node_messages.push_back({*address, std::move(message)});
 }
 
@@ -48,7 +46,6 @@ void Context::AppendEvent(std::string_view kind, std::string description) {
   event.set_unix_time_ms(options.get_unix_time_ms());
   event.set_kind(std::string(kind));
   event.set_description(std::move(description));
-  event.set_cell(options.cell);
 }
 
 proto::CellResponse MakeResponse(const absl::Status& status) {

@@ -24,7 +24,7 @@ struct KeyValue {
 struct StoreRead {
   uint64_t call_id = 0;
   std::string key;
-  // A prefix read loads a whole cell, up to tens of MiB, and needs a timeout of seconds.
+  // A prefix read loads the whole ledger, up to tens of MiB, and needs a timeout of seconds.
   bool is_prefix = false;
   // For one key only: the read need not be linearizable, and may return any earlier value.
   bool allows_stale = false;
@@ -73,8 +73,6 @@ struct Effects {
   std::vector<StoreRead> store_reads;
   std::vector<StoreWrite> store_writes;
   std::vector<OutgoingMessage> node_messages;
-  // For Cell::HandleCellMessage on the replica that leads `to_cell`. May be dropped.
-  std::vector<proto::CellMessage> cell_messages;
   // For Cell::HandleHeadAnnouncement on the other replicas. May be dropped.
   std::vector<proto::HeadAnnouncement> head_announcements;
   std::vector<Response> responses;

@@ -37,7 +37,7 @@ void Election::Tick() {
                  context_.now.time_since_epoch() % kElectionPollInterval;
     const bool allows_stale = context_.now < claim_end_;
     call_ = {allows_stale ? StoreCall::Kind::kStalePoll : StoreCall::Kind::kLinearizablePoll,
-             context_.StartRead(GetHeadKey(context_.options.cell), false, allows_stale)};
+             context_.StartRead(GetHeadKey(), false, allows_stale)};
   }
 }
 
@@ -106,7 +106,7 @@ void Election::ForgetConfirmation() {
 }
 
 void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) {
-  const std::vector<KeyValue> entries = {{GetHeadKey(context_.options.cell), announcement.head()}};
+  const std::vector<KeyValue> entries = {{GetHeadKey(), announcement.head()}};
   const bool is_campaigning = call_ && call_->kind == StoreCall::Kind::kCampaign;
   if (is_campaigning || (head_ && !IsNewerHead(entries))) return;
   // A poll in flight may return an older head, so its result is ignored.
@@ -228,7 +228,7 @@ void Election::StartCampaign() {
   head.clear_successor_id();
   head.set_loading_term_count(head.loading_term_count() + 1);
   StoreWrite write;
-  write.compare_key = GetHeadKey(context_.options.cell);
+  write.compare_key = GetHeadKey();
   write.expected_value = head_value_;
   write.puts.push_back({write.compare_key, head.SerializeAsString()});
   call_ = {StoreCall::Kind::kCampaign, context_.StartWrite(std::move(write)), std::move(head)};

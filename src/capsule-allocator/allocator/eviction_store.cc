@@ -6,10 +6,7 @@
 namespace capsule::allocator {
 
 EvictionStore::EvictionStore(Context& context, Ledger& ledger)
-    : context_(context),
-      ledger_(ledger),
-      max_key_count_(kMaxCachedEvictedKeys / context.options.cell_count),
-      cache_(max_key_count_) {}
+    : context_(context), ledger_(ledger), cache_(kMaxCachedEvictedKeys) {}
 
 absl::Status EvictionStore::Load(const std::vector<proto::RequestResult>& lists) {
   proto::Evictions evictions;
@@ -34,7 +31,7 @@ void EvictionStore::Add(const std::string& request_key, const proto::Evictions& 
 
 void EvictionStore::Tick() {
   while (!stored_lists_.empty() && (stored_lists_.front().expiry_time <= context_.now ||
-                                    stored_key_count_ > max_key_count_)) {
+                                    stored_key_count_ > kMaxCachedEvictedKeys)) {
     Mutation mutation;
     mutation.writes.push_back({stored_lists_.front().store_key, std::nullopt});
     mutation.is_deferrable = true;
@@ -47,8 +44,8 @@ void EvictionStore::Tick() {
 void EvictionStore::IndexList(const std::string& request_key, const proto::Evictions& evictions) {
   cache_.Add(request_key, evictions);
   const size_t key_count = evictions.key_hashes_size();
-  stored_lists_.push_back({GetEvictionListKey(context_.options.cell, request_key), key_count,
-                           context_.now + kRetryWindow});
+  stored_lists_.push_back(
+      {GetEvictionListKey(request_key), key_count, context_.now + kRetryWindow});
   stored_key_count_ += key_count;
 }
 

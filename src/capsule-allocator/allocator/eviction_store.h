@@ -41,7 +41,6 @@ class EvictionStore {
 
   Context& context_;
   Ledger& ledger_;
-  const size_t max_key_count_;
   EvictionCache cache_;
   // Oldest first.
   std::deque<StoredList> stored_lists_;

@@ -124,8 +124,8 @@ void StoreMoveGroup(CellState& state, const std::vector<Member>& members) {
   std::vector<Record> records;
   for (const auto& [record, demand, plan] : members) {
     if (!plan || !record->has_primary()) continue;
-    BeginMoveWithinCell(state, records.emplace_back(*record), plan->switch_id,
-                        record->spec().tables(), plan->layout);
+    BeginMove(state, records.emplace_back(*record), plan->switch_id, record->spec().tables(),
+              plan->layout);
   }
   for (Record& record : records) {
     proto::MoveGroup& group = *record.mutable_move()->mutable_group();

@@ -8,14 +8,6 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
-namespace {
-
-// A lost allocation gets its new epoch without the voters, in another cell too.
-bool NeedsVoters(const proto::CellMessage& message) {
-  return !message.record().move().has_no_contents();
-}
-
-}  // namespace
 
 Leader::Leader(Context& context, proto::LedgerHead head)
     : context_(context),
@@ -28,9 +20,8 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       detector_(context, ledger_, state_),
       lifecycle_(context, state_, requests_),
       usage_(context, ledger_, state_),
-      moves_(context, ledger_, state_, requests_, lifecycle_, usage_),
+      moves_(context, ledger_, state_, requests_, lifecycle_),
       relocator_(context, state_, requests_),
-      importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_, scheduler_),
       filler_(context, state_),
@@ -87,11 +78,7 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (message.heartbeat().probe().sequence() != 0) {
     return barrier_.HandleHeartbeat(message.heartbeat());
   }
-  if (message.has_report()) {
-    // From a switch that has changed cells, until its first Configure.
-    if (message.report().has_cell() && message.report().cell() != context_.options.cell) return;
-    detector_.HandleReport(message.report());
-  }
+  if (message.has_report()) detector_.HandleReport(message.report());
   if (message.has_heartbeat()) {
     HandleHeartbeat(message.heartbeat());
   } else if (message.has_probe_request()) {
@@ -136,30 +123,11 @@ void Leader::ProbeSwitches() {
   if (!detector_.IsWaiting()) monitor_.Tick();
 }
 
-void Leader::HandleCellMessage(const proto::CellMessage& message) {
-  if (!IsActive() || message.to_cell() != context_.options.cell) return;
-  if (message.recovery_term() != 0) {
-    administration_.HandleMessage(message);
-  } else if (message.kind() == proto::CellMessage::KIND_OFFER && NeedsVoters(message) &&
-             LacksQuorum()) {
-    proto::CellMessage refusal = MakeReply(proto::CellMessage::KIND_REFUSED, message);
-    refusal.set_reason(barrier_.DescribeQuorumLoss());
-    SendAfterCommit(context_, ledger_, std::move(refusal));
-  } else if (message.kind() <= proto::CellMessage::KIND_ABORT) {
-    importer_.HandleMessage(message);
-  } else {
-    moves_.HandleMessage(message);
-  }
-  RunWorkList();
-}
-
 void Leader::HandleStoreResult(const StoreResult& result) {
   if (result.call_id == load_call_id_) {
     FinishLoad(result);
   } else {
-    const size_t message_count = context_.effects.cell_messages.size();
     const Ledger::Progress progress = ledger_.HandleStoreResult(result);
-    HoldExports(message_count);
     if (progress == Ledger::Progress::kDeposed) {
       resignation_ = {ledger_.head().has_successor_id() ? "the leadership was transferred"
                                                         : "another replica has taken over"};
@@ -182,27 +150,12 @@ void Leader::Flush() {
   barrier_.Flush();
 }
 
-void Leader::HoldExports(size_t first_index) {
-  std::vector<proto::CellMessage>& messages = context_.effects.cell_messages;
-  for (size_t index = 0; proto::CellMessage & message : std::exchange(messages, {})) {
-    const bool is_held = index++ >= first_index && NeedsVoters(message);
-    if (is_held && message.kind() == proto::CellMessage::KIND_OFFER && LacksQuorum()) continue;
-    if (is_held && message.kind() == proto::CellMessage::KIND_COMMIT) {
-      barrier_.Send(std::move(message));
-    } else {
-      messages.push_back(std::move(message));
-    }
-  }
-}
-
-void Leader::StartLoad() {
-  load_call_id_ = context_.StartRead(GetCellPrefix(context_.options.cell), true);
-}
+void Leader::StartLoad() { load_call_id_ = context_.StartRead(GetLedgerPrefix(), true); }
 
 void Leader::FinishLoad(const StoreResult& result) {
   load_call_id_ = 0;
   if (result.outcome != StoreResult::Outcome::kOk) return;
-  absl::StatusOr<LedgerSnapshot> snapshot = ParseLedger(context_.options.cell, result.entries);
+  absl::StatusOr<LedgerSnapshot> snapshot = ParseLedger(result.entries);
   if (!snapshot.ok()) {
     resignation_ = {GetMessage(snapshot.status()), kDamagedLedgerBackoff};
     return;
@@ -216,9 +169,8 @@ void Leader::FinishLoad(const StoreResult& result) {
     resignation_ = {GetMessage(status), kDamagedLedgerBackoff};
     return;
   }
-  context_.RecordEvent("leader_elected",
-                       "allocator {} leads cell {} in term {}, with {} allocations",
-                       context_.options.replica_id, context_.options.cell, ledger_.head().term(),
+  context_.RecordEvent("leader_elected", "allocator {} leads in term {}, with {} allocations",
+                       context_.options.replica_id, ledger_.head().term(),
                        snapshot->allocations.size());
   state_.Load(*snapshot);
   usage_.Load(*snapshot);
@@ -232,9 +184,7 @@ void Leader::RunWorkList() {
       ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
                                                     : monitor_.HasFinishedFirstProbeRound());
   if (!IsActive()) return;
-  // A cell without switches is active before those of the others have reported the time.
-  const bool may_start_clock = state_.switches().size() > 0 || context_.options.cell_count == 1;
-  if (may_start_clock && !std::exchange(has_started_clock_, true)) {
+  if (!std::exchange(has_started_clock_, true)) {
     context_.options.steady_clock->Start(context_.now, context_.GetSteadyTimeMs());
   }
   detector_.FinishElectionCheck();
@@ -271,9 +221,7 @@ void Leader::GrantFreedMemory() {
 
 void Leader::AdvanceAllocation(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
-  if (record && record->ownership() == Record::OWNERSHIP_IMPORTING) {
-    importer_.AdvanceImport(*record);
-  } else if (record && !record->primary().rejection().empty()) {
+  if (record && !record->primary().rejection().empty()) {
     lifecycle_.AdvanceRejection(*record);
   } else if (record && record->has_move()) {
     moves_.AdvanceMove(*record);

@@ -6,10 +6,10 @@
 #include <string>
 
 #include "allocator/administration.h"
-#include "allocator/importer.h"
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/policy_barrier.h"
+#include "allocator/relocator.h"
 #include "allocator/scheduler.h"
 #include "allocator/switch_filler.h"
 #include "allocator/usage_meter.h"
@@ -32,7 +32,6 @@ class Leader {
   // Requires IsReady().
   void HandleRequest(RequestHandle handle, proto::CellRequest request);
   void HandleNodeMessage(const proto::NodeMessage& message);
-  void HandleCellMessage(const proto::CellMessage& message);
   void HandleStoreResult(const StoreResult& result);
 
   // Continues a long list, starts the next transaction and sends what the switches are owed.
@@ -50,10 +49,6 @@ class Leader {
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   // Through the RollbackDetector while it waits, and through the SwitchMonitor from then on.
   void ProbeSwitches();
-  // A rollback of this cell must not undo a move on which another cell has built. So the commits
-  // among the effects' cell messages, from `first_index` on, pass the ReportBarrier. The offers
-  // are dropped while no commit could pass it.
-  void HoldExports(size_t first_index);
   void StartLoad();
   void FinishLoad(const StoreResult& result);
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
@@ -69,7 +64,7 @@ class Leader {
   void ForwardTenantLogEntry(const proto::CellRequest& request);
   void ApplyTenantPolicy(RequestHandle handle, const proto::CellRequest& request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
-  // The cell is active, but could not acknowledge a change.
+  // The leader is active, but could not acknowledge a change.
   bool LacksQuorum() const { return IsActive() && !barrier_.CanReachQuorum(); }
   // An error if `request` must not begin for that reason. UNAVAILABLE while the loss may be brief,
   // or until the request's queue timeout, which this starts.
@@ -77,7 +72,7 @@ class Leader {
   // Applies CheckQuorum to the changes that arrived before the loss, and wait for another change.
   void RefuseWaitingChanges();
   absl::Status DescribeHalt() const;
-  proto::CellResponse DescribeCell(const proto::CellRequest& request);
+  proto::CellResponse DescribeFleet();
 
   Context& context_;
   Ledger ledger_;
@@ -92,7 +87,6 @@ class Leader {
   UsageMeter usage_;
   MoveCoordinator moves_;
   Relocator relocator_;
-  Importer importer_;
   Scheduler scheduler_;
   Maintenance maintenance_;
   SwitchFiller filler_;

@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/home_cell.h"
 #include "allocator/leader.h"
 #include "allocator/queries.h"
 #include "allocator_limits/limits.h"
@@ -14,7 +13,7 @@ namespace {
 
 using Request = proto::CellRequest;
 
-// How long a cell lacks a quorum before it refuses a change. A create outlasts a pause of the
+// How long the leader lacks a quorum before it refuses a change. A create outlasts a pause of the
 // switches. Other changes also outlast the term of a leader whose own link has failed.
 constexpr Duration kCreateRefusalDelay = kSilenceTimeout - kSuspicionTimeout;
 constexpr Duration kChangeRefusalDelay = 2 * kIsolationTimeout;
@@ -22,12 +21,7 @@ constexpr Duration kChangeRefusalDelay = 2 * kIsolationTimeout;
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
          request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
-         request.has_report_barrier() || request.has_announce_switch() ||
-         request.has_recovery_step();
-}
-
-bool IsReadOnlyGet(const Request& request) {
-  return request.has_get() && !request.authorizes_memory_command();
+         request.has_report_barrier() || request.has_recovery_step();
 }
 
 bool IsRemoval(const Request& request) {
@@ -39,47 +33,13 @@ bool IsForcedRemoval(const Request& request) {
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
-  return request.has_status() || request.recovery_step().halt_only() ||
-         request.has_announce_switch() || IsForcedRemoval(request);
+  return request.has_status() || IsForcedRemoval(request);
 }
 
 absl::Status DescribeRecovery(const Request& request) {
   return {request.fails_while_waiting() ? absl::StatusCode::kFailedPrecondition
                                         : absl::StatusCode::kUnavailable,
           "the recovery waits until every switch is empty; see `capsule status`"};
-}
-
-// A list with a `home_cell` precedes a create or resize.
-proto::CellResponse AnswerList(const Context& context, CellState& state, const Request& request,
-                               uint64_t sequence) {
-  if (auto release = CheckHomeCell(context, state, request)) return *std::move(release);
-  return ListAllocations(state, request, sequence);
-}
-
-// A former owner of a deleted allocation may have returned its results to the creating cell, so it
-// must add none. `record` may be null. Absent if this cell answers the request.
-std::optional<proto::CellResponse> ReturnToCreatingCell(const Context& context,
-                                                        const RequestLog& requests,
-                                                        const RequestIdentity& identity,
-                                                        const Record* record) {
-  const AllocationId id = identity.allocation_id;
-  if (id == 0 || GetCreatingCell(id) == context.options.cell || IsInAnotherCell(record) ||
-      (record != nullptr && IsOwned(*record))) {
-    return std::nullopt;
-  }
-  const std::optional<proto::RequestResult> result = requests.FindResult(identity.key);
-  // Release 0.2.0, which lacks that resize too, ignores `is_allocation_deleted`.
-  if ((result && !IsTombstone(*result)) || requests.FindInProgress(identity.key) != nullptr ||
-      requests.MayHaveDroppedResult(identity, record) ||
-      !context.options.allows_two_step_resize()) {
-    return std::nullopt;
-  }
-  proto::CellResponse response = MakeResponse(
-      MakeError(absl::StatusCode::kUnavailable,
-                "cell {} answers for the deleted allocation {:016x}", GetCreatingCell(id), id));
-  response.set_forwarding_cell(GetCreatingCell(id));
-  response.set_is_allocation_deleted(true);
-  return response;
 }
 
 }  // namespace
@@ -94,7 +54,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
         is_final ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kUnavailable,
         "the switches have not confirmed the store since its cold start; see `capsule status`"));
   }
-  // The ledger of a halted cell lacks acknowledged changes.
+  // A halted ledger lacks acknowledged changes.
   if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
     return MakeResponse(DescribeHalt());
   }
@@ -106,16 +66,14 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return MakeResponse(
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
-  if (request.has_list()) return AnswerList(context_, state_, request, ledger_.head().sequence());
+  if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
   if (request.authorizes_memory_command()) {
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);
   }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
-  // Without a quorum, HoldExports keeps the other cell from taking an exported allocation.
-  if (LacksQuorum() && IsReadOnlyGet(request)) request.set_accepts_exported(true);
   if (request.has_get()) return GetAllocation(state_, request);
-  if (request.has_status()) return DescribeCell(request);
+  if (request.has_status()) return DescribeFleet();
   if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
     usage_.Respond(handle, request);
@@ -125,20 +83,11 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     verifier_.Start(handle);
     return std::nullopt;
   }
-  if (request.recovery_step().halt_only()) {
-    administration_.Halt(request.recovery_step());
-    return proto::CellResponse();
-  }
-  if (request.has_announce_switch()) {
-    administration_.RecordOtherSwitch(request.announce_switch());
-    return proto::CellResponse();
-  }
   if (request.has_report_barrier()) {
     ForwardTenantLogEntry(request);
     if (GetVoterConfig(state_).ids().empty() && !context_.options.initial_switches.empty()) {
-      return MakeResponse(MakeError(absl::StatusCode::kFailedPrecondition,
-                                    "cell {} has no voter; start or add a switch",
-                                    context_.options.cell));
+      return MakeResponse(
+          absl::FailedPreconditionError("the fleet has no voter; start or add a switch"));
     }
     if (LacksQuorum())
       return MakeResponse(absl::FailedPreconditionError(barrier_.DescribeQuorumLoss()));
@@ -158,21 +107,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
 std::optional<proto::CellResponse> Leader::DispatchChange(RequestHandle handle, Request request) {
   absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
   if (!identity.ok()) return MakeResponse(identity.status());
-  const RecordPointer record = state_.allocations().Find(identity->allocation_id);
-  if (!state_.IsHalted()) {
-    if (auto response = ReturnToCreatingCell(context_, requests_, *identity, record.get())) {
-      return response;
-    }
-  }
-  if (request.is_allocation_deleted() && IsInAnotherCell(record.get())) {
-    if (requests_.Begin(handle, *identity, nullptr)) {
-      requests_.Fail(identity->key, MakeMissingAllocationError(identity->allocation_id));
-    }
-  } else if (requests_.Begin(handle, *identity, record.get())) {
-    StartChange(*std::move(identity), std::move(request));
-  } else if (IsActive()) {
-    scheduler_.HandleCopy(*identity, request);
-  }
+  if (requests_.Begin(handle, *identity)) StartChange(*std::move(identity), std::move(request));
   return std::nullopt;
 }
 
@@ -192,7 +127,7 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
   }
   state_.policies().Store(tenant_id);
   maintenance_.ApplyTenantPolicy(tenant_id);
-  // A halted cell sends nothing, and its recovery clears the switches.
+  // A halted leader sends nothing, and its recovery clears the switches.
   if (request.apply_tenant().skips_confirmations() || state_.IsHalted()) {
     return ledger_.RespondAfterCommit(handle, {});
   }
@@ -224,15 +159,15 @@ absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request&
     const proto::SwitchRecord* removed = state_.FindSwitch(request.change_switch().spec().id());
     if (removed == nullptr || removed->state() == proto::SWITCH_STATE_UP) return absl::OkStatus();
   } else if (identity.allocation_id != 0) {
-    // The Scheduler forwards or refuses these. A lost allocation depends on its fencing instead.
+    // The Scheduler refuses these. A lost allocation depends on its fencing instead.
     const auto record = FindAllocation(state_, request, identity.allocation_id);
-    if (!record.ok() || !IsOwned(**record) || !(*record)->has_primary()) return absl::OkStatus();
+    if (!record.ok() || !(*record)->has_primary()) return absl::OkStatus();
   }
   const Duration duration = barrier_.GetQuorumLossDuration();
   const Duration refusal_delay = request.has_create() ? kCreateRefusalDelay : kChangeRefusalDelay;
   const Duration queue_timeout = GetQueueTimeout(request);
   absl::StatusCode code = absl::StatusCode::kUnavailable;
-  if (!request.has_fallback() && queue_timeout > Duration::zero()) {
+  if (queue_timeout > Duration::zero()) {
     // The replica repeats it until then. It waits at least as long as one without a queue timeout.
     requests_.StoreQueueDeadline(identity,
                                  context_.now + std::max(queue_timeout, refusal_delay - duration));
@@ -240,7 +175,7 @@ absl::Status Leader::CheckQuorum(const RequestIdentity& identity, const Request&
       return MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
                        barrier_.DescribeQuorumLoss());
     }
-  } else if (request.has_create() && (request.has_fallback() || duration >= refusal_delay)) {
+  } else if (request.has_create() && duration >= refusal_delay) {
     code = absl::StatusCode::kResourceExhausted;
   } else if (duration >= refusal_delay && !IsRemoval(request)) {
     code = absl::StatusCode::kFailedPrecondition;
@@ -259,24 +194,14 @@ void Leader::RefuseWaitingChanges() {
 }
 
 absl::Status Leader::DescribeHalt() const {
-  return MakeError(absl::StatusCode::kFailedPrecondition, "cell {} is halted: {}",
-                   context_.options.cell, state_.cell().halt_reason());
+  return MakeError(absl::StatusCode::kFailedPrecondition, "the ledger is halted: {}",
+                   state_.cell().halt_reason());
 }
 
-proto::CellResponse Leader::DescribeCell(const Request& request) {
+proto::CellResponse Leader::DescribeFleet() {
   proto::CellResponse response;
-  if (!request.lookup_request_id().empty()) {
-    const RequestIdentity identity{
-        .key = MakeRequestKey(true, request, request.lookup_request_id()),
-        .time_ms = request.request_time_ms()};
-    const std::optional<proto::RequestResult> result = requests_.FindResult(identity.key);
-    response.set_knows_request(requests_.FindInProgress(identity.key) != nullptr ||
-                               (result && !IsTombstone(*result)));
-    response.set_may_have_dropped_result(requests_.MayHaveDroppedResult(identity, nullptr));
-  }
-  administration_.DescribeRecovery(response);
+  response.set_recovery_refusal(administration_.DescribeRecoveryRefusal());
   proto::CellStatus& status = *response.mutable_cell_status();
-  status.set_cell(context_.options.cell);
   status.set_leader_id(context_.options.replica_id);
   status.set_term(ledger_.head().term());
   status.set_sequence(ledger_.head().sequence());

@@ -120,7 +120,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
   grant_times_.WriteAges(context_.now, head);
 
   StoreWrite& write = transaction.write;
-  write.compare_key = GetHeadKey(context_.options.cell);
+  write.compare_key = GetHeadKey();
   write.expected_value = head_.SerializeAsString();
   write.puts.push_back({write.compare_key, head.SerializeAsString()});
   for (auto& [key, value] : values) {

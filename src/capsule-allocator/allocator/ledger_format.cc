@@ -34,45 +34,45 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
 
 }  // namespace
 
-std::string GetCellPrefix(uint32_t cell) { return fmt::format("capsule/cells/{}/", cell); }
+std::string GetLedgerPrefix() { return "capsule/cells/0/"; }
 
-std::string GetHeadKey(uint32_t cell) { return GetCellPrefix(cell).append(kHeadName); }
+std::string GetHeadKey() { return GetLedgerPrefix().append(kHeadName); }
 
-std::string GetCellRecordKey(uint32_t cell) { return GetCellPrefix(cell).append(kCellName); }
+std::string GetCellRecordKey() { return GetLedgerPrefix().append(kCellName); }
 
-std::string GetSwitchKeyPrefix(uint32_t cell) { return GetCellPrefix(cell).append(kSwitchPrefix); }
+std::string GetSwitchKeyPrefix() { return GetLedgerPrefix().append(kSwitchPrefix); }
 
-std::string GetSwitchKey(uint32_t cell, SwitchId switch_id) {
-  return fmt::format("{}{}", GetSwitchKeyPrefix(cell), switch_id);
+std::string GetSwitchKey(SwitchId switch_id) {
+  return fmt::format("{}{}", GetSwitchKeyPrefix(), switch_id);
 }
 
-std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id) {
-  return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kAllocationPrefix, allocation_id);
+std::string GetAllocationKey(AllocationId allocation_id) {
+  return fmt::format("{}{}{:016x}", GetLedgerPrefix(), kAllocationPrefix, allocation_id);
 }
 
-std::string GetResultPageKey(uint32_t cell, uint64_t page_number) {
-  return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kResultPrefix, page_number);
+std::string GetResultPageKey(uint64_t page_number) {
+  return fmt::format("{}{}{:016x}", GetLedgerPrefix(), kResultPrefix, page_number);
 }
 
-std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kPolicyPrefix, tenant_id);
+std::string GetPolicyKey(uint32_t tenant_id) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kPolicyPrefix, tenant_id);
 }
 
-std::string GetEvictionListKey(uint32_t cell, std::string_view request_key) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kEvictionPrefix,
+std::string GetEvictionListKey(std::string_view request_key) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kEvictionPrefix,
                      absl::BytesToHexString(std::string(request_key)));
 }
 
-std::string GetMemoryUsageKey(uint32_t cell, uint32_t tenant_id) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kMemoryUsagePrefix, tenant_id);
+std::string GetMemoryUsageKey(uint32_t tenant_id) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kMemoryUsagePrefix, tenant_id);
 }
 
-std::string GetSwitchUsageKey(uint32_t cell, SwitchId switch_id) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kSwitchUsagePrefix, switch_id);
+std::string GetSwitchUsageKey(SwitchId switch_id) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kSwitchUsagePrefix, switch_id);
 }
 
-std::string GetUsagePageKey(uint32_t cell, uint32_t page_number) {
-  return fmt::format("{}{}{}", GetCellPrefix(cell), kUsagePrefix, page_number);
+std::string GetUsagePageKey(uint32_t page_number) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kUsagePrefix, page_number);
 }
 
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
@@ -89,8 +89,8 @@ absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
   return head;
 }
 
-absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries) {
-  const std::string prefix = GetCellPrefix(cell);
+absl::StatusOr<LedgerSnapshot> ParseLedger(const std::vector<KeyValue>& entries) {
+  const std::string prefix = GetLedgerPrefix();
   LedgerSnapshot snapshot;
   for (const auto& [key, value] : entries) {
     if (!key.starts_with(prefix)) continue;

@@ -1,4 +1,4 @@
-// The keys of a cell in the store, and the decoding of its records. ledger.proto has the values.
+// The ledger's keys in the store, and the decoding of its records. ledger.proto has the values.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -15,23 +15,23 @@ namespace capsule::allocator {
 // Each campaign stores it. The records of every lower version are valid in this one.
 inline constexpr uint32_t kLedgerFormatVersion = 2;
 
-std::string GetCellPrefix(uint32_t cell);
-std::string GetHeadKey(uint32_t cell);
-std::string GetCellRecordKey(uint32_t cell);
-std::string GetSwitchKeyPrefix(uint32_t cell);
-std::string GetSwitchKey(uint32_t cell, SwitchId switch_id);
-std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
-std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
-std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id);
-std::string GetEvictionListKey(uint32_t cell, std::string_view request_key);
-std::string GetSwitchUsageKey(uint32_t cell, SwitchId switch_id);
-std::string GetMemoryUsageKey(uint32_t cell, uint32_t tenant_id);
-std::string GetUsagePageKey(uint32_t cell, uint32_t page_number);
+std::string GetLedgerPrefix();
+std::string GetHeadKey();
+std::string GetCellRecordKey();
+std::string GetSwitchKeyPrefix();
+std::string GetSwitchKey(SwitchId switch_id);
+std::string GetAllocationKey(AllocationId allocation_id);
+std::string GetResultPageKey(uint64_t page_number);
+std::string GetPolicyKey(uint32_t tenant_id);
+std::string GetEvictionListKey(std::string_view request_key);
+std::string GetSwitchUsageKey(SwitchId switch_id);
+std::string GetMemoryUsageKey(uint32_t tenant_id);
+std::string GetUsagePageKey(uint32_t page_number);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value);
 
-// Every record of a cell at one store revision.
+// Every record of the ledger at one store revision.
 struct LedgerSnapshot {
   proto::LedgerHead head;
   proto::CellRecord cell;
@@ -50,7 +50,7 @@ struct LedgerSnapshot {
   std::vector<proto::TenantPolicy> policies;
 };
 
-// Decodes the result of a read of GetCellPrefix(cell), which is in key order.
-absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries);
+// Decodes the result of a read of GetLedgerPrefix(), which is in key order.
+absl::StatusOr<LedgerSnapshot> ParseLedger(const std::vector<KeyValue>& entries);
 
 }  // namespace capsule::allocator

@@ -44,12 +44,12 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
   if (IsVisible(record) && record.has_operation() && !IsCreate(record.operation()))
     return AdvanceInterruptedUpdate(record);
   if (!state_.AreRevocationsComplete(record)) return;
-  if (IsOwned(record) ? !IsVisible(record) : !record.has_forwarding_cell()) {
+  if (!IsVisible(record)) {
     Mutation mutation;
     const bool is_reported =
         std::ranges::any_of(record.revoked(), std::bind_front(&CellState::IsLive, &state_));
     // Without a switch that confirms the deletion, a former switch may still repeat forwards.
-    if (!is_reported && IsOwned(record) && !record.spec().endpoints().empty() &&
+    if (!is_reported && !record.spec().endpoints().empty() &&
         WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)) {
       return;
     }
@@ -60,7 +60,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     state_.EraseAllocation(record.id(), std::move(mutation));
   } else if (!record.revoked().empty()) {
     Record next = record;
-    if (IsVisible(record)) next.set_former_layout(GetFormerLayout(record));
+    next.set_former_layout(GetFormerLayout(record));
     next.clear_revoked();
     state_.StoreAllocation(std::move(next));
   }
@@ -121,12 +121,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
   if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
   RevokePrimary(record, true);
   RevokeDestination(record, true);
-  if (record.move().has_peer()) {
-    // The move stays until the other cell has proved that its switch does not serve.
-    record.mutable_move()->set_cancel_at_destination(true);
-  } else {
-    record.clear_move();
-  }
+  record.clear_move();
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_skipped_epoch_count(CountSkippedEpochs(record));
   record.set_epoch(record.epoch() + 1);

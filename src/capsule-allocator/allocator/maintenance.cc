@@ -13,14 +13,7 @@ using std::chrono::seconds;
 
 }  // namespace
 
-void Maintenance::Tick() {
-  if (context_.now >= blocked_cell_check_time_) {
-    blocked_cell_check_time_ = context_.now + kBlockedCellCheckInterval;
-    for (const uint32_t cell : context_.options.list_blocked_cells())
-      blocked_times_[cell] = context_.now;
-  }
-  ExpireTokens();
-}
+void Maintenance::Tick() { ExpireTokens(); }
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
   DeleteExpiredAllocations(switch_id);
@@ -51,11 +44,6 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
 }
 
 void Maintenance::DeleteIdleAllocation(Record record) {
-  const auto blocked = blocked_times_.find(GetCreatingCell(record.id()));
-  if (blocked != blocked_times_.end() &&
-      context_.now < blocked->second + seconds(record.spec().ttl_s()) + kBlockedCellExpiryMargin) {
-    return;
-  }
   context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", record.id(),
                        record.spec().ttl_s());
   BeginDeletion(record);

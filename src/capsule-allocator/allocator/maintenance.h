@@ -27,7 +27,6 @@ class Maintenance {
  private:
   bool IsIdleFor(AllocationId id, Duration duration) const;
   void DeleteExpiredAllocations(SwitchId switch_id);
-  // Does nothing unless calls, which start in its creating cell, could reach it for a whole TTL.
   void DeleteIdleAllocation(Record record);
   void RebalanceSwitch(SwitchId switch_id);
   void MoveLoadAway(SwitchId switch_id, double min_load, placement::LoadMetric metric);
@@ -37,9 +36,6 @@ class Maintenance {
   CellState& state_;
   const Scheduler& scheduler_;
   TimePoint idle_start_time_;
-  // By cell: when it was last in CellOptions::list_blocked_cells.
-  absl::flat_hash_map<uint32_t, TimePoint> blocked_times_;
-  TimePoint blocked_cell_check_time_;
 };
 
 }  // namespace capsule::allocator

@@ -75,17 +75,6 @@ void ApplyAntiAffinity(const CellState& state, const Record& record,
   }
 }
 
-uint64_t CountImportingWords(const CellState& state, uint32_t tenant_id) {
-  uint64_t word_count = 0;
-  for (const AllocationId id : state.allocations().moving_ids()) {
-    const RecordPointer record = state.allocations().Find(id);
-    if (record->tenant().id() == tenant_id && record->ownership() == Record::OWNERSHIP_IMPORTING) {
-      word_count += CountGrantedWords(record->spec().tables());
-    }
-  }
-  return word_count;
-}
-
 struct TwoStepLayouts {
   placement::BlockLayout shrunk;
   placement::BlockLayout grown;
@@ -131,15 +120,6 @@ bool AcceptsPlacements(const CellState& state, SwitchId switch_id) {
   return host != nullptr && host->accepts_placements;
 }
 
-uint64_t FindMaxFreeWords(const CellState& state) {
-  uint64_t block_count = 0;
-  for (const auto& [switch_id, host] : state.memory().switches()) {
-    if (host.accepts_placements)
-      block_count = std::max<uint64_t>(block_count, host.free_blocks.total_count());
-  }
-  return block_count * kBlockWords;
-}
-
 std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory,
                                          const Record& record) {
   const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());
@@ -159,23 +139,15 @@ std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const R
   return std::nullopt;
 }
 
-absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
-                        uint64_t words_in_other_cells, const Tables& current,
+absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant, const Tables& current,
                         const Tables& target) {
-  const uint64_t quota = tenant.quota_words();
+  const uint64_t quota =
+      tenant.quota_words() * (tenant.is_quota_per_cell() ? state.CountCells() : 1);
   const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(tenant.id());
-  const uint64_t other_words = std::min(words_in_other_cells, UINT64_MAX / 2);
-  // CheckQuotaOfNewEpoch counts these before they get a switch.
-  const uint64_t unchecked_words = tenant.is_quota_per_cell() ? usage.unchecked_word_count : 0;
-  const auto count_words = [&](uint64_t cell_words) {
-    return other_words + cell_words - std::min(cell_words, unchecked_words);
-  };
-  const uint64_t used_words = count_words(usage.CountQuotaWords());
-  const uint64_t target_words = count_words(usage.CountQuotaWords(current, target));
+  const uint64_t used_words = usage.CountQuotaWords();
+  const uint64_t target_words = usage.CountQuotaWords(current, target);
   if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
-  // `other_words` includes an import unless its source cell had already committed the move.
-  if (target_words - std::min(other_words, CountImportingWords(state, tenant.id())) <=
-      quota + usage.transient_word_count) {
+  if (target_words - quota <= usage.transient_word_count) {
     return absl::UnavailableError(
         "the quota cannot be checked until an allocation of the tenant has moved; retry");
   }
@@ -186,19 +158,6 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
                    tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
 }
 
-absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record) {
-  const proto::Tenant& tenant = record.tenant();
-  if (!HasUncheckedQuota(record)) return absl::OkStatus();
-  const AllocationIndex& index = state.allocations();
-  const uint64_t word_count =
-      index.GetTenantUsage(tenant.id())
-          .CountQuotaWords(index.Find(record.id())->spec().tables(), record.spec().tables());
-  if (word_count <= tenant.quota_words()) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kResourceExhausted,
-                   "tenant '{}' has a quota of {} words in this cell, and would use {}",
-                   tenant.name(), tenant.quota_words(), word_count);
-}
-
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan) {
   record.set_last_version(record.last_version() + 1);
   record.set_version(record.last_version());
@@ -207,9 +166,12 @@ void AssignPrimary(const CellState& state, Record& record, const placement::Plan
       plan.switch_id, record.version(), EncodeLayout(record.spec().tables(), plan.layout));
 }
 
-proto::MoveRecord& BeginMoveWithinCell(const CellState& state, Record& record, SwitchId destination,
-                                       const Tables& tables, const placement::BlockLayout& blocks) {
-  proto::MoveRecord& move = BeginMove(record);
+proto::MoveRecord& BeginMove(const CellState& state, Record& record, SwitchId destination,
+                             const Tables& tables, const placement::BlockLayout& blocks) {
+  record.set_state(proto::ALLOCATION_STATE_MOVING);
+  record.set_last_version(record.last_version() + 1);
+  proto::MoveRecord& move = *record.mutable_move();
+  move.set_version(record.last_version());
   *move.mutable_destination() =
       state.MakeResidency(destination, move.version(), EncodeLayout(tables, blocks));
   return move;
@@ -217,7 +179,7 @@ proto::MoveRecord& BeginMoveWithinCell(const CellState& state, Record& record, S
 
 void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
                const placement::BlockLayout& blocks) {
-  BeginMoveWithinCell(state, record, destination, tables, blocks);
+  BeginMove(state, record, destination, tables, blocks);
   state.StoreAllocation(std::move(record));
 }
 
@@ -240,7 +202,7 @@ bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables
   for (const placement::BlockId block : placement::ListRetiredBlocks(layouts->grown, current)) {
     record.mutable_primary()->add_retired_blocks(block);
   }
-  SetPendingGrowth(record);
+  record.mutable_operation()->set_has_pending_growth(true);
   state.StoreAllocation(std::move(record));
   return true;
 }

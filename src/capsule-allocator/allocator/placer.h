@@ -21,8 +21,6 @@ placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record
                                             const Tables& tables);
 
 bool AcceptsPlacements(const CellState& state, SwitchId switch_id);
-// Of one switch that accepts placements.
-uint64_t FindMaxFreeWords(const CellState& state);
 
 // The rack of the former switch of the lost `record`, if that accepts placements and has blocks
 // reserved for it.
@@ -31,14 +29,10 @@ std::optional<uint32_t> FindReservedRack(const placement::CellMemory& memory, co
 // Another member of the anti-affinity group of `record`, which excludes two racks while it moves.
 std::optional<AllocationId> FindMemberInTwoRacks(const CellState& state, const Record& record);
 
-// Whether the tenant may replace tables `current` by tables `target` in this cell. UNAVAILABLE
-// while that depends on an import that `words_in_other_cells` may include too, or on the shrink
-// that follows the move of a resize.
-absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
-                        uint64_t words_in_other_cells, const Tables& current, const Tables& target);
-
-// Whether `record`, which has no switch, may get one in this cell. See `unchecked_quota_epoch`.
-absl::Status CheckQuotaOfNewEpoch(const CellState& state, const Record& record);
+// Whether the tenant may replace tables `current` by tables `target`. UNAVAILABLE while that
+// depends on the shrink that follows the move of a resize.
+absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant, const Tables& current,
+                        const Tables& target);
 
 // Gives a record without a switch the primary that `plan` names.
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan);
@@ -47,8 +41,8 @@ void AssignPrimary(const CellState& state, Record& record, const placement::Plan
 void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
                const placement::BlockLayout& blocks);
 // The same, but the caller stores the record.
-proto::MoveRecord& BeginMoveWithinCell(const CellState& state, Record& record, SwitchId destination,
-                                       const Tables& tables, const placement::BlockLayout& blocks);
+proto::MoveRecord& BeginMove(const CellState& state, Record& record, SwitchId destination,
+                             const Tables& tables, const placement::BlockLayout& blocks);
 
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(CellState& state, const placement::Move& move);
@@ -67,7 +61,7 @@ bool MoveForResizeInTwoSteps(CellState& state, const Record& record,
 void BeginPendingGrowth(Record& record, const Tables& tables,
                         std::span<const placement::BlockId> held_blocks);
 
-// Plans and starts a move of an idle record, at its current size, within this cell.
+// Plans and starts a move of an idle record, at its current size.
 absl::Status PlanAndStartMove(CellState& state, Record record, std::optional<SwitchId> destination);
 
 }  // namespace capsule::allocator

@@ -13,11 +13,10 @@ void PolicyBarrier::RespondAfterConfirmations(RequestHandle handle, uint32_t ten
   const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(tenant_id);
   Waiter waiter;
   waiter.handle = handle;
-  waiter.response.set_tenant_words(usage.CountQuotaWords());
   for (const AllocationId id : usage.ids) {
     const RecordPointer record = state_.allocations().Find(id);
     const bool has_endpoints = !record->spec().endpoints().empty();
-    if (has_endpoints && IsOwned(*record) && !record->has_primary())
+    if (has_endpoints && !record->has_primary())
       waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
     for (const proto::Residency* residency : ListResidencies(*record)) {
       Confirmation& confirmation = waiter.missing_confirmations.emplace_back();
@@ -59,7 +58,7 @@ bool PolicyBarrier::RespondIfDue(Waiter& waiter) {
   });
   if (waiter.missing_confirmations.empty()) {
     if (context_.now < waiter.forwarding_deadline) return false;
-    context_.Respond(waiter.handle, std::move(waiter.response));
+    context_.Respond(waiter.handle, {});
     return true;
   }
   if (context_.now < waiter.deadline) return false;

@@ -32,7 +32,6 @@ class PolicyBarrier {
 
   struct Waiter {
     RequestHandle handle = 0;
-    proto::CellResponse response;
     std::vector<Confirmation> missing_confirmations;
     TimePoint deadline;
     // Until then a former switch of a lost allocation may repeat forwards.

@@ -9,7 +9,7 @@ void PolicyTable::Load(const LedgerSnapshot& snapshot) {
     entries_[policy.tenant().id()] = {policy, policy.revision()};
   }
   for (const Record& record : snapshot.allocations) {
-    if (IsOwned(record)) Observe(record.tenant(), record.tenant_revision(), 0);
+    Observe(record.tenant(), record.tenant_revision(), 0);
   }
 }
 
@@ -34,8 +34,7 @@ void PolicyTable::Store(uint32_t tenant_id) {
   auto& [policy, stored_revision] = entries_.at(tenant_id);
   if (std::exchange(stored_revision, policy.revision()) == policy.revision()) return;
   Mutation mutation;
-  mutation.writes.push_back(
-      {GetPolicyKey(context_.options.cell, tenant_id), policy.SerializeAsString()});
+  mutation.writes.push_back({GetPolicyKey(tenant_id), policy.SerializeAsString()});
   ledger_.Append(std::move(mutation));
 }
 
@@ -48,22 +47,8 @@ void PolicyTable::Erase(uint32_t tenant_id) {
   const auto node = entries_.extract(tenant_id);
   if (!node || node.mapped().stored_revision == 0) return;
   Mutation mutation;
-  mutation.writes.push_back({GetPolicyKey(context_.options.cell, tenant_id), std::nullopt});
+  mutation.writes.push_back({GetPolicyKey(tenant_id), std::nullopt});
   ledger_.Append(std::move(mutation));
-}
-
-void PolicyTable::ReleaseHomeCell(const proto::CellRequest& request) {
-  Observe(request);
-  Entry& entry = entries_.at(request.tenant().id());
-  entry.policy.set_min_home_generation(request.home_generation() + 1);
-  entry.stored_revision = 0;
-  Store(request.tenant().id());
-}
-
-bool PolicyTable::HasReleasedHomeCell(const proto::CellRequest& request) const {
-  const auto entry = entries_.find(request.tenant().id());
-  return entry != entries_.end() &&
-         request.home_generation() < entry->second.policy.min_home_generation();
 }
 
 const proto::TenantPolicy* PolicyTable::FindNewerPolicy(uint32_t tenant_id,
@@ -74,8 +59,7 @@ const proto::TenantPolicy* PolicyTable::FindNewerPolicy(uint32_t tenant_id,
 }
 
 bool PolicyTable::IsOutdated(const Record& record) const {
-  return record.ownership() != Record::OWNERSHIP_EXPORTED &&
-         record.state() != proto::ALLOCATION_STATE_DELETED &&
+  return IsVisible(record) &&
          FindNewerPolicy(record.tenant().id(), record.tenant_revision()) != nullptr;
 }
 

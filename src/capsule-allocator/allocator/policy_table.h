@@ -1,5 +1,5 @@
-// The newest policy of each tenant that a cell has seen. A request carries the policy that
-// authorized it, but can wait for any time, so the cell checks it again when it takes effect.
+// The newest policy of each tenant that the leader has seen. A request carries the policy that
+// authorized it, but can wait for any time, so the leader checks it again when it takes effect.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,11 +25,7 @@ class PolicyTable {
   // For a deleted tenant.
   void Erase(uint32_t tenant_id);
 
-  // For the tenant and home generation of `request`. See home_cell.h.
-  void ReleaseHomeCell(const proto::CellRequest& request);
-  bool HasReleasedHomeCell(const proto::CellRequest& request) const;
-
-  // Whether a switch of this cell may serve `record`, and there is a newer policy than its own.
+  // Whether a switch may serve `record`, and there is a newer policy than its own.
   bool IsOutdated(const Record& record) const;
   void ApplyNewest(Record& record) const;
 

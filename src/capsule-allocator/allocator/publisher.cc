@@ -17,7 +17,7 @@ Residencies ListPlacedResidencies(const Record* record) {
     residencies.push_back(&record->primary());
   }
   const proto::MoveRecord& move = record->move();
-  if (move.has_destination() && !move.has_no_contents()) residencies.push_back(&move.destination());
+  if (move.has_destination()) residencies.push_back(&move.destination());
   return residencies;
 }
 
@@ -53,13 +53,6 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
     }
   }
   if (after == nullptr) return;
-  if (!IsOwned(*after)) {
-    // A new leader repeats it, because the last may have committed the export and never said so.
-    if (after->ownership() == Record::OWNERSHIP_EXPORTED && after->has_move()) {
-      batch_.add_exported_allocation_ids(after->id());
-    }
-    return;
-  }
   // The last leader may have committed a loss or a deletion and never announced it. Watchers list
   // again when the term rises, but they should not wait for that to learn of those.
   const bool is_loading = batch_.base_sequence() == 0;
@@ -81,7 +74,6 @@ void Publisher::FinishTransaction() {
   if (std::exchange(have_switches_changed_, false)) UpdateMemberships();
   const proto::LedgerHead& head = ledger_.head();
   if (batch_.base_sequence() == 0) batch_.set_base_sequence(head.sequence());
-  batch_.set_cell(context_.options.cell);
   batch_.set_term(head.term());
   batch_.set_sequence(head.sequence());
   context_.effects.change_batches.push_back(std::exchange(batch_, {}));

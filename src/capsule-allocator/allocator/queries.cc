@@ -18,23 +18,11 @@ proto::SwitchCondition ClassifySwitch(const proto::SwitchStatus& status, bool is
                                                : proto::SWITCH_CONDITION_DRAIN_BLOCKED;
 }
 
-// `record` is not owned. See CellResponse.exported_allocation.
-void DescribeMoveBetweenCells(const Record& record, proto::CellResponse& response) {
-  if (record.ownership() == Record::OWNERSHIP_IMPORTING) {
-    response.set_importing_version(record.move().version());
-  } else if (record.has_move()) {
-    proto::Allocation& allocation = *response.mutable_exported_allocation();
-    allocation = DescribeAllocation(record);
-    allocation.set_switch_id(record.move().peer().switch_id());
-    allocation.set_switch_address(record.move().peer().data_address());
-  }
-}
-
 // For a clear or load of `epoch` that may have run before its allocation was deleted. `history` is
 // from RequestLog::FindMemoryHistory, and `record` may be null.
 proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record* record,
                                            uint32_t epoch, proto::CellResponse history) {
-  const bool is_deleting = record != nullptr && IsOwned(*record);
+  const bool is_deleting = record != nullptr;
   if (!history.has_peer() || epoch != history.allocation().epoch() ||
       (is_deleting && !state.IsHealthy(history.peer().switch_id()))) {
     return MakeResponse(requests::MakeDeletedHistoryError());
@@ -42,25 +30,6 @@ proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record*
   // The switch's history is final only once it has removed the allocation.
   if (is_deleting) return MakeResponse(absl::UnavailableError("the allocation is being deleted"));
   return history;
-}
-
-// Sets the fields that describe the moves between cells of the tenant that has `usage`.
-void DescribeCellChanges(const AllocationIndex& index, const AllocationIndex::Usage& usage,
-                         proto::CellResponse& response) {
-  response.set_tenant_export_sequence(usage.max_export_sequence);
-  uint64_t requested_word_count = usage.requested_word_count;
-  uint64_t granted_word_count = usage.word_count;
-  for (const AllocationId id : index.moving_ids()) {
-    const RecordPointer record = index.Find(id);
-    if (!usage.ids.contains(id) || !record->move().has_peer_cell()) continue;
-    if (IsOwned(*record)) response.add_exporting_allocation_ids(id);
-    // Its padding counts only as far as that of the tenant's other allocations lets it.
-    const uint64_t previous_count = CombineWordCounts(requested_word_count, granted_word_count);
-    requested_word_count -= CountChargedWords(*record, CountWords);
-    granted_word_count -= CountChargedWords(*record, CountGrantedWords);
-    (*response.mutable_moving_word_counts())[id] =
-        previous_count - CombineWordCounts(requested_word_count, granted_word_count);
-  }
 }
 
 }  // namespace
@@ -85,33 +54,16 @@ absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
                                              const proto::CellRequest& request, AllocationId id) {
   RecordPointer record = state.allocations().Find(id);
   if (record && (request.is_operator() || record->tenant().id() == request.tenant().id()) &&
-      (IsVisible(*record) || record->has_forwarding_cell() || record->has_move())) {
+      IsVisible(*record)) {
     return record;
   }
-  return MakeMissingAllocationError(id);
-}
-
-absl::Status MakeMissingAllocationError(AllocationId id) {
   return MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist", id);
-}
-
-proto::CellResponse MakeForwardingResponse(const Record& record) {
-  const uint32_t cell = record.has_move() ? record.move().peer_cell() : record.forwarding_cell();
-  proto::CellResponse response = MakeResponse(MakeError(
-      absl::StatusCode::kUnavailable, "allocation {:016x} is in cell {}", record.id(), cell));
-  response.set_forwarding_cell(cell);
-  return response;
 }
 
 proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request) {
   const auto found = FindAllocation(state, request, request.get().allocation_id());
   if (!found.ok()) return MakeResponse(found.status());
   const Record& record = **found;
-  if (!IsOwned(record)) {
-    proto::CellResponse response = MakeForwardingResponse(record);
-    if (request.accepts_exported()) DescribeMoveBetweenCells(record, response);
-    return response;
-  }
   proto::CellResponse response;
   if (request.authorizes_memory_command() && !request.is_operator()) {
     response.set_tenant_revision(state.policies().GetNewestRevision(request));
@@ -125,16 +77,16 @@ proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests
                                           const proto::CellRequest& request) {
   proto::CellResponse response = GetAllocation(state, request);
   const uint32_t epoch = request.memory_change().epoch();
-  if (response.has_forwarding_cell() || epoch < response.allocation().epoch()) return response;
+  if (epoch < response.allocation().epoch()) return response;
   // The prefix hides the key from a cancellation, since only the switch knows whether it has run.
   const RequestIdentity identity{
-      .key = fmt::format("memory/{}", MakeRequestKey(request.is_operator(), request,
-                                                     request.memory_change().request_id())),
+      .key =
+          fmt::format("memory/{}", MakeRequestKey(request, request.memory_change().request_id())),
       .allocation_id = request.get().allocation_id(),
       .time_ms = request.request_time_ms()};
   if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
   const RecordPointer record = state.allocations().Find(identity.allocation_id);
-  if (requests.MayHaveDroppedResult(identity, record.get())) {
+  if (requests.MayHaveDroppedResult(identity)) {
     return MakeResponse(requests::MakeExpiredRequestError());
   }
   if (response.has_allocation() && epoch == response.allocation().epoch()) {
@@ -178,13 +130,6 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   proto::CellResponse response;
   response.set_sequence(sequence);
   response.set_last_allocation_id(state.GetLastAllocationId());
-  response.set_tenant_words(usage.CountQuotaWords());
-  if (request.has_home_cell()) DescribeCellChanges(index, usage, response);
-  if (std::cmp_less(request.cell(), request.previous_export_sequences_size())) {
-    response.set_exported_word_count(index.CountExportedWords(
-        request.tenant().id(),
-        request.previous_export_sequences(static_cast<int>(request.cell()))));
-  }
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;
   size_t byte_count = 0;
@@ -199,8 +144,6 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
       proto::Allocation& allocation = *list.add_allocations();
       allocation = DescribeInFull(state, *record, request.list().include_layout());
       byte_count += allocation.ByteSizeLong();
-    } else if (record->has_forwarding_cell() || record->has_move()) {
-      response.add_forwarded_allocation_ids(*id);
     }
   }
   return response;
@@ -214,7 +157,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   const bool awaits_lease =
       record.state() == proto::SWITCH_STATE_UP && !state.HoldsLease(switch_id);
   status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
-  // The ledger of a halted cell may lack the return of the switch.
+  // A halted ledger may lack the return of the switch.
   if (state.IsHalted() && state.HoldsLease(switch_id)) status.set_state(proto::SWITCH_STATE_UP);
   status.set_draining(record.draining());
   status.set_is_drain_only(IsDrainOnly(record));

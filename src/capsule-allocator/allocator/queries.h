@@ -9,14 +9,10 @@
 
 namespace capsule::allocator {
 
-// The record of an allocation that the caller may use: visible here, or owned by another cell.
+// The record of an allocation that the caller may use.
 // NOT_FOUND otherwise, so that a tenant cannot tell another's allocation from none.
 absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
                                              const proto::CellRequest& request, AllocationId id);
-absl::Status MakeMissingAllocationError(AllocationId id);
-
-// `record` came from FindAllocation and is not owned.
-proto::CellResponse MakeForwardingResponse(const Record& record);
 
 // DescribeAllocation, with the traffic and, if asked for, the layout.
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout);

@@ -37,34 +37,16 @@ void SetReplacedTokens(Record& record, const std::vector<proto::ReplacedToken>& 
 
 }  // namespace
 
-bool IsVisible(const Record& record) {
-  return IsOwned(record) && record.state() != proto::ALLOCATION_STATE_DELETED;
-}
+bool IsVisible(const Record& record) { return record.state() != proto::ALLOCATION_STATE_DELETED; }
 
 bool IsBusy(const Record& record) {
-  if (!IsOwned(record)) return false;
   if (record.has_operation() || record.has_move()) return true;
   return record.has_primary() ? record.state() != proto::ALLOCATION_STATE_SERVING
                               : record.state() != proto::ALLOCATION_STATE_LOST;
 }
 
-bool HasFleetWideQuota(const proto::Tenant& tenant) {
-  return tenant.quota_words() > 0 && !tenant.is_quota_per_cell();
-}
-
-bool HasUncheckedQuota(const Record& record) {
-  return IsOwned(record) && !record.has_primary() &&
-         record.epoch() == record.unchecked_quota_epoch() && record.tenant().is_quota_per_cell();
-}
-
 bool IsInRackGroup(const proto::AllocationSpec& spec) {
   return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
-}
-
-const char* FindCellConfinement(const Record& record) {
-  if (IsInRackGroup(record.spec())) return "it is in a rack group, which one cell enforces";
-  if (HasFleetWideQuota(record.tenant())) return "its tenant has a quota, which one cell enforces";
-  return nullptr;
 }
 
 const std::string& GetFormerLayout(const Record& record) {
@@ -89,8 +71,8 @@ std::optional<placement::BlockLayout> FindFormerBlocks(const Record& record) {
 }
 
 bool AwaitsPlacement(const Record& record) {
-  return IsOwned(record) && record.state() == proto::ALLOCATION_STATE_LOST &&
-         !record.has_primary() && !record.has_move() && record.revoked().empty();
+  return record.state() == proto::ALLOCATION_STATE_LOST && !record.has_primary() &&
+         !record.has_move() && record.revoked().empty();
 }
 
 Residencies ListResidencies(const Record& record) {
@@ -134,12 +116,10 @@ uint64_t CountGrantedWords(const Tables& tables) {
 }
 
 uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&)) {
-  if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
+  if (!IsVisible(record)) return 0;
   const Tables& tables = record.spec().tables();
   const RowCounts& target = record.operation().row_counts();
-  if (target.empty() || (record.move().has_peer_cell() && record.tenant().is_quota_per_cell())) {
-    return count_words(tables);
-  }
+  if (target.empty()) return count_words(tables);
   return count_words(TakeLargerRowCounts(ReplaceRowCounts(tables, target), tables));
 }
 
@@ -205,21 +185,6 @@ void BeginResizeInPlace(Record& record, const Tables& tables,
   record.set_state(proto::ALLOCATION_STATE_RESIZING);
 }
 
-proto::MoveRecord& BeginMove(Record& record) {
-  if (record.has_primary()) record.set_state(proto::ALLOCATION_STATE_MOVING);
-  record.set_last_version(record.last_version() + 1);
-  record.mutable_move()->set_version(record.last_version());
-  return *record.mutable_move();
-}
-
-proto::MoveRecord& BeginExport(Record& record, uint32_t cell, const Tables& tables) {
-  proto::MoveRecord& move = BeginMove(record);
-  move.set_peer_cell(cell);
-  *move.mutable_tables() = tables;
-  move.set_has_no_contents(!record.has_primary());
-  return move;
-}
-
 void BeginDeletion(Record& record) {
   RevokePrimary(record, true);
   record.set_state(proto::ALLOCATION_STATE_DELETED);
@@ -271,8 +236,6 @@ bool AnnounceToken(Record& record, int64_t unix_time_ms) {
                                            record.operation().previous_token_ttl_ms());
   return true;
 }
-
-void SetPendingGrowth(Record& record) { record.mutable_operation()->set_has_pending_growth(true); }
 
 void ClearPendingGrowth(Record& record) {
   if (!record.operation().has_pending_growth()) return;
@@ -332,9 +295,7 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_switch_id(record.primary().host().switch_id());
   allocation.set_rack(record.primary().rack());
   allocation.set_switch_address(record.primary().host().data_address());
-  const proto::MoveRecord& move = record.move();
-  allocation.set_move_destination_switch_id(
-      (move.has_destination() ? move.destination().host() : move.peer()).switch_id());
+  allocation.set_move_destination_switch_id(record.move().destination().host().switch_id());
   return allocation;
 }
 
@@ -360,11 +321,11 @@ std::string EncodePlacement(const Record& record, const proto::Residency& reside
   placement.set_version(residency.version());
   *placement.mutable_access() = MakeAccess(record);
   const proto::MoveRecord& move = record.move();
-  if (move.has_destination() || move.has_peer()) {
+  if (move.has_destination()) {
     const bool is_source = &residency == &record.primary();
     const proto::Residency& counterpart = is_source ? move.destination() : record.primary();
     placement.set_role(is_source ? proto::Placement::ROLE_SEND : proto::Placement::ROLE_RECEIVE);
-    *placement.mutable_peer() = move.has_peer() ? move.peer() : counterpart.host();
+    *placement.mutable_peer() = counterpart.host();
     placement.set_move_version(move.version());
     if (move.has_group()) *placement.mutable_move_group() = move.group();
     placement.set_cancel_move(is_source ? move.cancel_at_source() : move.cancel_at_destination());

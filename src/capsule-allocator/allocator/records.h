@@ -26,30 +26,20 @@ inline bool IsDrainOnly(const proto::SwitchRecord& record) {
   return record.incarnation() != 0 && record.protocol_version() < kProtocolVersion;
 }
 
-inline bool IsOwned(const Record& record) { return record.ownership() == Record::OWNERSHIP_OWNED; }
-
-// Owned and not being deleted.
+// Not being deleted.
 bool IsVisible(const Record& record);
 
 // True while a change of the allocation is in progress, so that another must wait.
 bool IsBusy(const Record& record);
 
-// Nothing about the record waits for a switch or another cell.
-inline bool IsSettled(const Record& record) {
-  return !IsBusy(record) && !record.has_move() && record.revoked().empty();
-}
+// Nothing about the record waits for a switch .
+inline bool IsSettled(const Record& record) { return !IsBusy(record) && record.revoked().empty(); }
 
 inline bool IsCreate(const proto::Operation& operation) {
   return operation.creates() || operation.creating_term() != 0;
 }
 
-// Such a quota confines the tenant to one cell, which enforces it. The default quota does not.
-bool HasFleetWideQuota(const proto::Tenant& tenant);
-// Lost, at a size that this cell has not granted. See `unchecked_quota_epoch`.
-bool HasUncheckedQuota(const Record& record);
 bool IsInRackGroup(const proto::AllocationSpec& spec);
-// What keeps the allocation in its cell. Null if nothing does.
-const char* FindCellConfinement(const Record& record);
 
 // The layout that the lost `record` had on its former switch. Empty if that is unknown.
 const std::string& GetFormerLayout(const Record& record);
@@ -69,7 +59,7 @@ uint64_t CountWords(const Tables& tables);
 // With each array rounded up to whole blocks.
 uint64_t CountGrantedWords(const Tables& tables);
 // Applies one of those two. Each table of a resize in progress counts at the larger of its two
-// sizes. A quota for each cell is not charged for the rows that another cell grants.
+// sizes.
 uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&));
 // At most this many of those words are freed by the shrink that follows the move of a resize.
 uint64_t CountWordsBeyondTarget(const Record& record);
@@ -93,24 +83,20 @@ void DropExpiredTokens(Record& record, int64_t unix_time_ms);
 
 // Starts a resize of the primary on its own switch.
 void BeginResizeInPlace(Record& record, const Tables& tables, const placement::BlockLayout& blocks);
-// Starts a move with a new version. The caller sets the destination.
-proto::MoveRecord& BeginMove(Record& record);
-// Starts a move to `cell`, where the allocation will hold `tables`. It may be lost.
-proto::MoveRecord& BeginExport(Record& record, uint32_t cell, const Tables& tables);
 // Starts the deletion. The record is erased once its revocations are complete.
 void BeginDeletion(Record& record);
 // If the operation rotates the token: shows clients the new one, and starts the old one's grace
 // period. Returns false for any other operation.
 bool AnnounceToken(Record& record, int64_t unix_time_ms);
-// See Operation.has_pending_growth. The second does nothing without the first.
-void SetPendingGrowth(Record& record);
+// See Operation.has_pending_growth. Does nothing without one.
 void ClearPendingGrowth(Record& record);
+
 // The operation will end with `status` once the record is idle again.
 void FailOperation(Record& record, const absl::Status& status);
 
 // Moves the primary to the revoked residencies.
 void RevokePrimary(Record& record, bool may_serve);
-// Moves the destination of the move, if it is in this cell, to the revoked residencies.
+// Moves the destination of the move, if any, to the revoked residencies.
 void RevokeDestination(Record& record, bool may_serve);
 
 // See Allocation.skipped_epoch_count. A recovery by release 0.2.0 stored no count, so it and the

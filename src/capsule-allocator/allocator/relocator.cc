@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/blockage_reason.h"
 #include "allocator/group_moves.h"
 #include "allocator/lifecycle.h"
 #include "allocator_limits/limits.h"
@@ -12,9 +11,6 @@
 
 namespace capsule::allocator {
 namespace {
-
-// Each is one offer to every other cell.
-enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor, kOfferDespiteQuota };
 
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
@@ -32,12 +28,25 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
          std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
 }
 
+// `refusal` is that of a move of `record` alone. `error` is OK if every other step has failed for
+// lack of room.
+std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
+                             const absl::Status& error) {
+  if (!error.ok()) {
+    return fmt::format("allocation {:016x} needs another rack, but {}", record.id(),
+                       GetMessage(error));
+  }
+  const bool has_affinity = !record.spec().racks().affinity_group().empty();
+  return fmt::format(
+      "allocation {:016x} fits nowhere: {}; moving other allocations makes no room{}", record.id(),
+      GetMessage(refusal), has_affinity ? "; it must share the rack of its affinity group" : "");
+}
+
 }  // namespace
 
 void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   step_budget_ = kMaxRelocationStepsPerTick;
-  RefuseCreatesInSilentCell();
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
        count > 0 && !unplaced_ids.empty(); --count) {
@@ -60,7 +69,6 @@ void Relocator::Tick() {
 void Relocator::PlaceLostAllocations() {
   if (state_.cell().recovering()) return;
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
-  uint64_t max_free_words = unplaced_ids.empty() ? 0 : FindMaxFreeWords(state_);
   AllocationId cursor = lost_cursor_;
   size_t failure_count = 0;
   for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
@@ -69,6 +77,7 @@ void Relocator::PlaceLostAllocations() {
     if (priority_ids_.empty()) --count;
     const AllocationId id = TakeLostId(cursor);
     const RecordPointer record = state_.allocations().Find(id);
+    const uint64_t max_free_words = uint64_t{state_.memory().FindMaxFreeCount()} * kBlockWords;
     if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
     // No request can take its room, so it waits for its turn in a tick.
     const auto search = searches_.find(id);
@@ -78,7 +87,6 @@ void Relocator::PlaceLostAllocations() {
     }
     Relocate(id);
     if (unplaced_ids.contains(id)) ++failure_count;
-    max_free_words = FindMaxFreeWords(state_);
   }
   if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
     return;
@@ -93,13 +101,6 @@ AllocationId Relocator::TakeLostId(AllocationId& cursor) {
                                : priority_ids_.extract(priority_ids_.begin()).value();
 }
 
-bool Relocator::MakeRoom(const placement::Demand& demand, std::function<void()> on_moved) {
-  if (neighbor_move_) return true;
-  const auto eviction = placement::PlanEviction(state_.memory(), demand, false);
-  if (eviction) StartNeighborMove(*eviction->move, std::move(on_moved));
-  return eviction.has_value();
-}
-
 void Relocator::Resume(AllocationId id) {
   if (const auto skipped = skipped_switch_ids_.extract(id);
       skipped && CanStartDrainMove(skipped.mapped())) {
@@ -109,7 +110,7 @@ void Relocator::Resume(AllocationId id) {
   const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
   state_.RemoveReservation(id);
   step_budget_ = std::max<size_t>(step_budget_, 1);
-  finished.on_moved();
+  Relocate(finished.requester_id);
 }
 
 std::string Relocator::DescribeBlockedDrain(SwitchId switch_id) const {
@@ -167,7 +168,8 @@ void Relocator::Relocate(AllocationId id) {
   if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
     return;
   if (demand.ok()) demand->may_move_neighbor = false;
-  const absl::Status refusal = demand.ok() ? RelocateWithinCell(*record, *demand) : demand.status();
+  const absl::Status refusal =
+      demand.ok() ? RelocateToFreeMemory(*record, *demand) : demand.status();
   if (refusal.ok()) {
     searches_.erase(id);
     return;
@@ -187,7 +189,8 @@ void Relocator::Relocate(AllocationId id) {
   }
 }
 
-absl::Status Relocator::RelocateWithinCell(const Record& record, const placement::Demand& demand) {
+absl::Status Relocator::RelocateToFreeMemory(const Record& record,
+                                             const placement::Demand& demand) {
   if (record.has_primary()) {
     Drain& drain = drains_[record.primary().host().switch_id()];
     if (const auto last = drain.destination_ids.extract(record.id())) {
@@ -208,7 +211,6 @@ absl::Status Relocator::RelocateWithinCell(const Record& record, const placement
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
-  CAPSULE_RETURN_IF_ERROR(CheckQuotaOfNewEpoch(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
   RecordReplacement(record, plan.switch_id);
   Record next = record;
@@ -260,34 +262,6 @@ bool Relocator::StartDrainMove(const Record& record, const placement::Demand& de
   return plan.ok();
 }
 
-void Relocator::RefuseCreatesInSilentCell() {
-  size_t up_count = 0;
-  std::vector<SwitchId> silent_ids;
-  for (const auto& [switch_id, host] : state_.switches()) {
-    if (host.state() != proto::SWITCH_STATE_UP) continue;
-    ++up_count;
-    if (!state_.IsHealthy(switch_id)) silent_ids.push_back(switch_id);
-  }
-  if (2 * silent_ids.size() <= up_count) return;
-  for (const SwitchId switch_id : silent_ids) {
-    for (const AllocationId id :
-         AllocationIdSet(state_.allocations().GetSwitchUsage(switch_id).waiting_ids)) {
-      const RecordPointer record = state_.allocations().Find(id);
-      const proto::Operation& operation = record->operation();
-      if (!operation.has_fallback() || !state_.IsUnansweredCreate(operation)) continue;
-      const absl::Status refusal =
-          MakeError(absl::StatusCode::kResourceExhausted, "most switches of cell {} are silent",
-                    context_.options.cell);
-      Mutation mutation;
-      requests_.Finish(operation.request_key(), MakeResponse(refusal), mutation);
-      Record next = *record;
-      next.clear_operation();
-      BeginDeletion(next);
-      state_.StoreAllocation(std::move(next), std::move(mutation));
-    }
-  }
-}
-
 void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
   if (!state_.IsUnansweredCreate(record.operation())) {
     // An earlier leader may have answered, so the create succeeds with a lost allocation.
@@ -298,21 +272,7 @@ void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
   state_.StoreAllocation(std::move(record));
 }
 
-bool Relocator::IsSearchDue(Search& search) {
-  if (search.pending_export) {
-    const RecordPointer exported = state_.allocations().Find(search.pending_export->allocation_id);
-    const bool is_settled = !exported || IsSettled(*exported);
-    if (!is_settled && context_.now < search.pending_export->deadline) return false;
-    search.pending_export.reset();
-    if (!is_settled || (exported && IsOwned(*exported))) {
-      const absl::Status error = is_settled
-                                     ? state_.GetMoveError(exported->id())
-                                     : absl::AbortedError("a move to another cell has not ended");
-      if (!absl::IsResourceExhausted(error)) search.error.Update(error);
-      ++search.refused_offer_count;
-      step_budget_ = std::min<size_t>(step_budget_, 1);
-    }
-  }
+bool Relocator::IsSearchDue(const Search& search) const {
   // A switch may have room once its reservation ends.
   return step_budget_ > 0 && context_.now >= search.retry_time &&
          state_.memory().reservations().empty() && !neighbor_move_;
@@ -320,43 +280,16 @@ bool Relocator::IsSearchDue(Search& search) {
 
 bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
                               Search& search) {
-  const auto continue_search = [this, id = record.id()] { Relocate(id); };
-  const bool may_move_neighbor =
-      search.neighbor_move_count < kMaxNeighborMoves && CheckQuotaOfNewEpoch(state_, record).ok();
-  if (may_move_neighbor && search.refused_offer_count == 0 && MakeRoom(demand, continue_search)) {
-    ++search.neighbor_move_count;
-    return true;
-  }
-  const uint32_t other_cell_count = context_.options.cell_count - 1;
-  if (other_cell_count == 0) return MoveGroupMembers(record, search);
-  const auto skip_to_round = [&](Round round) {
-    search.refused_offer_count =
-        std::max(search.refused_offer_count, static_cast<uint32_t>(round) * other_cell_count);
-  };
-  if (FindCellConfinement(record) != nullptr) skip_to_round(Round::kOfferNeighbor);
-  const auto round = static_cast<Round>(search.refused_offer_count / other_cell_count);
-  if (round < Round::kOfferNeighbor) {
-    StartExport(record, round == Round::kOfferAndMakeRoom, search);
-    return true;
-  }
-  std::optional<placement::Eviction> eviction;
-  if (round == Round::kOfferNeighbor && may_move_neighbor) {
-    eviction = placement::PlanEviction(state_.memory(), demand, true);
-  }
-  if (!eviction) {
-    if (IsInRackGroup(record.spec())) return MoveGroupMembers(record, search);
-    if (round > Round::kOfferDespiteQuota || !HasFleetWideQuota(record.tenant())) return false;
-    skip_to_round(Round::kOfferDespiteQuota);
-    StartExport(record, true, search);
-    return true;
-  }
+  const std::optional<placement::Move> move = search.neighbor_move_count < kMaxNeighborMoves
+                                                  ? placement::PlanEviction(state_.memory(), demand)
+                                                  : std::nullopt;
+  if (!move) return MoveGroupMembers(record, search);
   ++search.neighbor_move_count;
-  if (eviction->move) {
-    StartNeighborMove(*eviction->move, continue_search);
-  } else {
-    // Without a reservation, which would make this cell's requests wait for another cell.
-    StartExport(*state_.allocations().Find(eviction->allocation_id), true, search);
-  }
+  StartPlannedMove(state_, *move);
+  placement::Reservation reservation{.switch_id = move->source};
+  reservation.block_counts.fill(kBlocksPerStage);
+  state_.AddReservation(move->allocation_id, reservation);
+  neighbor_move_ = {move->allocation_id, record.id()};
   return true;
 }
 
@@ -389,39 +322,15 @@ bool Relocator::MoveGroupMembers(const Record& record, Search& search) {
   return true;
 }
 
-void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {
-  StartPlannedMove(state_, move);
-  placement::Reservation reservation{.switch_id = move.source};
-  reservation.block_counts.fill(kBlocksPerStage);
-  state_.AddReservation(move.allocation_id, reservation);
-  neighbor_move_ = {move.allocation_id, std::move(on_moved)};
-}
-
-void Relocator::StartExport(Record record, bool may_make_room, Search& search) {
-  const CellOptions& options = context_.options;
-  // A tenant with a quota can grow only in its home cell, which creates most of its allocations.
-  const uint32_t creating_distance =
-      (GetCreatingCell(record.id()) + options.cell_count - options.cell) % options.cell_count;
-  const uint32_t skipped_count =
-      HasFleetWideQuota(record.tenant()) && creating_distance > 0 ? creating_distance - 1 : 0;
-  const uint32_t distance =
-      1 + (skipped_count + search.refused_offer_count) % (options.cell_count - 1);
-  BeginExport(record, (options.cell + distance) % options.cell_count, record.spec().tables())
-      .set_may_make_room(may_make_room);
-  search.pending_export = {record.id(), context_.now + kExportTimeout};
-  state_.StoreAllocation(std::move(record));
-}
-
 void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal, Search& search) {
   step_budget_ = 0;
   search.retry_delay =
       std::clamp(2 * search.retry_delay, kMinRelocationRetryDelay, kMaxRelocationRetryDelay);
   search.retry_time = context_.now + search.retry_delay;
-  search.refused_offer_count = 0;
   search.neighbor_move_count = 0;
 
-  const std::string& reason = search.blocked_reason = DescribeBlockage(
-      record, refusal, std::exchange(search.error, {}), context_.options.cell_count);
+  const std::string& reason = search.blocked_reason =
+      DescribeBlockage(record, refusal, std::exchange(search.error, {}));
   if (record.has_primary()) {
     RecordBlockageEvent("drain_blocked",
                         fmt::format("switch {}: {}", record.primary().host().switch_id(), reason));

@@ -1,11 +1,8 @@
 // Finds a switch for each allocation that is lost or on a draining switch. It tries, in order:
 //
-// 1. A switch of this cell that has room.
-// 2. Moving other allocations within this cell to make room.
-// 3. Each other cell: first one that has room, then one that can make room.
-// 4. Moving other allocations to other cells to make room.
-// 5. For a member of a rack group, moving other members. For an allocation that only a quota keeps
-//    in this cell, step 3 after all.
+// 1. A switch that has room.
+// 2. Moving other allocations to make room.
+// 3. For a member of a rack group, moving other members.
 //
 // If all fail, it records the reason and starts again after a delay. Its state is in memory only:
 // every step is an ordinary move, so a new leader starts from the first.
@@ -36,11 +33,6 @@ class Relocator {
   // failed attempts is bounded, because requests get whatever this leaves.
   void PlaceLostAllocations();
 
-  // Starts the next move within this cell that makes room for `demand`, and calls `on_moved` when
-  // it has ended, before any request can take the room. Returns false if no series of moves would
-  // help. While another move makes room it returns true and drops `on_moved`.
-  bool MakeRoom(const placement::Demand& demand, std::function<void()> on_moved);
-
   // The allocation is idle or gone.
   void Resume(AllocationId id);
 
@@ -48,19 +40,12 @@ class Relocator {
   std::string DescribeBlockedDrain(SwitchId switch_id) const;
 
  private:
-  // An offer to another cell whose outcome is not known yet.
-  struct Export {
-    AllocationId allocation_id = 0;
-    TimePoint deadline;
-  };
-  // For an allocation that no switch of this cell has room for.
+  // For an allocation that no switch has room for.
   struct Search {
     TimePoint retry_time;
     Duration retry_delay{};
-    // These two count from the last delay.
-    uint32_t refused_offer_count = 0;
+    // Since the last delay.
     uint32_t neighbor_move_count = 0;
-    std::optional<Export> pending_export;
     // See AwaitsMoveOfMember. The allocation keeps its reserved blocks meanwhile.
     bool awaits_move_of_member = false;
     // Since the last delay: what has made a step fail, other than a lack of room.
@@ -79,7 +64,8 @@ class Relocator {
   };
   struct NeighborMove {
     AllocationId allocation_id = 0;
-    std::function<void()> on_moved;
+    // It is relocated when the move has ended, before any request can take the room.
+    AllocationId requester_id = 0;
   };
 
   bool NeedsRelocation(const Record& record) const;
@@ -88,8 +74,8 @@ class Relocator {
   // Requires that an allocation awaits its placement.
   AllocationId TakeLostId(AllocationId& cursor);
   void Relocate(AllocationId id);
-  // Returns the refusal if no switch of this cell has room.
-  absl::Status RelocateWithinCell(const Record& record, const placement::Demand& demand);
+  // Returns the refusal if no switch has room.
+  absl::Status RelocateToFreeMemory(const Record& record, const placement::Demand& demand);
   // Tries the former switch and its replacement first: the allocations of one switch are known to
   // fit together, while those of several may fit in no other assignment.
   absl::StatusOr<placement::Plan> PlanNewEpoch(const Record& record,
@@ -99,18 +85,13 @@ class Relocator {
   // Returns false unless it has started a move to a switch that no move of the drain has failed to
   // reach.
   bool StartDrainMove(const Record& record, const placement::Demand& demand, const Drain& drain);
-  // No switch is declared down while most are silent, so a create on one would wait without end.
-  void RefuseCreatesInSilentCell();
   void RecordBlockageEvent(std::string_view kind, std::string description);
   void FinishCreate(Record record, const absl::Status& refusal);
-  // Notes the outcome of the pending export. Returns false while the search must wait.
-  bool IsSearchDue(Search& search);
-  // Takes one of steps 2 to 5. Returns false when none is left.
+  bool IsSearchDue(const Search& search) const;
+  // Takes one of steps 2 and 3. Returns false when none is left.
   bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
   bool MoveWholeGroup(const Record& record);
   bool MoveGroupMembers(const Record& record, Search& search);
-  void StartNeighborMove(const placement::Move& move, std::function<void()> on_moved);
-  void StartExport(Record record, bool may_make_room, Search& search);
   void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
 
   Context& context_;

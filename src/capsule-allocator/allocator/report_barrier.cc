@@ -28,12 +28,6 @@ void ReportBarrier::Respond(RequestHandle handle, proto::CellResponse response) 
   });
 }
 
-void ReportBarrier::Send(proto::CellMessage message) {
-  AddWaiter([this, message = std::move(message)](bool has_quorum) mutable {
-    if (has_quorum) context_.effects.cell_messages.push_back(std::move(message));
-  });
-}
-
 bool ReportBarrier::RequireSequence(uint64_t sequence) {
   required_sequence_ = std::max(required_sequence_, sequence);
   return quorum_sequence_ >= sequence;
@@ -154,9 +148,9 @@ std::string ReportBarrier::DescribeQuorumLoss() const {
     }
   }
   return fmt::format(
-      "most voters of cell {} must confirm each change, and these switches are silent: {}. Start "
+      "most voters must confirm each change, and these switches are silent: {}. Start "
       "them. If one is powered off for good, run `capsule switch remove ID --force`",
-      context_.options.cell, fmt::join(silent_ids, ", "));
+      fmt::join(silent_ids, ", "));
 }
 
 }  // namespace capsule::allocator

@@ -35,8 +35,6 @@ class ReportBarrier {
   // Answers once a quorum knows the sequence that is committed now, or with UNAVAILABLE after
   // kQuorumTimeout.
   void Respond(RequestHandle handle, proto::CellResponse response);
-  // Sends `message` under the same condition, or drops it.
-  void Send(proto::CellMessage message);
   // Makes Respond answer `handle` even without a quorum. For the requests that restore one.
   void Exempt(RequestHandle handle) { exempt_handles_.insert(handle); }
 

@@ -1,7 +1,6 @@
 // The functions of request_log.h that identify a request and encode its result.
 #include <absl/strings/str_cat.h>
 
-#include "allocator/attempt_sequence.h"
 #include "allocator/request_log.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
@@ -11,12 +10,6 @@
 namespace capsule::allocator {
 namespace {
 
-std::string MakeAttemptKey(bool is_operator, const proto::CellRequest& request, uint32_t attempt,
-                           const std::string& request_id) {
-  const std::string caller = is_operator ? "" : std::to_string(request.tenant().id());
-  return absl::StrCat(caller, "/", attempt, "/", request_id);
-}
-
 template <typename Body>
 absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
                                              const Body& original) {
@@ -24,29 +17,23 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   Body body = original;
   // A retry may ask for only the rest of its queue timeout.
   if constexpr (requires { body.clear_queue_timeout_ms(); }) body.clear_queue_timeout_ms();
-  RequestIdentity identity{MakeRequestKey(request.is_operator(), request, body.request_id())};
+  RequestIdentity identity{MakeRequestKey(request, body.request_id())};
   body.clear_request_id();
   std::string bytes = absl::StrCat(request.body_case(), "/");
   body.AppendToString(&bytes);
   identity.digest = requests::ComputeDigest(bytes);
   identity.time_ms = request.request_time_ms();
   identity.timeout_ms = request.timeout_ms();
-  identity.requires_earlier_copy = request.requires_earlier_copy();
-  identity.has_fallback = request.has_fallback();
-  if (request.has_route()) {
-    identity.route = request.route();
-    identity.queue_attempt_key =
-        MakeAttemptKey(request.is_operator(), request, kQueueAttempt, original.request_id());
-  }
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }
 
 }  // namespace
 
-std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
-                           const std::string& request_id) {
-  return MakeAttemptKey(is_operator, request, request.attempt(), request_id);
+std::string MakeRequestKey(const proto::CellRequest& request, const std::string& request_id) {
+  const std::string caller = request.is_operator() ? "" : std::to_string(request.tenant().id());
+  // The stored keys of earlier releases have a number between the two.
+  return absl::StrCat(caller, "/0/", request_id);
 }
 
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request) {
@@ -75,7 +62,6 @@ proto::RequestResult EncodeResult(const RequestIdentity& identity,
   proto::RequestResult result;
   result.set_request_key(identity.key);
   result.set_request_digest(identity.digest);
-  result.set_allocation_id(identity.allocation_id);
   result.set_request_time_ms(identity.time_ms);
   if (response.change().evictions().key_hashes_size() <= kMaxStoredEvictedKeys) {
     response.SerializeToString(result.mutable_response());
@@ -98,9 +84,6 @@ RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
   RequestIdentity identity{operation.request_key(), operation.request_digest(), record.id(),
                            operation.request_time_ms()};
   if (IsCreate(operation)) identity.allocation_id = 0;
-  // See ChangeHandler::Place.
-  identity.has_fallback = operation.has_fallback() && !IsCreate(operation);
-  if (operation.has_route()) identity.route = operation.route();
   return identity;
 }
 
@@ -109,8 +92,6 @@ proto::Operation MakeOperation(const RequestIdentity& identity) {
   operation.set_request_key(identity.key);
   operation.set_request_digest(identity.digest);
   operation.set_request_time_ms(identity.time_ms);
-  operation.set_has_fallback(identity.has_fallback);
-  if (identity.route) *operation.mutable_route() = *identity.route;
   return operation;
 }
 

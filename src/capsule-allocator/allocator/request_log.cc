@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/attempt_sequence.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -17,28 +16,10 @@ namespace {
 // The keys of the entries that are no results. Dropping one raises the latest dropped request time
 // to its own, so the requests that it concerns are refused from then on.
 constexpr char kLostResultsKey[] = "lost/";
-std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitted/", id); }
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
 
-constexpr std::string_view kQueuedPrefix = "queued/";
-std::string MakeQueueDeadlineKey(const std::string& key) {
-  return std::string(kQueuedPrefix) + key;
-}
-
-constexpr std::string_view kPendingPrefix = "pending/";
-std::string MakePendingKey(const std::string& key) { return std::string(kPendingPrefix) + key; }
-
-// The `response` of this entry is the key of a request that waited when the move was committed.
-std::string MakeExportedKey(const Record& record, size_t index) {
-  return fmt::format("exported/{}/{}/{}", record.id(), record.move().version(), index);
-}
-
-// It names one import, because the request may run in another cell before the next. A create has no
-// `allocation`.
-std::string MakeImportedKey(const Record* allocation, std::string_view pending_key) {
-  const Record& record = allocation != nullptr ? *allocation : Record::default_instance();
-  return fmt::format("imported/{}/{}/{}", record.id(), record.export_sequence(), pending_key);
-}
+std::string MakeQueueDeadlineKey(const std::string& key) { return "queued/" + key; }
+std::string MakePendingKey(const std::string& key) { return "pending/" + key; }
 
 // See RequestLog::FindMemoryHistory. It has only what a memory command needs.
 proto::CellResponse DescribeMemoryHistory(const Record& record) {
@@ -54,14 +35,7 @@ proto::CellResponse DescribeMemoryHistory(const Record& record) {
 
 }  // namespace
 
-bool IsTombstone(const proto::RequestResult& result) {
-  return result.request_digest() == 0 && result.allocation_id() == 0;
-}
-
-bool IsInAnotherCell(const Record* record) {
-  return record != nullptr && !IsOwned(*record) &&
-         (record->has_forwarding_cell() || record->has_move());
-}
+bool IsTombstone(const proto::RequestResult& result) { return result.request_digest() == 0; }
 
 RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
     : context_(context),
@@ -91,31 +65,16 @@ void RequestLog::Tick() {
   }
 }
 
-bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
-                       const proto::AllocationRecord* record) {
-  if (HasReachedQueue(identity, record)) {
-    ledger_.RespondAfterCommit(
-        handle, MakeRefusalBeforeQueue(context_.options.cell, context_.options.cell_count));
-    return false;
-  }
-  std::optional<proto::RequestResult> result = results_.Find(identity.key);
-  std::optional<proto::RequestResult> tombstone;
-  if (result && IsTombstone(*result) &&
-      (identity.allocation_id != 0 || identity.requires_earlier_copy))
-    tombstone.swap(result);
+bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity) {
+  const std::optional<proto::RequestResult> result = results_.Find(identity.key);
   const auto running = in_progress_.find(identity.key);
   if (!result && running == in_progress_.end()) {
-    const bool is_decided_here = !IsInAnotherCell(record);
-    if (is_decided_here && MayHaveRun(identity, record)) {
+    if (MayHaveDroppedResult(identity) && !IsPending(identity.key)) {
       ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
       return false;
     }
     in_progress_[identity.key] = {identity, {handle}};
-    if (!is_decided_here || !tombstone) return true;
-    Mutation mutation;
-    Finish(identity.key, DecodeResult(*tombstone), mutation);
-    ledger_.Append(std::move(mutation));
-    return false;
+    return true;
   }
   const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
   if (digest != 0 && digest != identity.digest) {
@@ -128,22 +87,10 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   return false;
 }
 
-bool RequestLog::MayHaveRun(const RequestIdentity& identity, const Record* record) const {
-  return (identity.requires_earlier_copy || MayHaveDroppedResult(identity, record)) &&
-         !IsPending(identity.key, record);
-}
-
-bool RequestLog::IsPending(const std::string& key, const Record* record) const {
-  const auto entry = results_.Find(MakeImportedKey(record, MakePendingKey(key)));
+bool RequestLog::IsPending(const std::string& key) const {
+  const auto entry = results_.Find(MakePendingKey(key));
   // The result that followed the entry may be among the lost writes.
-  return entry && entry->request_time_ms() >= GetEndTimeMs(kLostResultsKey);
-}
-
-bool RequestLog::HasReachedQueue(const RequestIdentity& identity, const Record* record) const {
-  const std::string& key = identity.queue_attempt_key;
-  if (key.empty() || IsInAnotherCell(record)) return false;
-  const std::optional<proto::RequestResult> result = results_.Find(key);
-  return result ? !IsTombstone(*result) : in_progress_.contains(key) || IsPending(key, record);
+  return entry && entry->request_time_ms() > GetMaxLostTimeMs();
 }
 
 void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms) {
@@ -163,22 +110,15 @@ void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mu
 }
 
 void RequestLog::Fail(const std::string& key, const absl::Status& status) {
-  Fail(key, MakeResponse(status));
-}
-
-void RequestLog::Fail(const std::string& key, proto::CellResponse refusal) {
-  if (refusal.status_code() == static_cast<int32_t>(absl::StatusCode::kUnavailable)) {
-    Abandon(key, refusal);
-    return;
-  }
+  if (absl::IsUnavailable(status)) return Abandon(key, MakeResponse(status));
   Mutation mutation;
-  Finish(key, std::move(refusal), mutation);
+  Finish(key, MakeResponse(status), mutation);
   ledger_.Append(std::move(mutation));
 }
 
 absl::Status RequestLog::FailInAdvance(const RequestIdentity& identity,
                                        const proto::CellResponse& error) {
-  if (MayHaveDroppedResult(identity, nullptr)) return requests::MakeExpiredRequestError();
+  if (MayHaveDroppedResult(identity)) return requests::MakeExpiredRequestError();
   in_progress_[identity.key].identity = identity;
   Mutation mutation;
   Finish(identity.key, error, mutation);
@@ -201,86 +141,6 @@ void RequestLog::Abandon(const std::string& key, const proto::CellResponse& resp
   for (const RequestHandle handle : request.handles) ledger_.RespondAfterCommit(handle, response);
 }
 
-void RequestLog::RespondToCopies(const std::string& key, const proto::CellResponse& response) {
-  RequestIdentity identity = in_progress_.at(key).identity;
-  Abandon(key, response);
-  in_progress_[key].identity = std::move(identity);
-}
-
-void RequestLog::ExportResults(const Record* record, proto::CellMessage& message) const {
-  results_.ExportResults(message.allocation_id(), kMaxExportedResults, message);
-  message.set_results_complete_since_unix_ms(
-      std::max(message.results_complete_since_unix_ms(),
-               GetMinCompleteTimeMs(message.allocation_id(), record)));
-}
-
-void RequestLog::ImportResults(const proto::CellMessage& message) {
-  memory_changes_[message.allocation_id()].is_incomplete = true;
-  for (const proto::RequestResult& result : message.results()) {
-    if (result.request_key().starts_with(kPendingPrefix)) continue;
-    Mutation mutation;
-    ImportResult(result, mutation);
-    ledger_.Append(std::move(mutation));
-  }
-}
-
-void RequestLog::StorePendingRequests(const Record& record) {
-  absl::btree_map<std::string, int64_t> times_ms;
-  for (const auto& [key, request] : in_progress_) {
-    if (request.identity.allocation_id == record.id() && key != record.operation().request_key()) {
-      times_ms[key] = request.identity.time_ms;
-    }
-  }
-  // An earlier leader has queued these, and no copy has arrived since.
-  for (const proto::RequestResult& entry : results_.ListEntries(record.id(), kQueuedPrefix)) {
-    const RequestIdentity identity{.key = entry.request_key().substr(kQueuedPrefix.size()),
-                                   .allocation_id = record.id(),
-                                   .time_ms = entry.request_time_ms()};
-    if (!in_progress_.contains(identity.key) && !results_.Find(identity.key) &&
-        !MayHaveRun(identity, &record)) {
-      times_ms[identity.key] = identity.time_ms;
-    }
-  }
-  size_t index = 0;
-  for (const auto& [key, time_ms] : times_ms) {
-    proto::RequestResult entry =
-        EncodeResult({.key = MakeExportedKey(record, index++), .time_ms = time_ms}, {});
-    entry.set_response(key);
-    Mutation mutation;
-    results_.Add(entry, mutation);
-    ledger_.Append(std::move(mutation));
-  }
-}
-
-void RequestLog::ExportPendingRequests(const Record& record, proto::CellMessage& message) const {
-  for (size_t index = 0; const auto entry = results_.Find(MakeExportedKey(record, index));
-       ++index) {
-    const std::string& key = entry->response();
-    const int64_t time_ms = entry->request_time_ms();
-    if (time_ms >= message.results_complete_since_unix_ms()) continue;
-    *message.add_results() = EncodeResult({.key = MakePendingKey(key), .time_ms = time_ms}, {});
-    if (auto deadline = results_.Find(MakeQueueDeadlineKey(key)))
-      *message.add_results() = *deadline;
-  }
-}
-
-void RequestLog::ImportPendingRequests(const Record& record, const proto::CellMessage& message) {
-  for (const proto::RequestResult& entry : message.results()) {
-    if (!entry.request_key().starts_with(kPendingPrefix)) continue;
-    const std::string key = MakeImportedKey(&record, entry.request_key());
-    Mutation mutation;
-    ImportResult(EncodeResult({.key = key, .time_ms = entry.request_time_ms()}, {}), mutation);
-    ledger_.Append(std::move(mutation));
-  }
-}
-
-void RequestLog::ImportResult(const proto::RequestResult& result, Mutation& mutation) {
-  const std::string& key = result.request_key();
-  if (key.empty() || in_progress_.contains(key)) return;
-  const std::optional<proto::RequestResult> known = results_.Find(key);
-  if (!known || IsTombstone(*known)) results_.Add(result, mutation);
-}
-
 void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
   int64_t& max_time_ms = memory_changes_[identity.allocation_id].max_time_ms;
   max_time_ms = std::max(max_time_ms, identity.time_ms);
@@ -299,7 +159,7 @@ std::optional<proto::CellResponse> RequestLog::FindMemoryHistory(const RequestId
 
 int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
   const auto found = memory_changes_.find(record.id());
-  if (found == memory_changes_.end() || !IsOwned(record)) return 0;
+  if (found == memory_changes_.end()) return 0;
   const MemoryChanges& changes = found->second;
   if (!changes.is_incomplete) return changes.max_time_ms;
   // No replica has accepted a later request time.
@@ -314,11 +174,6 @@ void RequestLog::RecordLostResults(Mutation& mutation) {
 
 void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
   const AllocationId id = record.id();
-  if (const int64_t time_ms = record.results_complete_since_unix_ms();
-      time_ms > GetMinCompleteTimeMs(id, nullptr)) {
-    results_.Add(EncodeResult({.key = MakeOmittedResultsKey(id), .time_ms = time_ms - 1}, {}),
-                 mutation);
-  }
   if (const int64_t time_ms = GetMaxMemoryChangeTimeMs(record); time_ms > 0) {
     results_.Add(
         EncodeResult({.key = MakeMemoryChangesKey(id), .allocation_id = id, .time_ms = time_ms},
@@ -339,11 +194,11 @@ void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint d
   ledger_.Append(std::move(mutation));
 }
 
-void RequestLog::RenewQueuedRequest(const RequestIdentity& identity, const Record* record) {
+void RequestLog::RenewQueuedRequest(const RequestIdentity& identity) {
   Mutation mutation;
   if (const auto deadline = results_.Find(MakeQueueDeadlineKey(identity.key)))
     results_.Add(*deadline, mutation);
-  const std::string key = MakeImportedKey(record, MakePendingKey(identity.key));
+  const std::string key = MakePendingKey(identity.key);
   results_.Add(EncodeResult({.key = key, .time_ms = identity.time_ms}, {}), mutation);
   ledger_.Append(std::move(mutation));
 }
@@ -371,16 +226,8 @@ RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
   return std::move(request);
 }
 
-void RequestLog::StoreResponse(const RequestIdentity& identity, proto::CellResponse& response,
+void RequestLog::StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
                                Mutation& mutation) {
-  if (identity.has_fallback &&
-      AllowsFallback(response.status_code(), /*is_create=*/identity.allocation_id == 0)) {
-    response.set_has_fallback(true);
-    if (identity.route) {
-      *response.mutable_route() = *identity.route;
-      response.mutable_route()->set_first_cell(context_.options.cell);
-    }
-  }
   results_.Add(EncodeResult(identity, response), mutation);
   const proto::Evictions& evictions = response.change().evictions();
   if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) {
@@ -415,21 +262,14 @@ std::function<void()> RequestLog::MakeResponder(Handles handles, proto::CellResp
   };
 }
 
-bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
-                                      const proto::AllocationRecord* record) const {
+bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity) const {
   return identity.time_ms != 0 &&
-         identity.time_ms < GetMinCompleteTimeMs(identity.allocation_id, record);
+         identity.time_ms <= std::max(results_.GetMaxDroppedTimeMs(), GetMaxLostTimeMs());
 }
 
-int64_t RequestLog::GetEndTimeMs(std::string_view key) const {
-  const std::optional<proto::RequestResult> entry = results_.Find(key);
-  return entry ? entry->request_time_ms() + 1 : 0;
-}
-
-int64_t RequestLog::GetMinCompleteTimeMs(AllocationId id, const Record* record) const {
-  return std::max({results_.GetMaxDroppedTimeMs() + 1, GetEndTimeMs(kLostResultsKey),
-                   GetEndTimeMs(MakeOmittedResultsKey(id)),
-                   record == nullptr ? 0 : record->results_complete_since_unix_ms()});
+int64_t RequestLog::GetMaxLostTimeMs() const {
+  const std::optional<proto::RequestResult> entry = results_.Find(kLostResultsKey);
+  return entry ? entry->request_time_ms() : 0;
 }
 
 }  // namespace capsule::allocator

@@ -2,9 +2,7 @@
 // request in progress is recorded in its allocation, so a retry finds one or the other after any
 // failover. A retry whose result may have been dropped is refused.
 //
-// Only the cell that owns an allocation decides the requests that name it, and their results move
-// with it. A cancellation reaches every cell, so it leaves a tombstone and no result: an entry
-// without a digest, which the owner turns into the result if the request arrives.
+// The cancellation of a request that has not arrived leaves a tombstone: a result without a digest.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -23,7 +21,7 @@
 namespace capsule::allocator {
 
 struct RequestIdentity {
-  // Caller, attempt and request ID.
+  // Caller and request ID.
   std::string key;
   // Of the request's body. Detects the reuse of an ID for another request. 0 matches any body.
   uint64_t digest = 0;
@@ -32,19 +30,11 @@ struct RequestIdentity {
   // See CellRequest.
   int64_t time_ms = 0;
   uint64_t timeout_ms = 0;
-  bool has_fallback = false;
-  bool requires_earlier_copy = false;
-  std::optional<proto::RequestRoute> route = std::nullopt;
-  // With `route`: the key of the request's attempt in the queue.
-  std::string queue_attempt_key = {};
 };
 
 bool IsTombstone(const proto::RequestResult& result);
-// Whether another cell decides the requests for the allocation of `record`, which may be null.
-bool IsInAnotherCell(const proto::AllocationRecord* record);
 
-std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
-                           const std::string& request_id);
+std::string MakeRequestKey(const proto::CellRequest& request, const std::string& request_id);
 
 // INVALID_ARGUMENT unless `request` is a change with a valid request ID.
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
@@ -66,10 +56,8 @@ class RequestLog {
   void Tick();
 
   // Returns true if the request is new: the caller must run it and eventually call Finish or
-  // Abandon. Otherwise `handle` gets the result of the earlier copy, or an error. `record` is
-  // that of the allocation that the request names, or null.
-  bool Begin(RequestHandle handle, const RequestIdentity& identity,
-             const proto::AllocationRecord* record);
+  // Abandon. Otherwise `handle` gets the result of the earlier copy, or an error.
+  bool Begin(RequestHandle handle, const RequestIdentity& identity);
 
   // Adds the result to `mutation`, and answers once that is committed and, for a success, has
   // passed the ReportBarrier. Does nothing for an empty key.
@@ -77,7 +65,6 @@ class RequestLog {
 
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
-  void Fail(const std::string& key, proto::CellResponse refusal);
 
   // Makes `error` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
   // may have run and its result been dropped.
@@ -88,31 +75,8 @@ class RequestLog {
   // state alone, so that a later leader would reach the same outcome.
   void FinishImmediately(const std::string& key, proto::CellResponse response, Mutation& mutation);
 
-  // Makes any refusal of the request in progress final.
-  void ClearFallback(const std::string& key) { in_progress_.at(key).identity.has_fallback = false; }
-
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::CellResponse& response);
-
-  // The same, but the request stays in progress.
-  void RespondToCopies(const std::string& key, const proto::CellResponse& response);
-
-  // The results of an allocation move with it to another cell, where a retry would otherwise run
-  // again.
-  // `record` is that of `message.allocation_id()`, or null.
-  void ExportResults(const proto::AllocationRecord* record, proto::CellMessage& message) const;
-  void ImportResults(const proto::CellMessage& message);
-  // The requests that wait in the source cell when it commits the move have not run, however old
-  // they are. They leave at once, so it stores their keys for every copy of the commit message.
-  // The first takes `record` as it was before the commit. Call the other two after the two above,
-  // with `record` as each cell stores it.
-  void StorePendingRequests(const proto::AllocationRecord& record);
-  void ExportPendingRequests(const proto::AllocationRecord& record,
-                             proto::CellMessage& message) const;
-  void ImportPendingRequests(const proto::AllocationRecord& record,
-                             const proto::CellMessage& message);
-  // Adds the result to `mutation`, unless its key has one.
-  void ImportResult(const proto::RequestResult& result, Mutation& mutation);
 
   // A clear or load may run, whose result only the allocation's switch keeps.
   void RecordMemoryChange(const RequestIdentity& identity);
@@ -127,23 +91,20 @@ class RequestLog {
   // Adds to `mutation`, which erases `record`, what later copies of its requests need to know.
   void RecordErasure(const proto::AllocationRecord& record, Mutation& mutation);
 
-  // The queue deadline of a request in progress holds for its copies in later terms and other
-  // cells.
+  // The queue deadline of a request in progress holds for its copies in later terms.
   void StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline);
   std::optional<TimePoint> FindQueueDeadline(const std::string& key) const;
 
   // Stores the deadline again, and that the request has not run, so that both outlast the results
-  // of its age. The request must be waiting. `record` is as for Begin.
-  void RenewQueuedRequest(const RequestIdentity& identity, const proto::AllocationRecord* record);
+  // of its age. The request must be waiting.
+  void RenewQueuedRequest(const RequestIdentity& identity);
 
   // Null if the request is not in progress.
   const RequestIdentity* FindInProgress(const std::string& key) const;
   std::optional<proto::RequestResult> FindResult(const std::string& key) const {
     return results_.Find(key);
   }
-  // `record` is as for Begin.
-  bool MayHaveDroppedResult(const RequestIdentity& identity,
-                            const proto::AllocationRecord* record) const;
+  bool MayHaveDroppedResult(const RequestIdentity& identity) const;
 
  private:
   using Handles = absl::InlinedVector<RequestHandle, 2>;
@@ -155,27 +116,19 @@ class RequestLog {
   };
   struct MemoryChanges {
     int64_t max_time_ms = 0;
-    // An earlier leader or another cell has owned the allocation, and may have authorized more.
+    // An earlier leader  has owned the allocation, and may have authorized more.
     bool is_incomplete = false;
   };
 
-  // For a request that has no result and is not in progress. `record` is as for Begin.
-  bool MayHaveRun(const RequestIdentity& identity, const proto::AllocationRecord* record) const;
   // The request has waited here, so it has not run unless it is in progress or has a result.
-  bool IsPending(const std::string& key, const proto::AllocationRecord* record) const;
-  // For a first attempt: every attempt before the queue was refused, even if no cell remembers it.
-  bool HasReachedQueue(const RequestIdentity& identity,
-                       const proto::AllocationRecord* record) const;
-  // The request time of the entry `key`, plus 1. 0 without such an entry.
-  int64_t GetEndTimeMs(std::string_view key) const;
+  bool IsPending(const std::string& key) const;
+  // The results of requests up to this time may be among the writes that a recovery has lost.
+  int64_t GetMaxLostTimeMs() const;
   void AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms);
-  // A request for the allocation with an earlier time may have a result that this cell lacks.
-  int64_t GetMinCompleteTimeMs(AllocationId id, const proto::AllocationRecord* record) const;
   // The latest request time of a clear or load that may have run. 0: none.
   int64_t GetMaxMemoryChangeTimeMs(const proto::AllocationRecord& record) const;
   InProgress TakeInProgress(const std::string& key);
-  // Also adds the request's fallback to a refusal.
-  void StoreResponse(const RequestIdentity& identity, proto::CellResponse& response,
+  void StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
                      Mutation& mutation);
   // The first answer to the request, or UNKNOWN if its evicted keys are gone.
   proto::CellResponse RestoreResponse(const proto::RequestResult& result) const;

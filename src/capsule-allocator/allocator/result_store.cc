@@ -48,8 +48,7 @@ void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
   addition.AppendToString(&newest_page_);
   IndexResult(result);
   while (byte_count_ > kMaxByteCount) DropOldestPage(mutation);
-  mutation.writes.push_back(
-      {GetResultPageKey(context_.options.cell, pages_.back().number), newest_page_});
+  mutation.writes.push_back({GetResultPageKey(pages_.back().number), newest_page_});
 }
 
 void ResultStore::CopyRecentResults() {
@@ -78,31 +77,18 @@ void ResultStore::CopyRecentResults() {
 bool ResultStore::IsOldestPageExpired(int64_t now_unix_ms) const {
   // The results of a page are older than the start of the next.
   const std::chrono::milliseconds age(now_unix_ms - pages_[1].start_unix_ms);
-  if (age < kRetryWindow) return false;
-  if (age >= 2 * kRetryWindow) return true;
-  // A copy needs such a refusal to reach the result of a later attempt, which can wait for a move.
-  proto::CellResponse response;
-  for (size_t index = 0; index < pages_.front().entry_count; ++index) {
-    const Entry& entry = entries_[index];
-    if (IsResultKey(entry.key) && response.ParseFromString(ParseResult(entry).response()) &&
-        response.has_fallback()) {
-      return false;
-    }
-  }
-  return true;
+  return age >= kRetryWindow;
 }
 
 void ResultStore::Tick() {
   // A replica may have accepted a request time and crashed before it stored its clock.
   context_.options.advance_fleet_time(GetMaxDroppedTimeMs() + 1);
   CopyRecentResults();
-  const size_t min_byte_count =
-      kPageBytes *
-      std::max(kMinFleetResultPageCount / context_.options.cell_count, kMinCellResultPageCount);
-  if (byte_count_ <= min_byte_count) return;
+  constexpr size_t kMinByteCount = kPageBytes * kMinResultPageCount;
+  if (byte_count_ <= kMinByteCount) return;
   const int64_t now_unix_ms = context_.GetSteadyTimeMs();
   Mutation mutation;
-  while (byte_count_ > min_byte_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
+  while (byte_count_ > kMinByteCount && mutation.writes.size() < kMaxPagesDroppedPerTick &&
          IsOldestPageExpired(now_unix_ms)) {
     DropOldestPage(mutation);
   }
@@ -115,41 +101,6 @@ std::optional<proto::RequestResult> ResultStore::Find(std::string_view key) cons
   const auto number = entry_numbers_.find(key);
   if (number == entry_numbers_.end()) return std::nullopt;
   return ParseResult(entries_[number->second - first_entry_number_]);
-}
-
-void ResultStore::ExportResults(AllocationId id, size_t max_count,
-                                proto::CellMessage& message) const {
-  uint64_t number = GetNewestEntryNumber(id);
-  auto& results = *message.mutable_results();
-  while (number >= first_entry_number_ && std::cmp_less(results.size(), max_count)) {
-    const Entry& entry = entries_[number - first_entry_number_];
-    results.Add(ParseResult(entry));
-    number = entry.previous_number;
-  }
-  std::reverse(results.pointer_begin(), results.pointer_end());
-  int64_t max_omitted_time_ms = GetMaxDroppedTimeMs();
-  while (number >= first_entry_number_) {
-    const Entry& entry = entries_[number - first_entry_number_];
-    max_omitted_time_ms = std::max(max_omitted_time_ms, entry.time_ms);
-    number = entry.previous_number;
-  }
-  message.set_results_complete_since_unix_ms(max_omitted_time_ms + 1);
-}
-
-std::vector<proto::RequestResult> ResultStore::ListEntries(AllocationId id,
-                                                           std::string_view key_prefix) const {
-  std::vector<proto::RequestResult> results;
-  for (uint64_t number = GetNewestEntryNumber(id); number >= first_entry_number_;) {
-    const Entry& entry = entries_[number - first_entry_number_];
-    if (entry.key.starts_with(key_prefix)) results.push_back(ParseResult(entry));
-    number = entry.previous_number;
-  }
-  return results;
-}
-
-uint64_t ResultStore::GetNewestEntryNumber(AllocationId id) const {
-  const auto newest = newest_entry_numbers_.find(id);
-  return newest == newest_entry_numbers_.end() ? 0 : newest->second;
 }
 
 int64_t ResultStore::GetMaxDroppedTimeMs() const {
@@ -180,8 +131,8 @@ void ResultStore::IndexPage(const proto::ResultPage& page) {
 
 void ResultStore::IndexResult(const proto::RequestResult& result) {
   const uint64_t number = first_entry_number_ + entries_.size();
-  Entry& entry = entries_.emplace_back(Entry{result.SerializeAsString(), result.request_key(),
-                                             result.allocation_id(), result.request_time_ms()});
+  Entry& entry = entries_.emplace_back(
+      Entry{result.SerializeAsString(), result.request_key(), result.request_time_ms()});
   max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
   // The map's key must not point into the older page, which is dropped first.
   if (const auto older = entry_numbers_.find(entry.key); older != entry_numbers_.end()) {
@@ -191,9 +142,6 @@ void ResultStore::IndexResult(const proto::RequestResult& result) {
   caller_byte_counts_[GetCaller(entry.key)] += entry.result.size();
   entry.byte_offset = added_byte_count_;
   entry.expiry_time = context_.now + kRetryWindow;
-  if (entry.allocation_id != 0) {
-    entry.previous_number = std::exchange(newest_entry_numbers_[entry.allocation_id], number);
-  }
   Page& page = pages_.back();
   if (page.entry_count++ == 0) {
     page.byte_count = std::max(kPageBytes, entry.result.size());
@@ -213,18 +161,13 @@ void ResultStore::DropOldestPage(Mutation& mutation) {
   const Page& page = pages_.front();
   for (size_t index = 0; index < page.entry_count; ++index) {
     entry_numbers_.prefetch(entries_[index].key);
-    newest_entry_numbers_.prefetch(entries_[index].allocation_id);
   }
   for (size_t index = 0; index < page.entry_count; ++index, ++first_entry_number_) {
     const Entry& entry = entries_.front();
     if (entry_numbers_.at(entry.key) == first_entry_number_) EraseKey(entry);
-    const auto newest = newest_entry_numbers_.find(entry.allocation_id);
-    if (newest != newest_entry_numbers_.end() && newest->second == first_entry_number_) {
-      newest_entry_numbers_.erase(newest);
-    }
     entries_.pop_front();
   }
-  mutation.writes.push_back({GetResultPageKey(context_.options.cell, page.number), std::nullopt});
+  mutation.writes.push_back({GetResultPageKey(page.number), std::nullopt});
   byte_count_ -= page.byte_count;
   pages_.pop_front();
 }

@@ -1,5 +1,5 @@
 // The results of finished requests, in the store's pages and indexed by request key. The oldest
-// page is dropped first: once it is neither among the newest (4,096 in a single cell) nor younger
+// page is dropped first: once it is neither among the newest 4,096 nor younger
 // than the retry window, and at once when there are 16,384. A page with one long result counts by
 // its size. Before that limit drops a recent result, it is copied to the newest page, unless its
 // caller has more than its share.
@@ -33,11 +33,6 @@ class ResultStore {
   void Tick();
 
   std::optional<proto::RequestResult> Find(std::string_view key) const;
-  // Sets `results` and `results_complete_since_unix_ms`: the newest `max_count` results of requests
-  // that named the allocation, oldest first.
-  void ExportResults(AllocationId id, size_t max_count, proto::CellMessage& message) const;
-  // The entries that name the allocation and whose keys start with `key_prefix`, newest first.
-  std::vector<proto::RequestResult> ListEntries(AllocationId id, std::string_view key_prefix) const;
 
   // The highest request time of any result that has been dropped.
   int64_t GetMaxDroppedTimeMs() const;
@@ -55,10 +50,7 @@ class ResultStore {
     // A serialized RequestResult.
     std::string result;
     std::string key;
-    AllocationId allocation_id = 0;
     int64_t time_ms = 0;
-    // Of the allocation's previous entry. 0, or a dropped one: there is none.
-    uint64_t previous_number = 0;
     // `added_byte_count_` when the entry was indexed.
     uint64_t byte_offset = 0;
     // The end of its retry window. That of a loaded entry counts from the load.
@@ -66,8 +58,6 @@ class ResultStore {
   };
 
   static proto::RequestResult ParseResult(const Entry& entry);
-  // 0 if the allocation has no entry.
-  uint64_t GetNewestEntryNumber(AllocationId id) const;
   void StartPage();
   void IndexPage(const proto::ResultPage& page);
   // `result` is in the newest page.
@@ -97,7 +87,6 @@ class ResultStore {
   int64_t max_time_ms_ = 0;
   // The hash maps are never iterated.
   absl::flat_hash_map<std::string_view, uint64_t> entry_numbers_;
-  absl::flat_hash_map<AllocationId, uint64_t> newest_entry_numbers_;
   // Of the results in `entry_numbers_`, by the first component of their keys.
   absl::flat_hash_map<std::string, size_t> caller_byte_counts_;
 };

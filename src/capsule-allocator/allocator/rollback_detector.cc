@@ -51,7 +51,7 @@ void RollbackDetector::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (state_.IsHalted() || heartbeat.probe().term() != ledger_.head().term()) return;
   ClearColdStartSequence(*state_.FindSwitch(switch_id));
   if (!is_checking_) return;
-  // Any other process may have started after the lost writes. A change of cells clears max_renewal.
+  // Any other process may have started after the lost writes.
   const bool has_full_history =
       heartbeat.incarnation() == state_.FindSwitch(switch_id)->incarnation() &&
       heartbeat.max_renewal() != 0;
@@ -73,7 +73,8 @@ Head::Confirmation RollbackDetector::GetConfirmation() const {
 std::string RollbackDetector::DescribeWait() const {
   if (!IsWaiting()) return "";
   return fmt::format(
-      "after a cold start of the store, half of the cell and its voters {} must confirm that it is "
+      "after a cold start of the store, half of the switches and the voters {} must confirm that "
+      "it is "
       "current: a majority that has not restarted, or else every voter. These switches are silent: "
       "{}. Start them. If one is powered off for good, run `capsule switch remove ID --force`",
       fmt::join(GetVoterConfig(state_).ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
@@ -103,11 +104,6 @@ Vote RollbackDetector::GetVote(SwitchId switch_id) const {
 }
 
 bool RollbackDetector::HasEnoughAnswers() const {
-  // A new cell has no write to lose before its first confirmation.
-  if (ledger_.head().cold_start_renewal() == 0 &&
-      context_.options.is_added_cell(context_.options.cell)) {
-    return true;
-  }
   // An empty store has no voters, and other switches may know more than restarted voters.
   return 2 * ListSilentSwitches().size() <= state_.switches().size() &&
          GetVoterConfig(state_).HasQuorum([this](SwitchId id) { return GetVote(id); });

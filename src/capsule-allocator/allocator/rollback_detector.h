@@ -3,7 +3,7 @@
 // A switch remembers the term and sequence of its last Configure, and the highest renewal count and
 // sequence in a probe. A quorum of voters has a change's sequence before the change is answered
 // (see ReportBarrier), and every switch has a later count after 200 ms. If a switch is ahead of the
-// store, the cell halts.
+// store, the ledger halts.
 //
 // A replica that has seen the ledger advance remembers the count too, so its elections need no
 // switch. Any other campaign is a cold start: it marks the head CONFIRMATION_PENDING, and the
@@ -34,7 +34,7 @@ class RollbackDetector {
   // Requires !IsWaiting(). Call it once the switches have had time to answer this leader.
   void FinishElectionCheck();
 
-  // Both halt the cell if the switch is ahead, and ignore a switch that is not registered.
+  // Both halt the ledger if the switch is ahead, and ignore a switch that is not registered.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   void HandleReport(const proto::Report& report);
 

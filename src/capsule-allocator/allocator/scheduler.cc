@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "allocator/attempt_sequence.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -31,7 +30,7 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   entry.position = keys.insert(keys.end(), key);
   entry.change = {.identity = std::move(identity), .request = std::move(request)};
   const std::optional<TimePoint> first_deadline = requests_.FindQueueDeadline(key);
-  if (first_deadline && !IsInAnotherCell(resized.get())) {
+  if (first_deadline) {
     if (*first_deadline <= context_.now) {
       return Remove(key, absl::ResourceExhaustedError("the queue timeout expired"));
     }
@@ -40,32 +39,17 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   Attempt(key);
 }
 
-void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellRequest& request) {
-  const auto entry = entries_.find(identity.key);
-  if (entry == entries_.end() || !entry->second.awaits_word_count ||
-      entry->second.change.identity.digest != identity.digest)
-    return;
-  proto::CellRequest& waiting = entry->second.change.request;
-  waiting.set_words_in_other_cells(request.words_in_other_cells());
-  *waiting.mutable_word_count_position() = request.word_count_position();
-  waiting.set_is_other_word_count_upper_bound(request.is_other_word_count_upper_bound());
-  Attempt(identity.key);
-}
-
 proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
   const std::string& request_id = request.cancel().request_id();
   if (const absl::Status status = ValidateRequestId(request_id); !status.ok()) {
     return MakeResponse(status);
   }
-  const std::string key = MakeRequestKey(request.is_operator(), request, request_id);
+  const std::string key = MakeRequestKey(request, request_id);
   const absl::Status cancellation = absl::CancelledError("the request was cancelled");
   if (entries_.contains(key)) Remove(key, cancellation);
   const RequestIdentity* running = requests_.FindInProgress(key);
-  if (running != nullptr && running->has_fallback) {
-    return MakeResponse(absl::UnavailableError("an attempt of the request is in progress; retry"));
-  }
   const std::optional<proto::RequestResult> stored = requests_.FindResult(key);
-  // An earlier leader may have queued it. It may also have followed its allocation to another cell.
+  // An earlier leader may have queued it.
   const bool was_queued = requests_.FindQueueDeadline(key).has_value();
   if (running == nullptr && !stored) {
     // The request may still be on its way.
@@ -77,30 +61,22 @@ proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
     return response;
   }
   const proto::CellResponse result = stored ? DecodeResult(*stored) : proto::CellResponse();
-  if (!stored || result.status_code() == 0) {
-    return MakeResponse(MakeError(absl::StatusCode::kFailedPrecondition,
-                                  "request '{}' has already been granted and cannot be cancelled",
-                                  request_id));
+  absl::Status status;
+  if (result.status_code() == 0) {
+    status = MakeError(absl::StatusCode::kFailedPrecondition,
+                       "request '{}' has already been granted and cannot be cancelled", request_id);
+  } else if (result.status_code() != cancellation.raw_code()) {
+    status = MakeError(absl::StatusCode::kFailedPrecondition, "request '{}' has already failed: {}",
+                       request_id, result.status_message());
   }
-  if (result.status_code() != cancellation.raw_code()) {
-    // A later attempt may still be cancelled.
-    const bool may_continue =
-        result.has_fallback() && AllowsFallback(result.status_code(), stored->allocation_id() == 0);
-    return MakeResponse(MakeError(
-        may_continue ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kFailedPrecondition,
-        "request '{}' has already failed: {}", request_id, result.status_message()));
-  }
-  proto::CellResponse response;
-  response.set_knows_request(was_queued);
-  response.set_is_withdrawn(!IsTombstone(*stored));
+  proto::CellResponse response = MakeResponse(status);
+  response.set_knows_request(was_queued || !stored || !IsTombstone(*stored));
   return response;
 }
 
 void Scheduler::Resume(AllocationId id) {
   state_.RemoveReservation(id);
-  if (const RecordPointer record = state_.allocations().Find(id); !record || !IsOwned(*record)) {
-    FlushChanges(id);
-  }
+  if (!state_.allocations().Find(id)) FlushChanges(id);
   auto node = waiting_keys_.extract(id);
   if (!node) return;
   for (const Priority priority : {kOtherAllocation, kOperator, kOwner}) {
@@ -172,8 +148,7 @@ void Scheduler::Tick() {
        ++count) {
     const std::string key = renewal_times_.extract(renewal_times_.begin()).value().second;
     Entry& entry = entries_.at(key);
-    const RequestIdentity& identity = entry.change.identity;
-    requests_.RenewQueuedRequest(identity, state_.allocations().Find(identity.allocation_id).get());
+    requests_.RenewQueuedRequest(entry.change.identity);
     ScheduleRenewal(key, entry);
   }
 }
@@ -205,26 +180,12 @@ void Scheduler::Attempt(const std::string& key) {
     entry.has_retry_time = true;
     retry_times_.emplace(*result.retry_time, key);
   }
-  entry.awaits_word_count = result.word_count_request.has_value();
-  if (result.word_count_request && entry.is_queued) {
-    requests_.RespondToCopies(key, *result.word_count_request);
-    UnblockAllocation(id, key);
-  } else if (const auto& response =
-                 result.word_count_request ? result.word_count_request : result.home_cell_release) {
-    requests_.Abandon(key, *response);
-    Remove(key, absl::OkStatus());
-  } else if (result.blocker_id) {
+  if (result.blocker_id) {
     AddWaiter(key, entry, *result.blocker_id);
   } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
     entry.shortage = GetMessage(result.status);
     Enqueue(key, entry);
     UnblockAllocation(id, key);
-  } else if (entry.change.request.has_create() && absl::IsResourceExhausted(result.status)) {
-    proto::CellResponse refusal = MakeResponse(result.status);
-    refusal.set_has_skipped_move_wait(result.has_skipped_move_wait);
-    refusal.set_import_sequence(state_.GetTerm() << 32 | state_.allocations().import_count());
-    requests_.Fail(key, std::move(refusal));
-    Remove(key, absl::OkStatus());
   } else {
     Remove(key, result.status);
   }

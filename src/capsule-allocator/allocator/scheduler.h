@@ -27,17 +27,14 @@ class Scheduler {
   // The request has begun in the RequestLog.
   void Submit(RequestIdentity identity, proto::CellRequest request);
 
-  // `request` is a copy of one that has begun. It may bring the word count that that one waits for.
-  void HandleCopy(const RequestIdentity& identity, const proto::CellRequest& request);
-
   // `request` has a cancel body. The result holds once the ledger has committed.
   proto::CellResponse Cancel(const proto::CellRequest& request);
 
   // The allocation is idle or gone. Call it before anything starts another change of it.
   void FinishMergedResizes(AllocationId id) { merger_.FinishMergedResizes(id); }
 
-  // The allocation is idle or gone: attempts the changes that waited for it. If it has left the
-  // cell, so do its queued changes.
+  // The allocation is idle or gone: attempts the changes that waited for it. If it is gone, that
+  // ends its queued changes too.
   void Resume(AllocationId id);
 
   // Attempts a bounded number of queued requests, if memory has been freed since their last try.
@@ -75,8 +72,6 @@ class Scheduler {
     std::optional<AllocationId> blocker_id;
     // `retry_times_` limits that wait.
     bool has_retry_time = false;
-    // It keeps its position in the queue until a copy brings a new `words_in_other_cells`.
-    bool awaits_word_count = false;
     // In `allocation_keys_`.
     std::list<std::string>::iterator position;
     // The last refusal.

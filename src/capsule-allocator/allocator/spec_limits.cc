@@ -9,7 +9,9 @@ namespace {
 
 // For a quota of up to one switch. That is over 1,500 bytes for each allocation that it allows.
 constexpr uint64_t kMaxTenantSpecBytes = uint64_t{16} << 20;
-constexpr uint64_t kMaxCellSpecBytes = uint64_t{17} << 20;
+// Of all tenants, which bounds what a new leader loads. The second is added for each cell.
+constexpr uint64_t kBaseFleetSpecBytes = uint64_t{16} << 20;
+constexpr uint64_t kSpecBytesPerCell = uint64_t{1} << 20;
 // A tenant with at most kSmallTenantSpecBytes may exceed that by this much, so that two large
 // tenants cannot lock the others out.
 constexpr uint64_t kReservedSpecBytes = uint64_t{4} << 20;
@@ -46,18 +48,18 @@ absl::Status CheckSpecBytes(const CellState& state, const Record& record) {
   if (tenant_bytes > GetMaxSpecBytes(tenant)) {
     return MakeError(
         absl::StatusCode::kResourceExhausted,
-        "the allocation specs of tenant '{}' would have {} bytes in one cell; the limit "
+        "the allocation specs of tenant '{}' would have {} bytes; the limit "
         "is {}; use shorter specs, delete an allocation, or ask the operator for a larger quota",
         tenant.name(), tenant_bytes, GetMaxSpecBytes(tenant));
   }
-  const uint64_t cell_bytes = index.spec_byte_count() + added_bytes;
-  const uint64_t max_cell_bytes =
-      kMaxCellSpecBytes + (tenant_bytes <= kSmallTenantSpecBytes ? kReservedSpecBytes : 0);
-  if (cell_bytes <= max_cell_bytes) return absl::OkStatus();
+  const uint64_t fleet_bytes = index.spec_byte_count() + added_bytes;
+  const uint64_t max_fleet_bytes = kBaseFleetSpecBytes + state.CountCells() * kSpecBytesPerCell +
+                                   (tenant_bytes <= kSmallTenantSpecBytes ? kReservedSpecBytes : 0);
+  if (fleet_bytes <= max_fleet_bytes) return absl::OkStatus();
   return MakeError(absl::StatusCode::kResourceExhausted,
-                   "the allocation specs of all tenants would have {} bytes in one cell; the limit "
+                   "the allocation specs of all tenants would have {} bytes; the limit "
                    "is {}; use shorter specs, or delete an allocation",
-                   cell_bytes, max_cell_bytes);
+                   fleet_bytes, max_fleet_bytes);
 }
 
 }  // namespace capsule::allocator

@@ -119,7 +119,7 @@ void UsageMeter::WriteSwitchRecord(SwitchId switch_id) {
     entry.mutable_usage()->set_capsule_count(totals.stored.capsule_count());
     totals.switches.at(switch_id).AddTo(entry, switch_id);
   }
-  AppendPage(GetSwitchUsageKey(context_.options.cell, switch_id), std::move(page));
+  AppendPage(GetSwitchUsageKey(switch_id), std::move(page));
 }
 
 void UsageMeter::SwitchCount::AddTo(proto::UsagePage::Entry& entry, SwitchId switch_id) const {
@@ -164,7 +164,11 @@ void UsageMeter::Respond(RequestHandle handle, const proto::CellRequest& request
     *response.add_tenant_usage() = totals.stored;
   } else {
     for (const auto& [page_number, page] : pages_) {
-      for (const auto& [id, totals] : page.tenants) *response.add_tenant_usage() = totals.stored;
+      for (const auto& [id, totals] : page.tenants) {
+        proto::TenantUsage& usage = *response.add_tenant_usage() = totals.stored;
+        usage.set_tenant_id(id);
+        usage.set_word_count(totals.word_count);
+      }
     }
   }
   ledger_.RespondAfterCommit(handle, std::move(response));
@@ -187,7 +191,7 @@ void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals, bool has_gap) 
   usage.set_word_count(word_count);
   usage.set_gap_count(totals.gap_count);
   page.set_base_page_unix_time_ms(totals.page_unix_time_ms);
-  AppendPage(GetMemoryUsageKey(context_.options.cell, tenant_id), std::move(page));
+  AppendPage(GetMemoryUsageKey(tenant_id), std::move(page));
 }
 
 void UsageMeter::ScheduleWrite(uint32_t page_number) {
@@ -212,8 +216,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
       included.is_in_page = true;
     }
   }
-  const int64_t unix_time_ms =
-      AppendPage(GetUsagePageKey(context_.options.cell, page_number), std::move(page));
+  const int64_t unix_time_ms = AppendPage(GetUsagePageKey(page_number), std::move(page));
   for (auto& [id, totals] : pages_.at(page_number).tenants) totals.page_unix_time_ms = unix_time_ms;
 }
 

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/status.h"
+#include "fleet/fleet_file.h"
 
 namespace capsule::allocator {
 namespace {
@@ -161,11 +162,11 @@ absl::Status ValidateUpdate(const proto::UpdateAllocationRequest& update,
   return absl::OkStatus();
 }
 
-absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell) {
+absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec) {
   if (spec.id() == 0) return MakeInvalidArgument("the switch ID is 0; IDs count from 1");
-  if (spec.cell() != cell) {
-    return MakeInvalidArgument("switch {} is in cell {}, not cell {}", spec.id(), spec.cell(),
-                               cell);
+  if (spec.cell() >= kMaxCellCount) {
+    return MakeInvalidArgument("switch {} has cell {}; the maximum is {}", spec.id(), spec.cell(),
+                               kMaxCellCount - 1);
   }
   CAPSULE_RETURN_IF_ERROR(ParseUnicastAddress("data_address", spec.data_address()).status());
   return ParseUnicastAddress("node_address", spec.node_address()).status();

@@ -33,7 +33,7 @@ absl::Status ValidateUpdate(const proto::UpdateAllocationRequest& update,
 bool RestrictsForwards(const proto::UpdateAllocationRequest& update,
                        const proto::AllocationSpec& spec);
 
-absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell);
+absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec);
 
 // False when `endpoint` is not an address.
 bool IsInAllowedNetworks(std::string_view endpoint, const proto::Tenant& tenant);

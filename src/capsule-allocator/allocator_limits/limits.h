@@ -110,7 +110,7 @@ inline constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100
 inline constexpr std::chrono::milliseconds kFencingTimeout{5000};
 // Bounds the planning for one merge.
 inline constexpr size_t kMaxMergedChangeCount = 128;
-// How far the blocks of a tenant in one cell may exceed its quota, which counts requested words.
+// How far the blocks of a tenant may exceed its quota, which counts requested words.
 inline constexpr uint64_t kQuotaPaddingWords = 65'536;
 inline constexpr int kMaxAllowedRacks = 1024;
 // Of one allocation, in their grace periods.
@@ -125,36 +125,27 @@ inline constexpr size_t kMaxConcurrentInspections = 4;
 // After this long, a tenant update learns which switch it waits for, and asks again.
 inline constexpr Duration kPolicyConfirmationTimeout = std::chrono::milliseconds(500);
 
-inline constexpr Duration kBlockedCellCheckInterval = std::chrono::milliseconds(250);
-// After its creating cell was blocked, an allocation's clients have this long to reach it again.
-inline constexpr Duration kBlockedCellExpiryMargin = std::chrono::seconds(3);
-
 // ---- Stored results ----
 
 // Exceeds the default timeout of a client's call with all of its retries.
 inline constexpr std::chrono::milliseconds kRetryWindow{12'000};
-// The cells share the first number, which bounds what a takeover loads and a compaction visits.
-inline constexpr size_t kMinFleetResultPageCount = 4096;
-inline constexpr size_t kMinCellResultPageCount = 512;
+// The first number bounds what a takeover loads and a compaction visits.
+inline constexpr size_t kMinResultPageCount = 4096;
 inline constexpr size_t kMaxResultPageCount = 16384;
 inline constexpr size_t kMaxPagesDroppedPerTick = 32;
 inline constexpr size_t kMaxExportedResults = 256;
-// A list of evicted keys that fits half a page is stored. The cells share the memory for longer
-// ones.
+// A list of evicted keys that fits half a page is stored. This bounds the memory for longer ones.
 inline constexpr int kMaxStoredEvictedKeys = 128;
 inline constexpr size_t kMaxCachedEvictedKeys = size_t{4} << 20;
 
 // ---- Moves ----
 
-inline constexpr Duration kOfferTimeout = std::chrono::milliseconds(2000);
 inline constexpr Duration kCopyTimeout = std::chrono::milliseconds(5000);
 // Neither switch serves during this one.
 inline constexpr Duration kSealTimeout = std::chrono::milliseconds(1000);
 // The source's report adds only the length of the pause to the result.
 inline constexpr Duration kSourceReportTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kForwardingCheckInterval = std::chrono::milliseconds(1000);
-// The same as the renewal interval, so that a resend seldom costs a transaction.
-inline constexpr Duration kCellResendInterval = std::chrono::milliseconds(100);
 // Each move costs its source a share of the packet thread's time.
 inline constexpr size_t kMaxConcurrentRebalanceMoves = 4;
 // A switch is saturated if its capsules take kSaturatedCoreShare of a core. On a shared core it is
@@ -184,8 +175,6 @@ inline constexpr size_t kMaxConcurrentDrainMoves = 4;
 inline constexpr uint32_t kMaxNeighborMoves = 64;
 // A restarted switch offers its memory again within this time.
 inline constexpr Duration kLostAllocationDelay = std::chrono::milliseconds(200);
-// Longer than an unanswered offer lasts. A move that is still undecided waits for the other cell.
-inline constexpr Duration kExportTimeout = std::chrono::seconds(3);
 inline constexpr Duration kMinRelocationRetryDelay = std::chrono::milliseconds(500);
 inline constexpr Duration kMaxRelocationRetryDelay = std::chrono::seconds(8);
 inline constexpr Duration kSearchCleanupInterval = std::chrono::seconds(1);
@@ -239,9 +228,7 @@ inline constexpr Duration kMirrorSynchronizationTimeout = std::chrono::seconds(2
 inline constexpr Duration kMirrorListTimeout = std::chrono::seconds(30);
 inline constexpr Duration kTombstoneLifetime = std::chrono::seconds(10);
 inline constexpr size_t kMaxPendingChanges = 8192;
-// A replica that lacks a cell ends each watch after this long, so that its client tries another.
-inline constexpr Duration kMaxPartialWatchTime = std::chrono::milliseconds(250);
-// Between two lookups of an allocation that has left one cell and that no other has reported.
+// Between two lookups of an allocation that a list lacks.
 inline constexpr Duration kMirrorLookupInterval = std::chrono::milliseconds(250);
 // The watchers of one tenant share this number equally.
 inline constexpr size_t kMaxTenantPendingChanges = 128 * kMaxPendingChanges;
@@ -265,16 +252,13 @@ inline constexpr uint32_t kMaxOrphanTaskCount = 16;
 inline constexpr Duration kOrphanCheckTimeout = std::chrono::seconds(1);
 inline constexpr Duration kOrphanCheckRetryDelay = std::chrono::milliseconds(500);
 
-// ---- Routing to cells ----
+// ---- Routing to the leader ----
 
 // The bus loses messages only when a connection breaks.
 inline constexpr Duration kMinForwardingResendInterval = std::chrono::milliseconds(300);
 inline constexpr Duration kMaxForwardingResendInterval = std::chrono::milliseconds(2400);
 // A change of leader ends the delay.
 inline constexpr Duration kMaxRoutingRetryDelay = std::chrono::milliseconds(70);
-// Cells may point at each other during a move. After this many hops from cells that it has visited
-// before, a call starts again at its first cell, a tick later.
-inline constexpr uint32_t kMaxHopCount = 8;
 inline constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
 inline constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
 // An answer to a forwarded request that was lost delays its call by this much.
@@ -288,14 +272,8 @@ inline constexpr size_t kMaxQueuedHeartbeats = 65536;
 // The store keeps between one and two intervals of history.
 inline constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 inline constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
-// Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
-inline constexpr uint32_t kMaxCellThreadCount = 4;
 inline constexpr Duration kReplicaHeartbeatLifetime = 10 * kHeartbeatInterval;
 inline constexpr Duration kMaxReadyGap = std::chrono::milliseconds(400);
-// A replica that keeps crashing or losing the store does not get its cells back.
-inline constexpr Duration kMinStableTime = std::chrono::milliseconds(3000);
-// Cells that load at the same time delay each other.
-inline constexpr Duration kCellTransferInterval = std::chrono::milliseconds(500);
 inline constexpr Duration kHandOverTimeout = std::chrono::milliseconds(1000);
 // The server closes a connection without a handshake after 10 s.
 inline constexpr Duration kCrashProbeLifetime = std::chrono::seconds(5);

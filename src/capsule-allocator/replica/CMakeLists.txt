@@ -1,18 +1,18 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
   SOURCES cell_host.cc cell_router.cc cell_runner.cc event_file.cc event_log.cc
-          leader_balancer.cc store_confirmation.cc
+          leader_balancer.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_file.cc audit_log.cc
           backup.cc control_server.cc
-          cell_changes.cc credentials.cc default_tenant.cc home_cell_transfer.cc
+          credentials.cc default_tenant.cc
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
-          fleet_observer.cc switch_directory.cc tenant_change_log.cc tenant_directory.cc
-          cell_count_check.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
-  DEPENDS capsule_cell_host capsule_hashing capsule_monitor capsule_rpc capsule_store
+          fleet_observer.cc tenant_change_log.cc tenant_directory.cc
+          fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
+  DEPENDS capsule_cell_host capsule_hashing capsule_migration capsule_monitor capsule_rpc capsule_store
           nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc

@@ -48,7 +48,6 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
   tenant = allocation.tenant();
   tenant_id = allocation.tenant_id();
   revision = allocation.revision();
-  granted_word_count = allocator::CountGrantedWords(allocation.spec().tables());
   token = ReadToken(allocation.token());
   is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
 }
@@ -107,8 +106,8 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
                      kMaxPendingChanges, kMaxTenantPendingChanges);
   }
   if (listed_id_) return TakeFirstListPage();
-  if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
-    return absl::UnavailableError("a halted cell has resumed; watch again for a complete list");
+  if (!has_complete_list_ && mirror_.CheckNotHalted().ok()) {
+    return absl::UnavailableError("the halted ledger has resumed; watch again for a complete list");
   }
   WatchUpdate update;
   size_t byte_count = 0;
@@ -128,7 +127,7 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
 }
 
 absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeFirstListPage() {
-  has_complete_list_ &= mirror_.CheckNoCellIsHalted().ok();
+  has_complete_list_ &= mirror_.CheckNotHalted().ok();
   WatchUpdate update;
   size_t byte_count = 0;
   if (const auto ids = mirror_.live_ids_.find(topic_); ids != mirror_.live_ids_.end()) {
@@ -157,8 +156,7 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& rou
     : io_context_(io_context),
       router_(router),
       heartbeats_(heartbeats),
-      on_new_allocation_(std::move(on_new_allocation)),
-      cells_(router.cell_count()) {
+      on_new_allocation_(std::move(on_new_allocation)) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
 }
 
@@ -168,52 +166,41 @@ std::vector<AllocationId> AllocationMirror::ListAllocationIds(uint32_t tenant_id
   return {ids->second.begin(), ids->second.end()};
 }
 
-absl::Status AllocationMirror::CheckNoCellIsHalted() const {
-  for (const CellState& state : cells_) CAPSULE_RETURN_IF_ERROR(state.halt_status);
-  return absl::OkStatus();
-}
-
 void AllocationMirror::ApplyChanges(proto::EncodedChangeBatch batch) {
-  if (batch.cell() >= cells_.size()) return;
-  CellState& state = cells_[batch.cell()];
-  if (batch.sequence() < std::max(state.sequence, state.series_sequence)) return;
+  if (batch.sequence() < std::max(feed_.sequence, feed_.series_sequence)) return;
   // Also during a gap, so that a loss notice does not wait for the list.
   for (std::string& allocation : *batch.mutable_allocations()) {
-    ApplyAllocation(batch.cell(), std::move(allocation));
+    ApplyAllocation(std::move(allocation));
   }
-  for (const AllocationId id : batch.exported_allocation_ids()) StartLookup(id);
   // An election takes one sequence number and changes no allocation.
-  const uint64_t election_count = batch.term() > state.term ? 1 : 0;
-  state.term = batch.term();
-  if (batch.base_sequence() > state.series_sequence + election_count) {
-    state.series_base_sequence = batch.base_sequence();
+  const uint64_t election_count = batch.term() > feed_.term ? 1 : 0;
+  feed_.term = batch.term();
+  if (batch.base_sequence() > feed_.series_sequence + election_count) {
+    feed_.series_base_sequence = batch.base_sequence();
   }
-  state.batch_time = Clock::now();
-  state.series_sequence = batch.sequence();
-  AdvanceSequence(batch.cell());
+  feed_.batch_time = Clock::now();
+  feed_.series_sequence = batch.sequence();
+  AdvanceSequence();
 }
 
-void AllocationMirror::AdvanceSequence(uint32_t cell) {
-  CellState& state = cells_[cell];
-  if (state.sequence > 0 && state.halt_status.ok() &&
-      state.series_base_sequence <= state.sequence) {
-    state.sequence = std::max(state.sequence, state.series_sequence);
-    state.complete_time = Clock::now();
-  } else if (!std::exchange(state.is_listing, true)) {
-    SpawnTask(io_context_, ListCell(cell));
+void AllocationMirror::AdvanceSequence() {
+  if (feed_.sequence > 0 && feed_.halt_status.ok() &&
+      feed_.series_base_sequence <= feed_.sequence) {
+    feed_.sequence = std::max(feed_.sequence, feed_.series_sequence);
+    feed_.complete_time = Clock::now();
+  } else if (!std::exchange(feed_.is_listing, true)) {
+    SpawnTask(io_context_, ListLedger());
   }
 }
 
-void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
+void AllocationMirror::ApplyAllocation(std::string serialized) {
   auto allocation = std::make_shared<const MirroredAllocation>(std::move(serialized));
   const AllocationId id = allocation->id;
   Entry& entry = entries_[id];
-  if (entry.cell == kNoCell && entry.allocation->revision == allocation->revision)
-    entry.cell = cell;
   if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
   const bool is_new = !entry.allocation || entry.allocation->is_deleted;
   const bool is_deleted = allocation->is_deleted;
-  entry = {std::move(allocation), cell};
+  entry = {std::move(allocation)};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
   if (is_new && !is_deleted) on_new_allocation_(entry.allocation);
   for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id}) {
@@ -232,9 +219,8 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
   }
 }
 
-Task<void> AllocationMirror::ListCell(uint32_t cell) {
+Task<void> AllocationMirror::ListLedger() {
   proto::CellRequest request;
-  request.set_cell(cell);
   request.set_is_operator(true);
   request.set_fails_while_waiting(true);
   request.mutable_list()->set_paged(true);
@@ -242,8 +228,8 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   auto response = co_await router_.Call(request, deadline);
   if (response.ok()) {
     // Each page is applied on arrival, so that the list holds only the IDs.
-    const ShortenAllocation apply = [this, cell](proto::Allocation& allocation) {
-      ApplyAllocation(cell, allocation.SerializeAsString());
+    const ShortenAllocation apply = [this](proto::Allocation& allocation) {
+      ApplyAllocation(allocation.SerializeAsString());
       allocation.set_id(std::exchange(allocation, {}).id());
     };
     std::ranges::for_each(*response->mutable_allocations()->mutable_allocations(), apply);
@@ -251,67 +237,46 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
         co_await AppendRemainingPages(router_, request, *response, deadline, apply);
     if (!status.ok()) response = status;
   }
-  cells_[cell].is_listing = false;
-  if (absl::IsFailedPrecondition(response.status())) cells_[cell].halt_status = response.status();
+  feed_.is_listing = false;
+  if (absl::IsFailedPrecondition(response.status())) feed_.halt_status = response.status();
   // After a failure the next batch starts another attempt.
   if (!response.ok()) co_return;
-  cells_[cell].halt_status = absl::OkStatus();
-  ApplyList(cell, *response);
-  AdvanceSequence(cell);
+  feed_.halt_status = absl::OkStatus();
+  ApplyList(*response);
+  AdvanceSequence();
 }
 
-void AllocationMirror::ApplyList(uint32_t cell, const proto::CellResponse& response) {
-  cells_[cell].sequence = std::max(cells_[cell].sequence, response.sequence());
+void AllocationMirror::ApplyList(const proto::CellResponse& response) {
+  feed_.sequence = std::max(feed_.sequence, response.sequence());
   absl::flat_hash_set<AllocationId> listed_ids;
   for (const proto::Allocation& allocation : response.allocations().allocations()) {
     listed_ids.insert(allocation.id());
   }
   for (const auto& [id, entry] : entries_) {
-    if (entry.cell == cell && !entry.allocation->is_deleted && !listed_ids.contains(id)) {
-      StartLookup(id);
-    }
-  }
-  for (const AllocationId id : response.forwarded_allocation_ids()) {
-    if (Find(id) == nullptr) StartLookup(id, /*skips_known_allocation=*/true);
+    if (entry.allocation->is_deleted || listed_ids.contains(id)) continue;
+    unanswered_lookup_numbers_.insert(++last_lookup_number_);
+    SpawnTask(io_context_, ResolveMissingAllocation(id, last_lookup_number_));
   }
 }
 
-void AllocationMirror::StartLookup(AllocationId id, bool skips_known_allocation) {
-  unanswered_lookup_numbers_.insert(++last_lookup_number_);
-  SpawnTask(io_context_, ResolveMissingAllocation(id, last_lookup_number_, skips_known_allocation));
-}
-
-Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t lookup_number,
-                                                      bool skips_known_allocation) {
-  // A starting replica finds most forwarded allocations in the first list of another cell.
-  const auto awaits_first_list = [](const CellState& state) {
-    return state.sequence == 0 && state.halt_status.ok();
-  };
-  while (skips_known_allocation && std::ranges::any_of(cells_, awaits_first_list)) {
-    co_await SleepFor(kMirrorLookupInterval);
-  }
+Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t lookup_number) {
   proto::CellRequest request;
-  request.set_cell(GetCreatingCell(id));
   request.set_is_operator(true);
-  request.set_accepts_exported(true);
   request.set_fails_while_waiting(true);
   request.mutable_get()->set_allocation_id(id);
-  bool is_resolved =
-      request.cell() >= cells_.size() || (skips_known_allocation && Find(id) != nullptr);
-  while (!is_resolved) {
+  for (bool is_resolved = false; !is_resolved;) {
     const auto response = co_await router_.Call(request, TimePoint::max());
     is_resolved = ApplyLookup(id, response);
     unanswered_lookup_numbers_.erase(lookup_number);
     if (!is_resolved) co_await SleepFor(kMirrorLookupInterval);
   }
-  unanswered_lookup_numbers_.erase(lookup_number);
 }
 
 bool AllocationMirror::ApplyLookup(AllocationId id,
                                    const absl::StatusOr<proto::CellResponse>& response) {
   if (response.ok()) {
-    ApplyAllocation(kNoCell, response->allocation().SerializeAsString());
-    return entries_.at(id).cell != kNoCell;
+    ApplyAllocation(response->allocation().SerializeAsString());
+    return true;
   }
   if (!absl::IsNotFound(response.status())) return false;
   if (Find(id) == nullptr || Find(id)->is_deleted) return true;
@@ -320,7 +285,7 @@ bool AllocationMirror::ApplyLookup(AllocationId id,
   deleted.set_state(proto::ALLOCATION_STATE_DELETED);
   deleted.set_revision(kFinalRevision);
   deleted.clear_switch_address();
-  ApplyAllocation(GetCreatingCell(id), deleted.SerializeAsString());
+  ApplyAllocation(deleted.SerializeAsString());
   return true;
 }
 
@@ -333,73 +298,47 @@ void AllocationMirror::DropOldTombstones() {
 }
 
 Task<absl::Status> AllocationMirror::Synchronize() {
-  const std::function<Task<absl::Status>()> read = [this] { return WaitForCurrentSequences(); };
+  const std::function<Task<absl::Status>()> read = [this] { return WaitForCurrentSequence(); };
   const auto status = co_await synchronization_.Get(read);
   co_return *status;
 }
 
-Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
+Task<absl::Status> AllocationMirror::WaitForCurrentSequence() {
   const TimePoint deadline = Clock::now() + kMirrorSynchronizationTimeout;
   // The list of a tenant that cannot exist is a cheap linearizable read of the sequence.
   proto::CellRequest request;
   request.mutable_tenant()->set_id(kAllTenants);
   request.set_fails_while_waiting(true);
   request.mutable_list();
-  // Release 0.2.0 acknowledges before the last revision commits. The first round waits for that
-  // commit and for the cells' first lists, and the second reads a sequence that includes both.
-  for (int round = 0; round < 2; ++round) {
-    const auto responses = co_await router_.CallEveryCell(request, deadline);
-    for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-      if (absl::IsFailedPrecondition(responses[cell].status())) {
-        cells_[cell].halt_status = responses[cell].status();
-        continue;
-      }
-      CAPSULE_CO_RETURN_IF_ERROR(responses[cell].status());
-      CAPSULE_CO_RETURN_IF_ERROR(
-          co_await WaitForSequence(cell, responses[cell]->sequence(), deadline));
-    }
+  const auto response = co_await router_.Call(request, deadline);
+  if (absl::IsFailedPrecondition(response.status())) {
+    feed_.halt_status = response.status();
+    co_return absl::OkStatus();
   }
-  co_return co_await WaitForLookups(deadline);
-}
-
-Task<absl::Status> AllocationMirror::WaitForLookups(TimePoint deadline) {
-  const uint64_t last_number = last_lookup_number_;
-  while (!unanswered_lookup_numbers_.empty() &&
-         *unanswered_lookup_numbers_.begin() <= last_number) {
+  CAPSULE_CO_RETURN_IF_ERROR(response.status());
+  // The lookups that a list has started count, and later ones do not.
+  std::optional<uint64_t> last_number;
+  for (;; co_await SleepFor(milliseconds(2))) {
+    if (!last_number && feed_.sequence >= response->sequence()) last_number = last_lookup_number_;
+    if (last_number && unanswered_lookup_numbers_.upper_bound(*last_number) ==
+                           unanswered_lookup_numbers_.begin()) {
+      co_return absl::OkStatus();
+    }
     if (Clock::now() >= deadline) {
-      co_return absl::UnavailableError(
-          "this replica cannot find an allocation that has left its cell; call another");
+      co_return absl::UnavailableError("this replica is behind the leader; call another");
     }
-    co_await SleepFor(milliseconds(2));
   }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> AllocationMirror::WaitForSequence(uint32_t cell, uint64_t sequence,
-                                                     TimePoint deadline) {
-  while (cells_[cell].sequence < sequence) {
-    if (Clock::now() >= deadline) {
-      co_return MakeError(absl::StatusCode::kUnavailable,
-                          "this replica is behind cell {}; call another", cell);
-    }
-    co_await SleepFor(milliseconds(2));
-  }
-  co_return absl::OkStatus();
 }
 
 absl::Status AllocationMirror::CheckFreshness() const {
   const Duration max_silence =
       heartbeats_.HearsMajority() ? kMaxMirrorSilence : allocator::kReplicaIsolationTimeout;
   const TimePoint now = Clock::now();
-  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-    if (!cells_[cell].halt_status.ok()) continue;
-    if (now - cells_[cell].batch_time > max_silence ||
-        now - cells_[cell].complete_time > kMaxMirrorGapTime) {
-      return MakeError(absl::StatusCode::kUnavailable,
-                       "this replica hears no leader of cell {}; watch on another", cell);
-    }
+  if (!feed_.halt_status.ok() ||
+      (now - feed_.batch_time <= max_silence && now - feed_.complete_time <= kMaxMirrorGapTime)) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  return absl::UnavailableError("this replica hears no leader; watch on another");
 }
 
 }  // namespace capsule::replica

@@ -1,7 +1,7 @@
-// This replica's copy of every allocation, kept current from the leaders' change batches, and the
+// This replica's copy of every allocation, kept current from the leader's change batches, and the
 // subscriptions that Watch streams read it through.
 //
-// A gap in a cell's batches is repaired by listing the cell again, so a subscriber may skip
+// A gap in the batches is repaired by listing again, so a subscriber may skip
 // revisions but always receives the final state of an allocation.
 #pragma once
 
@@ -33,7 +33,6 @@ struct MirroredAllocation {
   std::string tenant;
   uint32_t tenant_id = 0;
   uint64_t revision = 0;
-  uint64_t granted_word_count = 0;
   Token token{};
   bool is_deleted = false;
 };
@@ -69,8 +68,8 @@ class AllocationMirror {
     bool HasChanges() const { return listed_id_ || has_overflowed_ || !changes_.empty(); }
     // Returns when there is a change to take, or after `timeout`.
     Task<void> WaitForChanges(Duration timeout);
-    // The first list, or its last page, is complete unless a cell is halted. UNAVAILABLE once the
-    // watcher has fallen too far behind, or can get the complete list that it lacks.
+    // The first list, or its last page, is complete unless the ledger is halted. UNAVAILABLE once
+    // the watcher has fallen too far behind, or can get the complete list that it lacks.
     absl::StatusOr<WatchUpdate> TakeChanges();
 
    private:
@@ -101,18 +100,18 @@ class AllocationMirror {
 
   void ApplyChanges(proto::EncodedChangeBatch batch);
 
-  // Succeeds once the mirror has every change that was committed before the call, except for
-  // halted cells, whose contents are unknown.
+  // Succeeds once the mirror has every change that was committed before the call, or if the ledger
+  // is halted.
   Task<absl::Status> Synchronize();
 
-  // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes, or a
+  // UNAVAILABLE when the leader has not been heard for longer than a failover takes, or a
   // gap in its changes has stayed open for long. A replica that is cut off does not wait for a
   // failover.
   absl::Status CheckFreshness() const;
 
-  // FAILED_PRECONDITION when the last read of some cell found it halted, or waiting for its
-  // switches long after a cold start. The mirror treats both alike.
-  absl::Status CheckNoCellIsHalted() const;
+  // FAILED_PRECONDITION when the last read found the ledger halted, or waiting for its switches
+  // long after a cold start. The mirror treats both alike.
+  absl::Status CheckNotHalted() const { return feed_.halt_status; }
 
   std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
 
@@ -125,15 +124,12 @@ class AllocationMirror {
  private:
   // Tenant IDs start at 1.
   static constexpr uint32_t kAllTenants = 0;
-  static constexpr uint32_t kNoCell = UINT32_MAX;
 
   struct Entry {
     std::shared_ptr<const MirroredAllocation> allocation;
-    // The cell that reported this revision. kNoCell if it is from a lookup.
-    uint32_t cell = 0;
   };
 
-  struct CellState {
+  struct Feed {
     // The mirror has every change up to this one. 0 before the first list.
     uint64_t sequence = 0;
     // Of the latest batch.
@@ -142,7 +138,7 @@ class AllocationMirror {
     // When the mirror last had no gap.
     TimePoint complete_time;
     bool is_listing = false;
-    // Not OK while the cell is halted. The mirror then keeps what it has.
+    // Not OK while the ledger is halted. The mirror then keeps what it has.
     absl::Status halt_status;
     // The latest unbroken series of batches, whose allocations have been applied, covers the
     // changes after the first of these, up to the second.
@@ -150,29 +146,24 @@ class AllocationMirror {
     uint64_t series_sequence = 0;
   };
 
-  void ApplyAllocation(uint32_t cell, std::string serialized);
-  // Advances `sequence` over the series of batches if they adjoin, and otherwise lists the cell.
-  void AdvanceSequence(uint32_t cell);
+  void ApplyAllocation(std::string serialized);
+  // Advances `sequence` over the series of batches if they adjoin, and otherwise lists again.
+  void AdvanceSequence();
   // The allocations of `response` have been applied, and have only their IDs.
-  void ApplyList(uint32_t cell, const proto::CellResponse& response);
-  Task<void> ListCell(uint32_t cell);
-  // For an allocation that a cell no longer owns. Looks it up until it is deleted or another cell
-  // has reported it, because the mirror may miss all that its new cell says about it.
-  void StartLookup(AllocationId id, bool skips_known_allocation = false);
-  Task<void> ResolveMissingAllocation(AllocationId id, uint64_t lookup_number,
-                                      bool skips_known_allocation);
+  void ApplyList(const proto::CellResponse& response);
+  Task<void> ListLedger();
+  // For an allocation that a list lacks: it has been deleted, or created since.
+  Task<void> ResolveMissingAllocation(AllocationId id, uint64_t lookup_number);
   // Returns whether the allocation needs no further lookup.
   bool ApplyLookup(AllocationId id, const absl::StatusOr<proto::CellResponse>& response);
-  Task<absl::Status> WaitForLookups(TimePoint deadline);
-  Task<absl::Status> WaitForCurrentSequences();
-  Task<absl::Status> WaitForSequence(uint32_t cell, uint64_t sequence, TimePoint deadline);
+  Task<absl::Status> WaitForCurrentSequence();
   void DropOldTombstones();
 
   asio::io_context& io_context_;
   CellRouter& router_;
   const HeartbeatTable& heartbeats_;
   const AllocationCallback on_new_allocation_;
-  std::vector<CellState> cells_;
+  Feed feed_;
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
   absl::flat_hash_map<AllocationId, Entry> entries_;
   std::deque<std::pair<TimePoint, AllocationId>> tombstones_;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "allocator/policy_table.h"
-#include "base/allocation_id.h"
 #include "replica/caller.h"
 
 namespace capsule::replica {
@@ -24,33 +23,12 @@ inline absl::Status MakeWithheldResultError(const absl::Status& cause) {
                    "the change has run, but is not acknowledged: {}", GetMessage(cause));
 }
 
-// Whether a replica that knows only `cell_count` of the fleet's cells can carry out `request`.
-template <typename Request>
-bool NeedsOnlyKnownCells(const Caller& caller, const Request& request, uint32_t cell_count) {
-  constexpr bool kIsCreate = std::is_same_v<Request, proto::CreateAllocationRequest>;
-  if (kIsCreate || std::is_same_v<Request, proto::ResizeAllocationRequest>) {
-    // A quota counts the words in every cell, and the operator may act for any tenant.
-    if (caller.is_operator || allocator::HasFleetWideQuota(caller.tenant->tenant())) return false;
-  }
-  if constexpr (requires { request.allocation_id(); }) {
-    return !std::is_same_v<Request, proto::MoveAllocationRequest> &&
-           GetCreatingCell(request.allocation_id()) < cell_count;
-  }
-  return kIsCreate;
-}
-
 // Returns the error that replaces `response`, if any.
 template <typename Request, typename Response>
 Task<absl::Status> CheckAnswer(TenantDirectory& tenants, const Caller& caller,
-                               const absl::StatusOr<Response>& response, bool needs_every_cell) {
-  // The status is answered without a quorum.
-  if (std::is_same_v<Response, proto::FleetStatus> || absl::IsUnavailable(response.status())) {
-    co_return absl::OkStatus();
-  }
+                               const absl::StatusOr<Response>& response) {
   absl::Status status;
-  // An unknown cell might have granted what the others have refused.
-  if (needs_every_cell || !response.ok()) status = co_await tenants.CheckCellCount();
-  if (!status.ok() || !response.ok()) co_return status;
+  if (!response.ok()) co_return status;
   // These answers have tokens.
   if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
     status = co_await CheckCredential(tenants, caller);

@@ -8,13 +8,16 @@
 #include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "migration/merge_steps.h"
+#include "migration/store_format.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
 
-// The keys of every lower version are valid in this one.
-constexpr uint32_t kFormatVersion = 2;
+using migration::kFormatKey;
+using migration::kFormatVersion;
+
 constexpr char kKeyPrefix[] = "capsule/";
 constexpr char kRestoreHaltReason[] = "the store was restored from a backup; run `capsule recover`";
 constexpr std::string_view kFileHeader = "capsule-backup\n";
@@ -38,10 +41,10 @@ std::string& FindOrAddValue(proto::StoreBackup& backup, const std::string& key) 
   return *entry.mutable_value();
 }
 
-// The ledger is older than what clients and switches have seen, so no cell may act on it until a
-// recovery has moved its IDs and epochs past those. That includes a cell that the backup lacks.
-absl::Status HaltCell(proto::StoreBackup& backup, uint32_t cell) {
-  const std::string record_key = allocator::GetCellRecordKey(cell);
+// The ledger is older than what clients and switches have seen, so no leader may act on it until a
+// recovery has moved its IDs and epochs past those. A merge of cells keeps the halt.
+absl::Status HaltLedger(proto::StoreBackup& backup) {
+  const std::string record_key = allocator::GetCellRecordKey();
   std::string& record_value = FindOrAddValue(backup, record_key);
   CAPSULE_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::CellRecord>(record_key, record_value));
   record.set_halt_reason(kRestoreHaltReason);
@@ -50,52 +53,43 @@ absl::Status HaltCell(proto::StoreBackup& backup, uint32_t cell) {
   record.set_bootstrapped(true);
   record.SerializeToString(&record_value);
 
-  const std::string head_key = allocator::GetHeadKey(cell);
+  const std::string head_key = allocator::GetHeadKey();
   std::string& head_value = FindOrAddValue(backup, head_key);
   CAPSULE_ASSIGN_OR_RETURN(auto head, ParseRecord<proto::LedgerHead>(head_key, head_value));
   if (head_value.empty()) head.set_format_version(allocator::kLedgerFormatVersion);
-  // Otherwise a replica could accept credentials before a leader has loaded the cell.
+  // Otherwise a replica could accept credentials before a leader has loaded the ledger.
   head.set_confirmation(proto::LedgerHead::CONFIRMATION_DENIED);
   head.clear_cold_start_renewal();
   head.SerializeToString(&head_value);
   return absl::OkStatus();
 }
 
-absl::Status MakeUnconfirmedError(uint32_t cell, std::string_view state) {
+absl::Status MakeUnconfirmedError(std::string_view state) {
   return MakeError(
       absl::StatusCode::kFailedPrecondition,
-      "cell {} {}, so the store may lack acknowledged writes; see `capsule status`. No "
-      "file was written",
-      cell, state);
+      "the ledger {}, so the store may lack acknowledged writes; see `capsule status`. "
+      "No file was written",
+      state);
 }
 
 // After a cold start a head keeps its old confirmation until the next election, so only its renewal
 // shows that the switches have confirmed this store.
-Task<absl::Status> WaitForConfirmation(store::StoreClient& store, uint32_t cell,
-                                       std::string saved_value, TimePoint deadline) {
+Task<absl::Status> WaitForConfirmation(store::StoreClient& store, std::string saved_value,
+                                       TimePoint deadline) {
   using Head = proto::LedgerHead;
-  const std::string key = allocator::GetHeadKey(cell);
+  const std::string key = allocator::GetHeadKey();
   while (Clock::now() < deadline) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(const Head head, ParseRecord<Head>(key, value.value_or("")));
     if (head.confirmation() == Head::CONFIRMATION_DENIED) {
-      co_return MakeUnconfirmedError(cell, "is halted");
+      co_return MakeUnconfirmedError("is halted");
     }
     if (value && *value != saved_value && head.confirmation() == Head::CONFIRMATION_GIVEN) {
       co_return absl::OkStatus();
     }
     co_await SleepFor(allocator::kRenewalInterval);
   }
-  co_return MakeUnconfirmedError(cell, "has no leader or is waiting for its switches");
-}
-
-// Whether another allocator leads cell 0, and its switches have confirmed the store.
-Task<bool> IsStoreInUse(store::StoreClient& store) {
-  const TimePoint deadline = Clock::now() + allocator::kCommitTimeout;
-  const auto value = co_await ReadKeyUntil(store, allocator::GetHeadKey(0), deadline);
-  if (!value.ok()) co_return false;
-  const absl::Status status = co_await WaitForConfirmation(store, 0, value->value_or(""), deadline);
-  co_return status.ok();
+  co_return MakeUnconfirmedError("has no leader or is waiting for its switches");
 }
 
 ResultTask<proto::StoreBackup> ReadStore(store::StoreClient& store) {
@@ -117,22 +111,22 @@ ResultTask<proto::StoreBackup> ReadStore(store::StoreClient& store) {
   if (backup.version() == 0) {
     co_return absl::FailedPreconditionError("the store is empty or is being restored");
   }
+  if (backup.cell_count() > 1) {
+    co_return absl::FailedPreconditionError(
+        "the store has not been upgraded yet; save it with the release that runs the fleet");
+  }
   co_return backup;
 }
 
-// Returns whether every cell was confirmed in `backup` already.
-ResultTask<bool> ConfirmCells(store::StoreClient& store, const proto::StoreBackup& backup,
-                              TimePoint deadline) {
-  bool was_confirmed = true;
-  for (uint32_t cell = 0; cell < backup.cell_count(); ++cell) {
-    const auto entry = std::ranges::find(backup.entries(), allocator::GetHeadKey(cell),
-                                         &proto::StoreBackup::Entry::key);
-    const std::string value = entry == backup.entries().end() ? "" : entry->value();
-    const absl::StatusOr<proto::LedgerHead> head = allocator::ParseHead(value);
-    was_confirmed &= head.ok() && head->confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
-    CAPSULE_CO_RETURN_IF_ERROR(co_await WaitForConfirmation(store, cell, value, deadline));
-  }
-  co_return was_confirmed;
+// Returns whether the ledger was confirmed in `backup` already.
+ResultTask<bool> ConfirmLedger(store::StoreClient& store, const proto::StoreBackup& backup,
+                               TimePoint deadline) {
+  const auto entry =
+      std::ranges::find(backup.entries(), allocator::GetHeadKey(), &proto::StoreBackup::Entry::key);
+  const std::string value = entry == backup.entries().end() ? "" : entry->value();
+  CAPSULE_CO_RETURN_IF_ERROR(co_await WaitForConfirmation(store, value, deadline));
+  const absl::StatusOr<proto::LedgerHead> head = allocator::ParseHead(value);
+  co_return head.ok() && head->confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
 }
 
 absl::Status MakeStoreInUseError() {
@@ -145,7 +139,7 @@ absl::Status MakeStoreInUseError() {
 
 // For a restored store: whether a recovery has ended the halt of the restore.
 ResultTask<bool> IsRecovered(store::StoreClient& store) {
-  const std::string key = allocator::GetCellRecordKey(0);
+  const std::string key = allocator::GetCellRecordKey();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
                               co_await ReadKeyUntil(store, key, TimePoint::max()));
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
@@ -165,9 +159,49 @@ void AddRestoreBatch(const BackupFile& file, proto::StoreFormat& format,
     if (byte_count > store::kMaxTransactionBytes / 2 && !transaction.puts.empty()) break;
     transaction.puts.push_back({entries[index].key(), entries[index].value()});
   }
+  format.set_cell_count(std::max(file.backup.cell_count(), 1U));
   format.set_backup_checksum(file.checksum);
   format.set_restored_entry_count(index);
   format.set_restoring(index < entries.size());
+}
+
+// Returns early when another replica is merging too. `format_value` is the stored format record.
+Task<absl::Status> RunMergeStep(store::StoreClient& store, std::string format_value) {
+  absl::StatusOr<store::KeyRange> range = co_await ReadPrefixThroughLog(store, kKeyPrefix);
+  if (!range.ok()) co_return absl::OkStatus();
+  migration::StoreContents contents;
+  for (auto& [key, value] : range->entries) contents.emplace(std::move(key), std::move(value));
+  if (contents[kFormatKey] != format_value) co_return absl::OkStatus();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const std::vector<store::Transaction> transactions,
+                              migration::PlanMergeStep(contents));
+  for (const store::Transaction& transaction : transactions) {
+    const store::CommitResult result = co_await Commit(store, transaction);
+    if (result.outcome != store::CommitOutcome::kCommitted) {
+      co_await SleepFor(kRestorePollInterval);
+      break;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns the file that is still to be restored, or null.
+ResultTask<const BackupFile*> SelectBackup(
+    store::StoreClient& store, const proto::StoreFormat& format,
+    const std::optional<absl::StatusOr<BackupFile>>& loaded_file) {
+  if (!loaded_file) co_return nullptr;
+  if (format.backup_checksum().empty() || format.restoring()) {
+    CAPSULE_CO_RETURN_IF_ERROR(loaded_file->status());
+    if (format.version() != 0 && (*loaded_file)->checksum != format.backup_checksum()) {
+      co_return MakeStoreInUseError();
+    }
+    co_return &**loaded_file;
+  }
+  if (loaded_file->ok() && (*loaded_file)->checksum != format.backup_checksum()) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const bool is_recovered, co_await IsRecovered(store));
+    if (!is_recovered) co_return MakeStoreInUseError();
+    spdlog::warn("store: ignoring --restore, because the store has been restored and is in use");
+  }
+  co_return nullptr;
 }
 
 }  // namespace
@@ -178,7 +212,7 @@ ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path p
     CAPSULE_CO_ASSIGN_OR_RETURN(backup, co_await ReadStore(store));
     CAPSULE_CO_ASSIGN_OR_RETURN(
         is_confirmed,
-        co_await ConfirmCells(store, backup, Clock::now() + kBackupConfirmationTimeout));
+        co_await ConfirmLedger(store, backup, Clock::now() + kBackupConfirmationTimeout));
   }
   const std::string body = backup.SerializeAsString();
   CAPSULE_CO_RETURN_IF_ERROR(
@@ -186,7 +220,7 @@ ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path p
   co_return backup.entries().size();
 }
 
-absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_t cell_count) {
+absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxBackupFileBytes));
   if (!contents.starts_with(kFileHeader) || contents.size() < kFileHeader.size() + kMacBytes) {
     return MakeInvalidArgument("{} is not a Capsule backup", path.string());
@@ -200,71 +234,37 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_
                      path.string());
   }
   CAPSULE_RETURN_IF_ERROR(CheckVersion(path.string(), file.backup.version()));
-  for (uint32_t cell = 0; cell < cell_count; ++cell) {
-    CAPSULE_RETURN_IF_ERROR(HaltCell(file.backup, cell));
-  }
+  CAPSULE_RETURN_IF_ERROR(HaltLedger(file.backup));
   return file;
 }
 
-ResultTask<proto::StoreFormat> InitializeStore(
-    store::StoreClient& store, uint32_t cell_count,
-    std::optional<absl::StatusOr<BackupFile>> loaded_file,
-    std::function<Task<void>()> wait_for_upgrade) {
-  const BackupFile* file = loaded_file && loaded_file->ok() ? &**loaded_file : nullptr;
+Task<absl::Status> InitializeStore(store::StoreClient& store,
+                                   std::optional<absl::StatusOr<BackupFile>> loaded_file,
+                                   std::function<Task<void>()> wait_for_upgrade) {
   while (true) {
     const store::ReadResult value = co_await ReadKey(store, kFormatKey);
     if (!value.ok()) continue;
     CAPSULE_CO_ASSIGN_OR_RETURN(auto format,
                                 ParseRecord<proto::StoreFormat>(kFormatKey, value->value_or("")));
     CAPSULE_CO_RETURN_IF_ERROR(CheckVersion("the store", format.version()));
-    if (!format.backup_checksum().empty() && !format.restoring()) {
-      if (file != nullptr && file->checksum != format.backup_checksum()) {
-        CAPSULE_CO_ASSIGN_OR_RETURN(const bool is_recovered, co_await IsRecovered(store));
-        if (!is_recovered) co_return MakeStoreInUseError();
-        spdlog::warn(
-            "store: ignoring --restore, because the store has been restored and is in use");
-      }
-      file = nullptr;
-    } else if (loaded_file) {
-      CAPSULE_CO_RETURN_IF_ERROR(loaded_file->status());
-    }
-    if (value->has_value() && file != nullptr && file->checksum != format.backup_checksum()) {
-      co_return MakeStoreInUseError();
-    }
-    const uint32_t stored_cell_count =
-        std::max(format.cell_count(), file != nullptr ? file->backup.cell_count() : 0);
-    if (cell_count < stored_cell_count) {
-      co_return MakeInvalidArgument(
-          "the store has {} cells but the fleet file only {}; cells cannot be removed",
-          stored_cell_count, cell_count);
-    }
-    if (value->has_value() && format.version() < kFormatVersion) {
-      co_await wait_for_upgrade();
-      format.set_version(kFormatVersion);
-      store::Transaction upgrade{kFormatKey, *value, {}, {}};
-      upgrade.puts.push_back({kFormatKey, format.SerializeAsString()});
-      co_await Commit(store, upgrade);
-      continue;
-    }
-    if (format.cell_count() == cell_count && !format.restoring()) co_return format;
+    CAPSULE_CO_ASSIGN_OR_RETURN(const BackupFile* file,
+                                co_await SelectBackup(store, format, loaded_file));
     if (format.restoring() && file == nullptr) {
       spdlog::info("store: waiting for a replica with --restore to finish the restore");
       co_await SleepFor(kRestorePollInterval);
       continue;
     }
-    store::Transaction transaction;
-    transaction.guard_key = kFormatKey;
-    transaction.expected_value = *value;
-    if (format.cell_count() > 0 && !format.restoring()) {
-      const bool is_in_use = co_await IsStoreInUse(store);
-      if (!is_in_use) {
-        format.clear_first_added_cell();
-      } else if (format.first_added_cell() == 0) {
-        format.set_first_added_cell(format.cell_count());
-      }
+    if (value->has_value() && format.version() < kFormatVersion) co_await wait_for_upgrade();
+    if (format.cell_count() > 1 && !format.restoring()) {
+      spdlog::info("store: merging the ledgers of {} cells, step {} of {}", format.cell_count(),
+                   format.merge_step() + 1, proto::StoreFormat::MergeStep_ARRAYSIZE);
+      CAPSULE_CO_RETURN_IF_ERROR(co_await RunMergeStep(store, **value));
+      continue;
     }
+    if (format.version() == kFormatVersion && !format.restoring()) co_return absl::OkStatus();
+    store::Transaction transaction{kFormatKey, *value, {}, {}};
     format.set_version(kFormatVersion);
-    format.set_cell_count(cell_count);
+    format.set_cell_count(1);
     if (file != nullptr) AddRestoreBatch(*file, format, transaction);
     transaction.puts.push_back({kFormatKey, format.SerializeAsString()});
     co_await Commit(store, transaction);

@@ -19,21 +19,20 @@ struct BackupFile {
   proto::StoreBackup backup;
 };
 
-// Copies the store as of one revision. Returns the number of records. Fails unless the switches of
-// every cell have confirmed the store.
+// Copies the store as of one revision. Returns the number of records. Fails unless the switches
+// have confirmed the store.
 ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path);
 
-// Marks `cell_count` cells as halted. Fails when the file is damaged or of a newer version.
-absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_t cell_count);
+// Marks the ledger as halted. Fails when the file is damaged or of a newer version.
+absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path);
 
-// Returns when the store is ready for the cells, however long it has no quorum. An empty store is
+// Returns when the store is ready for a leader, however long it has no quorum. An empty store is
 // filled from `loaded_file`, and replicas that have the same file share that work. Once a restore
 // is complete, the file may be missing or damaged, and after the recovery it may be another. Fails
-// when the store is of a newer version, has more than `cell_count` cells, or is in use and not made
-// from a file. An older store gets the current version after `wait_for_upgrade` has returned.
-ResultTask<proto::StoreFormat> InitializeStore(
-    store::StoreClient& store, uint32_t cell_count,
-    std::optional<absl::StatusOr<BackupFile>> loaded_file,
-    std::function<Task<void>()> wait_for_upgrade);
+// when the store is of a newer version, or is in use and not made from a file. An older store is
+// upgraded after `wait_for_upgrade` has returned.
+Task<absl::Status> InitializeStore(store::StoreClient& store,
+                                   std::optional<absl::StatusOr<BackupFile>> loaded_file,
+                                   std::function<Task<void>()> wait_for_upgrade);
 
 }  // namespace capsule::replica

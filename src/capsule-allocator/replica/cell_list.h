@@ -1,4 +1,4 @@
-// Reads all allocations of a cell, whose leader answers one page at a time.
+// Reads a list of allocations, which the leader answers one page at a time.
 #pragma once
 
 #include <functional>
@@ -24,7 +24,6 @@ inline Task<absl::Status> AppendRemainingPages(CellRouter& router, proto::CellRe
       *list.add_allocations() = std::move(allocation);
     }
     list.set_next_after_id(page.allocations().next_after_id());
-    response.mutable_forwarded_allocation_ids()->MergeFrom(page.forwarded_allocation_ids());
   }
   co_return absl::OkStatus();
 }

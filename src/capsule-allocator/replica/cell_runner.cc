@@ -25,7 +25,6 @@ proto::CellResponse MakeUnavailableResponse(const char* message) {
 CellRunner::CellRunner(asio::io_context& io_context, allocator::CellOptions options,
                        CellStore& store, Output& output)
     : io_context_(io_context),
-      cell_index_(options.cell),
       replica_id_(options.replica_id),
       store_(store),
       output_(output),
@@ -123,16 +122,10 @@ void CellRunner::HandleNodeMessage(proto::NodeMessage message) {
       [this, message = std::move(message)] { cell_->HandleNodeMessage(Clock::now(), message); });
 }
 
-void CellRunner::HandleCellMessage(proto::CellMessage message) {
-  PostEvent(
-      [this, message = std::move(message)] { cell_->HandleCellMessage(Clock::now(), message); });
-}
-
 Task<void> CellRunner::RunTicks() {
   asio::steady_timer timer(io_context_);
   while (true) {
     Tick();
-    // Every cell ticks at the same instants, so that they share wake-ups.
     const TimePoint now = Clock::now();
     timer.expires_at(now + allocator::kTickInterval -
                      now.time_since_epoch() % allocator::kTickInterval);
@@ -160,7 +153,7 @@ void CellRunner::Tick() {
 void CellRunner::EnqueueRequest(proto::CellRequest request, ResponseCallback callback) {
   if (!cell_) return callback(MakeUnavailableResponse("the replica is starting"));
   if (waiting_requests_.size() >= kMaxWaitingRequestCount && !request.has_status()) {
-    return callback(MakeUnavailableResponse("the cell's leader is overloaded"));
+    return callback(MakeUnavailableResponse("the leader is overloaded"));
   }
   // Behind a backlog, a status request would time out and report the cell as leaderless.
   const auto position = request.has_status() ? waiting_requests_.begin() : waiting_requests_.end();
@@ -205,19 +198,18 @@ void CellRunner::PerformEffects() {
   for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
   // After the calls of the store, so that it works meanwhile.
   if (!effects.node_messages.empty()) {
-    output_.SendToSwitches(cell_index_, std::move(effects.node_messages));
+    output_.SendToSwitches(std::move(effects.node_messages));
   }
-  for (auto& message : effects.cell_messages) output_.SendCellMessage(std::move(message));
   for (auto& announcement : effects.head_announcements)
     output_.AnnounceHead(std::move(announcement));
   for (auto& [handle, response] : effects.responses) {
     auto node = callbacks_.extract(handle);
-    CAPSULE_CHECK(!node.empty(), "cell {} answered request {} twice", cell_index_, handle);
+    CAPSULE_CHECK(!node.empty(), "request {} was answered twice", handle);
     node.mapped()(std::move(response));
   }
   for (const proto::ChangeBatch& batch : effects.change_batches) changes_.Add(batch);
   for (const proto::FleetEvent& event : effects.events) {
-    spdlog::info("cell {}: {}: {}", cell_index_, event.kind(), event.description());
+    spdlog::info("{}: {}", event.kind(), event.description());
   }
   if (!effects.events.empty()) output_.PublishEvents(effects.events);
 }

@@ -1,4 +1,5 @@
-// Runs this replica's copy of one cell on an event loop: feeds it events and performs its effects.
+// Runs this replica's copy of the ledger on an event loop: feeds it events and performs its
+// effects.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -39,9 +40,7 @@ class CellRunner {
   // Called on the cell's event loop.
   class Output {
    public:
-    virtual void SendToSwitches(uint32_t cell,
-                                std::vector<allocator::OutgoingMessage> messages) = 0;
-    virtual void SendCellMessage(proto::CellMessage message) = 0;
+    virtual void SendToSwitches(std::vector<allocator::OutgoingMessage> messages) = 0;
     virtual void AnnounceHead(proto::HeadAnnouncement announcement) = 0;
     virtual void PublishChanges(proto::EncodedChangeBatch batch) = 0;
     virtual void PublishEvents(const std::vector<proto::FleetEvent>& events) = 0;
@@ -78,7 +77,6 @@ class CellRunner {
                               ResponseCallback callback);
   // While the cell leads, a heartbeat waits for the next tick, so that it costs no wake-up.
   void HandleNodeMessage(proto::NodeMessage message);
-  void HandleCellMessage(proto::CellMessage message);
 
  private:
   struct WaitingRequest {
@@ -96,7 +94,7 @@ class CellRunner {
   void Tick();
   void EnqueueRequest(proto::CellRequest request, ResponseCallback callback);
   // Passes waiting requests to the cell for a bounded time, so that a backlog cannot delay
-  // renewals. They keep waiting while this replica has won the cell and is loading it.
+  // renewals. They keep waiting while this replica has won an election and is loading.
   void AdmitRequests();
   // Schedules one TakeEffects() after the events that are already queued on the event loop, so that
   // they share a transaction.
@@ -106,7 +104,6 @@ class CellRunner {
   void HandleStoreResult(const allocator::StoreResult& result);
 
   asio::io_context& io_context_;
-  const uint32_t cell_index_;
   const uint32_t replica_id_;
   CellStore& store_;
   Output& output_;

@@ -1,4 +1,4 @@
-// Merges a cell's consecutive change batches, so that mirrors get fewer and smaller messages. This
+// Merges consecutive change batches, so that mirrors get fewer and smaller messages. This
 // file does no I/O.
 #pragma once
 
@@ -20,13 +20,11 @@ class ChangeBuffer {
         batches_.back().sequence() != batch.base_sequence()) {
       indexes_.clear();
       proto::EncodedChangeBatch& first = batches_.emplace_back();
-      first.set_cell(batch.cell());
       first.set_term(batch.term());
       first.set_base_sequence(batch.base_sequence());
     }
     proto::EncodedChangeBatch& merged = batches_.back();
     merged.set_sequence(batch.sequence());
-    merged.mutable_exported_allocation_ids()->MergeFrom(batch.exported_allocation_ids());
     for (const proto::Allocation& allocation : batch.allocations()) {
       const auto [entry, is_new] = indexes_.try_emplace(allocation.id(), merged.allocations_size());
       if (is_new) merged.add_allocations();

@@ -80,7 +80,6 @@ class ControlServer {
     Caller caller;
     // Of the tenant cache when the credential was last checked.
     uint64_t cache_generation = 0;
-    TimePoint start_time = Clock::now();
   };
 
   void AddMethods();
@@ -92,7 +91,7 @@ class ControlServer {
   ResultTask<CallLimiter::Admission> WaitForAdmission(const Identity& identity);
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
-  void AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const;
+  void AddLeaderTrailer(rpc::ServerCall& call) const;
   Task<void> ServeGetAllocators(CallPointer call);
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
@@ -132,7 +131,7 @@ class ControlServer {
       call->Finish(absl::OkStatus(), std::move(message), slot);
     } else {
       if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
-        AddLeaderTrailer(*call, response->allocation().id());
+        AddLeaderTrailer(*call);
       }
       call->Finish(absl::OkStatus(), rpc::EncodeMessage(*response));
       slot->ChargeBytes(request_bytes + response->GetCachedSize());
@@ -162,24 +161,20 @@ class ControlServer {
     caller.deadline = ComputeDeadline(call, request);
     if (Clock::now() >= deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");
-    // Cells store and digest requests, so fields that this version does not know must not reach
-    // them.
+    // The ledger stores and digests requests, so fields that this version does not know must not
+    // reach it.
     request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
     const bool is_change = record.request && IsChange(request);
     const absl::Status log_status = is_change ? parts_.audit_log.CheckWritable() : absl::OkStatus();
     if (!log_status.ok()) co_return rpc::MarkDiscarded(log_status);
-    const bool needs_every_cell = !NeedsOnlyKnownCells(caller, request, parts_.router.cell_count());
-    const absl::Status cell_status = parts_.tenants.CheckCachedCellCount();
-    if (needs_every_cell && !cell_status.ok()) co_return rpc::MarkDiscarded(cell_status);
     absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
       response = co_await HandleChange(method, caller, std::move(request));
     } else {
       response = co_await (method.api->*method.handler)(caller, std::move(request));
     }
-    CAPSULE_CO_RETURN_IF_ERROR(
-        co_await CheckAnswer<Request>(parts_.tenants, caller, response, needs_every_cell));
+    CAPSULE_CO_RETURN_IF_ERROR(co_await CheckAnswer<Request>(parts_.tenants, caller, response));
     if constexpr (std::is_same_v<Request, proto::CreateAllocationRequest>) {
       if (response.ok()) record.created_allocation_id = response->allocation().id();
     }
@@ -334,8 +329,8 @@ void ControlServer::AppendAuditRecord(const rpc::ServerCall& call, const absl::S
   parts_.audit_log.Append(std::move(record));
 }
 
-void ControlServer::AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const {
-  if (const auto address = parts_.router.FindRemoteLeader(GetCreatingCell(id))) {
+void ControlServer::AddLeaderTrailer(rpc::ServerCall& call) const {
+  if (const auto address = parts_.router.FindRemoteLeader()) {
     call.AddTrailer(rpc::kLeaderKey, address->ToString());
   }
 }
@@ -380,9 +375,6 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
 
 ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
                                                 AllocationMirror::Subscription& subscription) {
-  if (Clock::now() - watcher.start_time >= kMaxPartialWatchTime) {
-    CAPSULE_CO_RETURN_IF_ERROR(parts_.tenants.CheckCachedCellCount());
-  }
   std::shared_ptr<CallSlot> slot;
   if (subscription.HasChanges())
     slot = co_await slots_.Acquire(GetLimitKey(watcher.identity), kWatchSlots);
@@ -390,11 +382,6 @@ ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& 
   absl::StatusOr<WatchUpdate> changes = subscription.TakeChanges();
   if (!changes.ok() && slot) slot->ChargeBytes(kFailedUpdateChargeBytes);
   CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, std::move(changes));
-  if (update.is_complete) {
-    const absl::Status status = co_await parts_.tenants.CheckCellCount();
-    update.is_complete = status.ok();
-    if (parts_.tenants.CheckCachedCellCount().ok()) CAPSULE_CO_RETURN_IF_ERROR(status);
-  }
   // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
   const uint64_t generation = parts_.tenants.cache_generation();
   const bool has_tokens = !update.allocations.empty();

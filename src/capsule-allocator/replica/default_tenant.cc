@@ -21,7 +21,7 @@ ResultTask<proto::ChangeResult> CreateForDefaultTenant(TenantDirectory& tenants,
     if (!record.has_tenant()) {
       TenantChange creation = change;
       creation.limits.set_quota_words(0);
-      // With another revision, a copy may have used a newer tenant since the cells answered.
+      // With another revision, a copy may have used a newer tenant since the leader answered.
       creation.expected_revision = record.revision();
       const auto created = co_await tenants.Apply(creation, caller.deadline);
       if (!absl::IsAborted(created.status())) CAPSULE_CO_RETURN_IF_ERROR(created.status());
@@ -31,8 +31,8 @@ ResultTask<proto::ChangeResult> CreateForDefaultTenant(TenantDirectory& tenants,
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
   auto result = co_await send_create(caller);
 
-  // If the tenant was deleted meanwhile, another copy may have asked the cells before this one
-  // reached them. An empty update enters the request in the record, where that copy finds it.
+  // If the tenant was deleted meanwhile, another copy may have asked the leader before this one
+  // reached it. An empty update enters the request in the record, where that copy finds it.
   tenant = co_await tenants.Find(change.name, caller.deadline);
   if (tenant.ok()) co_return result;
   change.kind = TenantChange::Kind::kUpdate;

@@ -8,23 +8,35 @@
 
 namespace capsule::replica {
 
+namespace {
+
+// Gives each cell its switches and the state of the ledger. The first has the queue and the moves.
+void SplitIntoCells(proto::CellStatus ledger, uint32_t cell_count, proto::FleetStatus& status) {
+  auto switches = std::exchange(*ledger.mutable_switches(), {});
+  for (const proto::SwitchStatus& entry : switches)
+    cell_count = std::max(cell_count, entry.spec().cell() + 1);
+  for (uint32_t cell = 0; cell < cell_count; ++cell) {
+    ledger.set_cell(cell);
+    *status.add_cells() = ledger;
+    ledger.clear_queued_request_count();
+    ledger.clear_recent_moves();
+  }
+  for (proto::SwitchStatus& entry : switches) {
+    status.mutable_cells(static_cast<int>(entry.spec().cell()))->add_switches()->Swap(&entry);
+  }
+}
+
+}  // namespace
+
 Task<proto::FleetStatus> FleetObserver::ReadStatus(Duration timeout, bool include_events) {
-  proto::CellRequest request = MakeCellRequest(MakeOperatorCaller());
-  request.mutable_status();
-  auto responses = co_await dependencies_.router.CallEveryCell(request, Clock::now() + timeout);
+  CellRouter& router = dependencies_.router;
+  auto response = co_await router.Call(MakeStatusRequest(), Clock::now() + timeout);
   proto::FleetStatus status;
   dependencies_.heartbeats.AddStoreProblems(status);
-  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
-    proto::CellStatus& cell_status = *status.add_cells();
-    if (responses[cell].ok()) cell_status = std::move(*responses[cell]->mutable_cell_status());
-    cell_status.set_cell(cell);
-  }
-  if (!include_events) co_return status;
-  proto::EventList list = dependencies_.events.ListEvents();
-  for (proto::FleetEvent& event : *list.mutable_events()) {
-    // Another replica may have a fleet file with more cells.
-    if (event.cell() >= responses.size()) continue;
-    status.mutable_cells(static_cast<int>(event.cell()))->add_recent_events()->Swap(&event);
+  SplitIntoCells(response.ok() ? std::move(*response->mutable_cell_status()) : proto::CellStatus(),
+                 router.fleet().cell_count, status);
+  if (include_events) {
+    *status.mutable_cells(0)->mutable_recent_events() = dependencies_.events.ListEvents().events();
   }
   co_return status;
 }

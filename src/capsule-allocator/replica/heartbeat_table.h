@@ -33,19 +33,6 @@ class HeartbeatTable {
     return 2 * std::ranges::count_if(entries_, is_recent) > std::ssize(entries_);
   }
 
-  // An allocator's last heartbeat counts, however old. For one that has sent this process none,
-  // the knowledge of the others does.
-  bool AllSupportTwoStepResize() const {
-    const std::lock_guard lock(mutex_);
-    const bool is_reported = std::ranges::any_of(entries_, [](const auto& entry) {
-      return entry.second.heartbeat.fleet_supports_two_step_resize();
-    });
-    return std::ranges::all_of(entries_, [&](const auto& entry) {
-      const bool has_heartbeat = entry.second.expiry != TimePoint();
-      return has_heartbeat ? entry.second.heartbeat.supports_two_step_resize() : is_reported;
-    });
-  }
-
   void AddStoreProblems(proto::FleetStatus& status) const {
     const std::lock_guard lock(mutex_);
     for (const auto& [allocator_id, entry] : entries_) {

@@ -1,4 +1,4 @@
-// Tells the etcd supervisor how far the ledger had got in a log or a store, from the cells' heads.
+// Tells the etcd supervisor how far the ledger had got in a log or a store, from its head.
 #pragma once
 
 #include <algorithm>
@@ -9,10 +9,10 @@
 
 namespace capsule::replica {
 
-// A cell without switches confirms any store, so its head says nothing.
+// A fleet without switches confirms any store, so its head says nothing.
 inline std::set<std::string> ListConfirmableHeadKeys(const Fleet& fleet) {
   std::set<std::string> keys;
-  for (const SwitchConfig& config : fleet.switches) keys.insert(allocator::GetHeadKey(config.cell));
+  if (!fleet.switches.empty()) keys.insert(allocator::GetHeadKey());
   return keys;
 }
 

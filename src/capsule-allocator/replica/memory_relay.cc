@@ -7,7 +7,6 @@
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
 #include "hashing/string_fingerprint.h"
-#include "replica/cell_changes.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
 
@@ -169,7 +168,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
   update.set_allocation_id(request.allocation_id());
   update.set_cleared_epoch(request.epoch());
   CAPSULE_CO_ASSIGN_OR_RETURN(const proto::ChangeResult change,
-                              co_await SendChange(router_, std::move(lookup), deadline));
+                              co_await router_.SendChange(std::move(lookup), deadline));
   slot->ChargeBytes(change.ByteSizeLong());
   proto::AccessMemoryResult result;
   result.set_epoch(change.allocation().epoch());

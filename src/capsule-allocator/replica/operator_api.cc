@@ -1,6 +1,5 @@
 #include "replica/operator_api.h"
 
-#include "replica/cell_changes.h"
 #include "replica/cell_list.h"
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
@@ -27,41 +26,13 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
 // By tenant ID.
 using UsageTotals = absl::flat_hash_map<uint32_t, proto::TenantUsage>;
 
-UsageTotals SumUsage(const std::vector<proto::CellResponse>& responses) {
-  UsageTotals totals;
-  for (const proto::CellResponse& response : responses) {
-    for (const proto::TenantUsage& usage : response.tenant_usage()) {
-      proto::TenantUsage& total = totals[usage.tenant_id()];
-      total.set_tenant_id(usage.tenant_id());
-      total.set_capsule_count(total.capsule_count() + usage.capsule_count());
-      total.set_word_hours(total.word_hours() + usage.word_hours());
-      total.set_word_count(total.word_count() + usage.word_count());
-      total.set_gap_count(total.gap_count() + usage.gap_count());
-    }
-  }
-  return totals;
-}
-
-bool IsRegistration(const proto::ChangeSwitchRequest& request) {
-  return request.action() == proto::ChangeSwitchRequest::ACTION_ADD &&
-         !request.spec().node_address().empty();
-}
-
-proto::SwitchClaims::Claim MakeClaim(const Caller& caller,
-                                     const proto::ChangeSwitchRequest& request) {
-  proto::SwitchClaims::Claim claim;
-  *claim.mutable_spec() = request.spec();
-  claim.set_request_id(request.request_id());
-  claim.set_request_time_ms(caller.request_time_ms);
-  return claim;
-}
-
 ResultTask<UsageTotals> CollectUsage(CellRouter& router, const Caller& caller, TimePoint deadline) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_usage();
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
-                              co_await router.CollectFromEveryCell(request, deadline));
-  co_return SumUsage(responses);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router.Call(request, deadline));
+  UsageTotals totals;
+  for (const proto::TenantUsage& usage : response.tenant_usage()) totals[usage.tenant_id()] = usage;
+  co_return totals;
 }
 
 proto::Tenant DescribeTenantWithUsage(const proto::TenantRecord& record, UsageTotals& totals) {
@@ -69,16 +40,6 @@ proto::Tenant DescribeTenantWithUsage(const proto::TenantRecord& record, UsageTo
   proto::TenantUsage& usage = *tenant.mutable_usage() = totals[tenant.id()];
   usage.set_gap_count(usage.gap_count() + record.recovery_count());
   return tenant;
-}
-
-// The cells do not answer at one instant, so their sum can lack an allocation that changes cells,
-// or have it twice. The mirror has it once, but may lack the allocations of a halted cell.
-void RecountWords(const AllocationMirror& mirror, proto::Tenant& tenant) {
-  if (!mirror.CheckNoCellIsHalted().ok()) return;
-  uint64_t word_count = 0;
-  for (const AllocationId id : mirror.ListAllocationIds(tenant.id()))
-    word_count += mirror.Find(id)->granted_word_count;
-  tenant.mutable_usage()->set_word_count(word_count);
 }
 
 }  // namespace
@@ -134,8 +95,8 @@ Task<absl::Status> OperatorApi::ApplyTenantPolicy(Caller caller, proto::TenantRe
   caller.tenant = std::make_shared<const proto::TenantRecord>(std::move(record));
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_apply_tenant();
-  const auto responses = co_await router_.CollectFromEveryCell(request, caller.deadline);
-  co_return responses.status();
+  const auto response = co_await router_.Call(request, caller.deadline);
+  co_return response.status();
 }
 
 ResultTask<size_t> OperatorApi::CountAllocations(TenantChange& change, TimePoint deadline) {
@@ -143,37 +104,15 @@ ResultTask<size_t> OperatorApi::CountAllocations(TenantChange& change, TimePoint
   request.set_is_operator(true);
   request.mutable_tenant()->set_id(change.checked_tenant_id);
   request.mutable_list()->set_paged(true);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto lists, co_await router_.CollectFromEveryCell(request, deadline));
-  absl::flat_hash_set<AllocationId> ids;
-  std::vector<AllocationId> forwarded_ids;
-  change.last_allocation_ids.clear();
-  for (uint32_t cell = 0; cell < lists.size(); ++cell) {
-    change.last_allocation_ids.push_back(lists[cell].last_allocation_id());
-    request.set_cell(cell);
-    CAPSULE_CO_RETURN_IF_ERROR(
-        co_await AppendRemainingPages(router_, request, lists[cell], deadline));
-    for (const auto& allocation : lists[cell].allocations().allocations())
-      ids.insert(allocation.id());
-    std::ranges::copy(lists[cell].forwarded_allocation_ids(), std::back_inserter(forwarded_ids));
-  }
-  // The creating cell keeps a record for as long as the allocation exists anywhere.
-  request.set_accepts_exported(true);
-  for (const AllocationId id : forwarded_ids) {
-    if (ids.contains(id) || GetCreatingCell(id) >= router_.cell_count()) continue;
-    request.set_cell(GetCreatingCell(id));
-    request.mutable_get()->set_allocation_id(id);
-    const auto response = co_await router_.Call(request, deadline);
-    if (absl::IsNotFound(response.status())) continue;
-    CAPSULE_CO_RETURN_IF_ERROR(response.status());
-    ids.insert(id);
-  }
-  CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.CheckCellCount());
-  co_return ids.size();
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(request, deadline));
+  change.last_allocation_id = response.last_allocation_id();
+  CAPSULE_CO_RETURN_IF_ERROR(co_await AppendRemainingPages(router_, request, response, deadline));
+  co_return response.allocations().allocations_size();
 }
 
 Task<absl::Status> OperatorApi::CheckNoAllocationExists(TenantChange& change, TimePoint deadline) {
   const auto count = co_await CountAllocations(change, deadline);
-  // That is the answer of a halted cell.
+  // That is the answer of a halted ledger.
   if (!absl::IsFailedPrecondition(count.status())) CAPSULE_CO_RETURN_IF_ERROR(count.status());
   change.check_status = count.status();
   if (count.value_or(0) > 0) {
@@ -214,8 +153,8 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
   proto::CellRequest removal = MakeCellRequest(caller);
   removal.mutable_tenant()->set_id(tenant_id);
   removal.mutable_apply_tenant()->set_is_deleted(true);
-  const auto responses = co_await router_.CollectFromEveryCell(removal, caller.deadline);
-  CAPSULE_CO_RETURN_IF_ERROR(responses.status());
+  const auto response = co_await router_.Call(removal, caller.deadline);
+  CAPSULE_CO_RETURN_IF_ERROR(response.status());
   // Creates that lost the race are granted but never acknowledged. The OrphanCollector deletes
   // those that start later.
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
@@ -231,12 +170,7 @@ ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenant
                               co_await tenants_.Find(request.name(), caller.deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(UsageTotals totals,
                               co_await CollectUsage(router_, caller, caller.deadline));
-  proto::Tenant tenant = DescribeTenantWithUsage(*caller.tenant, totals);
-  if (router_.cell_count() > 1) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-    RecountWords(mirror_, tenant);
-  }
-  co_return tenant;
+  co_return DescribeTenantWithUsage(*caller.tenant, totals);
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
@@ -245,78 +179,26 @@ ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Emp
   for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
   auto totals = co_await CollectUsage(router_, caller, Clock::now() + kStatusTimeout);
   if (!totals.ok()) co_return list;
-  const bool has_several_cells = router_.cell_count() > 1;
-  if (has_several_cells && !mirror_.CheckFreshness().ok()) {
-    const absl::Status status = co_await mirror_.Synchronize();
-    if (!status.ok()) co_return list;
-  }
   list.clear_tenants();
   for (const TenantRecordPointer& record : records) {
-    proto::Tenant& tenant = *list.add_tenants() = DescribeTenantWithUsage(*record, *totals);
-    if (has_several_cells) RecountWords(mirror_, tenant);
+    *list.add_tenants() = DescribeTenantWithUsage(*record, *totals);
   }
   co_return list;
 }
 
-ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const Caller& caller,
-                                                      const proto::ChangeSwitchRequest& request) {
-  const proto::SwitchSpec& spec = request.spec();
-  const bool is_registration = IsRegistration(request);
-  if (is_registration && spec.cell() >= router_.cell_count()) {
-    co_return MakeInvalidArgument("cell {} does not exist: the fleet file has cell_count {}",
-                                  spec.cell(), router_.cell_count());
-  }
-  if (router_.cell_count() == 1) co_return 0;
-  if (!is_registration) co_return co_await switches_.FindCell(spec.id(), caller.deadline);
-  CAPSULE_CO_RETURN_IF_ERROR(
-      co_await switches_.ClaimSwitch(MakeClaim(caller, request), caller.deadline));
-  co_return spec.cell();
-}
-
 ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
                                                           proto::ChangeSwitchRequest request) {
-  const auto cell = co_await ChooseCellForSwitch(caller, request);
-  // These two refusals depend on the current state, so the result of an earlier copy comes first.
-  if (!absl::IsNotFound(cell.status()) && !absl::IsAlreadyExists(cell.status())) {
-    CAPSULE_CO_RETURN_IF_ERROR(cell.status());
-  }
   proto::CellRequest change = MakeCellRequest(caller);
-  CAPSULE_CO_ASSIGN_OR_RETURN(
-      const uint32_t deciding_cell,
-      co_await FindDecidingCell(router_, caller, request.request_id(), cell));
-  change.set_cell(deciding_cell);
   *change.mutable_change_switch() = std::move(request);
-  auto result = co_await router_.Call(change, caller.deadline);
-  const bool has_claim = IsRegistration(change.change_switch()) && router_.cell_count() > 1;
-  if (has_claim && !absl::IsUnavailable(result.status())) {
-    const absl::Status status =
-        co_await switches_.ReleaseClaim(MakeClaim(caller, change.change_switch()), caller.deadline);
-    status.IgnoreError();
-  }
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, std::move(result));
-  if (has_claim) {
-    *change.mutable_announce_switch() = response.switch_status().spec();
-    const auto responses = co_await router_.CollectFromEveryCell(change, caller.deadline);
-    // The switch is registered, so the only error is an unknown outcome.
-    if (absl::IsUnavailable(responses.status())) co_return responses.status();
-  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
   co_return std::move(*response.mutable_switch_status());
 }
 
 ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::Empty /*request*/) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_verify();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
-                              co_await router_.CollectFromEveryCell(request, caller.deadline));
-  proto::VerifyResult total;
-  for (const proto::CellResponse& response : responses) {
-    const proto::VerifyResult& result = response.verify_result();
-    total.set_switch_count(total.switch_count() + result.switch_count());
-    total.set_allocation_count(total.allocation_count() + result.allocation_count());
-    total.set_block_count(total.block_count() + result.block_count());
-    total.mutable_problems()->MergeFrom(result.problems());
-  }
-  co_return total;
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(request, caller.deadline));
+  co_return std::move(*response.mutable_verify_result());
 }
 
 }  // namespace capsule::replica

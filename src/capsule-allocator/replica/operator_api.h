@@ -5,25 +5,19 @@
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
 #include "replica/fleet_clock.h"
-#include "replica/switch_directory.h"
 #include "replica/tenant_change_log.h"
+#include "replica/tenant_directory.h"
 
 namespace capsule::replica {
-
-// The request that halts the cell of `status` ahead of `recovery`. It has no body, so a leader that
-// does not know RecoveryStep refuses it.
-proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellResponse& status);
 
 // Front-end thread only. control.proto documents the calls.
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
-              SwitchDirectory& switches, AllocationMirror& mirror, const AllocatorSecrets& secrets,
-              FleetClock& clock)
+              AllocationMirror& mirror, const AllocatorSecrets& secrets, FleetClock& clock)
       : router_(router),
         tenants_(tenants),
         tenant_log_(tenant_log),
-        switches_(switches),
         mirror_(mirror),
         secrets_(secrets),
         clock_(clock) {}
@@ -42,16 +36,13 @@ class OperatorApi {
 
  private:
   ResultTask<proto::TenantCredential> ChangeTenant(Caller caller, TenantChange change);
-  // Asks the cells, because the mirror may lack an allocation or keep a deleted one. Sets
-  // `last_allocation_ids`.
+  // Asks the leader, because the mirror may lack an allocation or keep a deleted one. Sets
+  // `last_allocation_id`.
   ResultTask<size_t> CountAllocations(TenantChange& change, TimePoint deadline);
   // Sets `check_status`.
   Task<absl::Status> CheckNoAllocationExists(TenantChange& change, TimePoint deadline);
   // Also sets `checked_tenant_id` and `deletion_sequence`.
   Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
-  // For a registration it also claims the switch.
-  ResultTask<uint32_t> ChooseCellForSwitch(const Caller& caller,
-                                           const proto::ChangeSwitchRequest& request);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
   Task<absl::Status> ReplayTenantChanges(Caller caller, std::set<Address> node_addresses,
                                          bool keep_credentials, HaltFence& fence);
@@ -63,7 +54,6 @@ class OperatorApi {
   CellRouter& router_;
   TenantDirectory& tenants_;
   TenantChangeLog& tenant_log_;
-  SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;
   FleetClock& clock_;

@@ -44,7 +44,6 @@ Task<absl::Status> OrphanCollector::DeleteIfOrphaned(const MirroredAllocation& a
 Task<absl::Status> DeleteOrphan(CellRouter& router, AllocationId id, TimePoint deadline) {
   proto::CellRequest removal;
   removal.set_is_operator(true);
-  removal.set_cell(GetCreatingCell(id));
   removal.mutable_remove()->set_request_id(
       fmt::format("delete-tenant-{:016x}", GenerateRandomUint64()));
   removal.mutable_remove()->set_allocation_id(id);

@@ -1,6 +1,7 @@
-// Brings the allocations of the cells that this replica leads in line with their tenants' records.
+// While this replica leads, brings the allocations in line with their tenants' records.
 //
-// A tenant update stores the record and then tells the cells, and its replica can crash in between.
+// A tenant update stores the record and then tells the leader, and its replica can crash in
+// between.
 #pragma once
 
 #include <map>
@@ -14,21 +15,19 @@ namespace capsule::replica {
 // Front-end thread only.
 class PolicyReconciler {
  public:
-  PolicyReconciler(const CellHost& host, CellRouter& router, TenantDirectory& tenants)
+  PolicyReconciler(CellHost& host, CellRouter& router, TenantDirectory& tenants)
       : host_(host), router_(router), tenants_(tenants) {}
 
   Task<void> RunForever() {
     while (true) {
       co_await SleepFor(kPolicyReconciliationInterval);
       const absl::Status status = co_await RefreshRecords();
-      if (!status.ok()) continue;
-      const std::vector<uint32_t> cells = host_.ListLedCells();
-      for (const uint32_t cell : cells) co_await ReconcileCell(cell);
+      if (status.ok() && host_.runner().IsLeading()) co_await ApplyRecords();
     }
   }
 
  private:
-  // What one term of a cell has been told.
+  // What one term's leader has been told.
   struct Progress {
     uint64_t term = 0;
     // By tenant ID.
@@ -37,7 +36,7 @@ class PolicyReconciler {
 
   Task<absl::Status> RefreshRecords() {
     const uint64_t generation = tenants_.cache_generation();
-    if (generation == generation_ || host_.ListLedCells().empty()) co_return absl::OkStatus();
+    if (generation == generation_ || !host_.runner().IsLeading()) co_return absl::OkStatus();
     CAPSULE_CO_ASSIGN_OR_RETURN(records_, co_await tenants_.ListRecords());
     generation_ = generation;
     std::erase_if(records_,
@@ -45,16 +44,14 @@ class PolicyReconciler {
     co_return absl::OkStatus();
   }
 
-  Task<void> ReconcileCell(uint32_t cell) {
-    Progress& progress = progress_[cell];
-    if (const uint64_t term = host_.GetLeader(cell).term; term != progress.term) progress = {term};
+  Task<void> ApplyRecords() {
+    if (const uint64_t term = host_.GetLeader().term; term != progress_.term) progress_ = {term};
     for (const TenantRecordPointer& record : records_) {
-      uint64_t& revision = progress.revisions[record->tenant().id()];
+      uint64_t& revision = progress_.revisions[record->tenant().id()];
       if (revision == record->revision()) continue;
       Caller caller = MakeOperatorCaller();
       caller.tenant = record;
       proto::CellRequest request = MakeCellRequest(caller);
-      request.set_cell(cell);
       request.mutable_apply_tenant()->set_skips_confirmations(true);
       const auto response = co_await router_.Call(request, caller.deadline);
       if (!response.ok()) co_return;
@@ -62,15 +59,14 @@ class PolicyReconciler {
     }
   }
 
-  const CellHost& host_;
+  CellHost& host_;
   CellRouter& router_;
   TenantDirectory& tenants_;
   // Of the tenants that have ever been updated, as of the directory's cache generation
   // `generation_`.
   std::vector<TenantRecordPointer> records_;
   uint64_t generation_ = 0;
-  // By cell.
-  std::map<uint32_t, Progress> progress_;
+  Progress progress_;
 };
 
 }  // namespace capsule::replica

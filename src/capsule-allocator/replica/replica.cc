@@ -13,7 +13,6 @@
 #include "replica/release_gate.h"
 #include "replica/request_times.h"
 #include "replica/standby_connections.h"
-#include "replica/store_confirmation.h"
 
 namespace capsule::replica {
 
@@ -54,7 +53,7 @@ absl::Status Replica::Start() {
   }
   std::optional<absl::StatusOr<BackupFile>> backup;
   if (!options_.restore_path.empty()) {
-    backup = LoadBackup(options_.restore_path, fleet.cell_count);
+    backup = LoadBackup(options_.restore_path);
     // An allocator that has run before may have completed the restore.
     if (!std::filesystem::exists(options_.data_directory / "audit.jsonl")) {
       CAPSULE_RETURN_IF_ERROR(backup->status());
@@ -69,9 +68,8 @@ absl::Status Replica::Start() {
                                        [this](Address sender, proto::NodeMessage message) {
                                          HandleNodeMessage(sender, std::move(message));
                                        }));
-  EventLoop& store_loop = cell_loops_.emplace_back("store");
   CAPSULE_ASSIGN_OR_RETURN(const auto store,
-                           ConnectToStore(store_loop.io_context(), fleet, secrets_, options_.id,
+                           ConnectToStore(store_loop_.io_context(), fleet, secrets_, options_.id,
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
@@ -86,7 +84,7 @@ absl::Status Replica::Start() {
       monitor_server_,
       monitor::MonitorServer::Start(config.http_address, node_secrets.tls,
                                     monitor::DeriveMonitorPassword(secrets_), MakeFleetSource()));
-  SpawnTask(io_context_, StartCells(std::move(backup)));
+  SpawnTask(io_context_, StartLedger(std::move(backup)));
   return absl::OkStatus();
 }
 
@@ -101,16 +99,6 @@ absl::Status Replica::LockDataDirectory() {
                    directory.string());
 }
 
-std::vector<CellThread> Replica::CreateCellThreads() {
-  const Fleet& fleet = options_.fleet;
-  std::vector<CellThread> threads;
-  for (uint32_t index = 0; index < std::min(fleet.cell_count, kMaxCellThreadCount); ++index) {
-    EventLoop& loop = cell_loops_.emplace_back(fmt::format("cells-{}", index));
-    threads.push_back({&loop.io_context(), &cell_stores_.emplace_back(loop.io_context(), *store_)});
-  }
-  return threads;
-}
-
 void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
@@ -123,12 +111,8 @@ void Replica::CreateComponents() {
   cell_options.advance_fleet_time = [this](int64_t time_ms) { clock_->AdvanceTo(time_ms); };
   cell_options.steady_clock = clock_->steady_clock();
   cell_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
-  cell_options.is_added_cell = [this](uint32_t cell) {
-    return first_added_cell_ != 0 && cell >= first_added_cell_;
-  };
-  cell_options.list_blocked_cells = [this] { return ListBlockedCells(options_.fleet, *host_); };
-  cell_options.allows_two_step_resize = [this] { return heartbeats_.AllSupportTwoStepResize(); };
-  host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
+  ledger_store_.emplace(ledger_loop_.io_context(), *store_);
+  host_.emplace(fleet, bus_loop_.io_context(), *bus_, ledger_loop_.io_context(), *ledger_store_,
                 std::bind_front(&Replica::PostChanges, this), cell_options);
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
@@ -139,10 +123,9 @@ void Replica::CreateComponents() {
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
   mirror_.emplace(io_context_, *router_, heartbeats_,
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
-  switches_.emplace(fleet, *router_, *store_);
   relay_.emplace(*router_, *bus_);
-  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_, *clock_);
+  allocation_api_.emplace(*router_, *tenants_, *mirror_, *relay_, pool_);
+  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
       host_->event_log(),
@@ -191,39 +174,28 @@ absl::Status Replica::StartSupervisor() {
   return absl::OkStatus();
 }
 
-Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup) {
-  // First, because the number of cells cannot be lowered again.
-  exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
-  if (exit_status_.ok()) {
-    const std::function<Task<void>()> wait_for_upgrade = [this] {
-      return WaitUntilRefusedNodesStop(options_.fleet, *message_bus_);
-    };
-    const auto format = co_await InitializeStore(*store_, options_.fleet.cell_count,
-                                                 std::move(backup), wait_for_upgrade);
-    exit_status_ = format.status();
-    if (format.ok()) first_added_cell_ = format->first_added_cell();
-  }
-  // Again, because other allocators could add switches until the stored cell count rose.
-  if (exit_status_.ok()) exit_status_ = co_await CheckSwitchesOfNewCells(*store_, options_.fleet);
+Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup) {
+  const std::function<Task<void>()> wait_for_upgrade = [this] {
+    return WaitUntilRefusedNodesStop(options_.fleet, *message_bus_);
+  };
+  exit_status_ = co_await InitializeStore(*store_, std::move(backup), wait_for_upgrade);
   if (!exit_status_.ok()) {
     io_context_.stop();
     co_return;
   }
-  co_await tenants_->AnnounceCellCount();
   // A leader may need FleetClock::EstimateSteadyTimeMs.
   while (absl::IsUnavailable(co_await clock_->Synchronize()))
     co_await SleepFor(allocator::kTickInterval);
-  spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
-  host_->Start();
-  tenants_->Start([this] { return FindConfirmedCell(options_.fleet, *host_).status(); },
+  spdlog::info("the store is ready");
+  host_->runner().Start();
+  tenants_->Start([this] { return host_->CheckConfirmation(); },
                   std::bind_front(&TenantChangeLog::Append, &*tenant_log_));
   SpawnTask(io_context_, DeleteStoredRequestTimes(*store_));
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
   SpawnTask(io_context_, tenant_log_->RefillForever(*store_));
   SpawnTask(io_context_, observer_->RefreshForever());
-  SpawnTask(bus_loop_.io_context(),
-            MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
+  SpawnTask(bus_loop_.io_context(), MaintainStandbyConnections(options_.fleet, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
     if (other.id == options_.id) continue;
     SpawnTask(bus_loop_.io_context(), DetectCrashes(other.api_address, [this, id = other.id] {
@@ -235,18 +207,18 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
   if (supervisor_) SpawnTask(io_context_, ColocateStoreLeader());
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
-              if (host_->GetLeader(0).replica_id == options_.id) store_->CompactHistory();
+              if (host_->GetLeader().replica_id == options_.id) store_->CompactHistory();
             }));
 }
 
-// A replica that leads every cell asks for the etcd leadership, which saves a round trip in each
+// The leader asks for the etcd leadership, which saves a round trip in each
 // commit. A failed attempt pauses writes, so the time between two doubles within a term.
 Task<void> Replica::ColocateStoreLeader() {
   for (uint64_t term = 0, interval_count = 0;;) {
     co_await SleepFor(kStoreLeaderInterval);
-    const LeaderHint leader = host_->GetLeader(0);
+    const LeaderHint leader = host_->GetLeader();
     if (std::exchange(term, leader.term) != leader.term) interval_count = 0;
-    if (host_->ListLedCells().size() == options_.fleet.cell_count && IsStoreMemberServing() &&
+    if (host_->runner().IsLeading() && IsStoreMemberServing() &&
         std::has_single_bit(++interval_count)) {
       store_->MoveLeaderToLocalMember();
     }
@@ -257,7 +229,8 @@ Task<void> Replica::StopOnSignal() {
   asio::signal_set signals(io_context_, SIGINT, SIGTERM);
   co_await signals.async_wait(asio::use_awaitable);
   spdlog::info("allocator stopping");
-  co_await asio::co_spawn(bus_loop_.io_context(), balancer_->HandOverCells(), asio::use_awaitable);
+  co_await asio::co_spawn(bus_loop_.io_context(), balancer_->HandOverLeadership(),
+                          asio::use_awaitable);
   start_server_shutdown_();
   // The event loop finishes the calls in progress while etcd hands over its own leadership.
   const auto stop_supervisor = [this] {
@@ -272,9 +245,11 @@ absl::Status Replica::Run() {
   SpawnTask(io_context_, StopOnSignal());
   bus_loop_.Start();
   event_file_loop_.Start();
-  for (EventLoop& loop : cell_loops_) loop.Start();
+  store_loop_.Start();
+  ledger_loop_.Start();
   io_context_.run();
-  for (EventLoop& loop : cell_loops_) loop.Stop();
+  store_loop_.Stop();
+  ledger_loop_.Stop();
   bus_loop_.Stop();
   event_file_loop_.Stop();
   StoreEvents();
@@ -299,9 +274,6 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
         "calls to the store fail ({}); a majority of its members must run and have space",
         GetMessage(error)));
   }
-  if (heartbeat.store_problem().empty()) {
-    heartbeat.set_store_problem(GetMessage(tenants_->CheckCachedCellCount()));
-  }
   if (const ReleaseRefusal refusal = message_bus_->GetLastReleaseRefusal();
       !refusal.reason.empty() && Clock::now() < refusal.time + kReplicaHeartbeatLifetime) {
     heartbeat.set_store_problem(refusal.reason);
@@ -312,8 +284,6 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
     heartbeat.set_steady_time_ms(*time_ms);
   }
   heartbeat.set_wall_time_ms(absl::ToUnixMillis(absl::Now()));
-  heartbeat.set_supports_two_step_resize(true);
-  heartbeat.set_fleet_supports_two_step_resize(heartbeats_.AllSupportTwoStepResize());
   heartbeats_.RecordHeartbeat(options_.id, heartbeat);
   return heartbeat;
 }
@@ -334,7 +304,7 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     });
   } else if (!message.has_heartbeat() ||
              !balancer_->HandleSwitchHeartbeat(sender, message.heartbeat())) {
-    host_->HandleNodeMessage(sender, std::move(message));
+    host_->runner().HandleNodeMessage(std::move(message));
   }
 }
 
@@ -346,13 +316,8 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return router_->HandleResponse(message.call_id(), std::move(*message.mutable_response()));
     case proto::ReplicaMessage::kChanges:
       return PostChanges(std::move(*message.mutable_changes()));
-    case proto::ReplicaMessage::kCellMessage:
-      return host_->HandleCellMessage(std::move(*message.mutable_cell_message()));
     case proto::ReplicaMessage::kMemberReportRequest:
-      for (uint32_t cell = 0; cell < options_.fleet.cell_count; ++cell) {
-        host_->GetCell(cell).HandleMemberStart(message.sender_id(),
-                                               options_.fleet.allocators.size());
-      }
+      host_->runner().HandleMemberStart(message.sender_id(), options_.fleet.allocators.size());
       if (supervisor_) {
         member_reports_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());
       }
@@ -372,7 +337,7 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       }
       return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
     case proto::ReplicaMessage::kHeadAnnouncement:
-      return host_->HandleHeadAnnouncement(message.head_announcement());
+      return host_->runner().HandleHeadAnnouncement(message.head_announcement());
     case proto::ReplicaMessage::kEvents:
       return host_->event_log().AddEvents(message.events());
     case proto::ReplicaMessage::BODY_NOT_SET:

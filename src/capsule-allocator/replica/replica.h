@@ -1,16 +1,15 @@
-// One allocator replica: its etcd member, its copy of every cell and the control API.
+// One allocator replica: its etcd member, its copy of the ledger and the control API.
 //
 // Four kinds of event loop share the work. They exchange messages and share no other state:
 // - the front end, on the main thread: gRPC handlers, tenants, routing, the mirror and watches;
 // - the bus: TLS and datagrams to switches and replicas, and the replicas' heartbeats;
-// - cell threads, each with some of the cells;
+// - the ledger's thread;
 // - the store: the connections to etcd, and the merging of transactions.
 //
 // A replica is crash-only. It keeps nothing that needs an orderly shutdown, so the process ends
 // after Run() without destroying it.
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -55,12 +54,11 @@ class Replica {
   absl::Status Start();
 
   // Runs the front end on this thread until SIGINT, SIGTERM or a fatal error. After a signal it
-  // hands over its cells. Then it stops the etcd member and completes the audit log.
+  // hands over its leadership. Then it stops the etcd member and completes the audit log.
   absl::Status Run();
 
  private:
   absl::Status LockDataDirectory();
-  std::vector<CellThread> CreateCellThreads();
   void CreateComponents();
   absl::Status StartSupervisor();
   void OpenEventFile();
@@ -68,7 +66,7 @@ class Replica {
   void StoreEvents();
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
-  Task<void> StartCells(std::optional<absl::StatusOr<BackupFile>> backup);
+  Task<void> StartLedger(std::optional<absl::StatusOr<BackupFile>> backup);
   Task<void> ColocateStoreLeader();
   Task<void> StopOnSignal();
   // These two are thread-safe.
@@ -85,9 +83,9 @@ class Replica {
   EventLoop bus_loop_{"bus"};
   // Waits for the disk, so it runs nothing else.
   EventLoop event_file_loop_{"events"};
-  // Those of the cells and the store.
-  std::deque<EventLoop> cell_loops_;
-  std::deque<EtcdCellStore> cell_stores_;
+  EventLoop ledger_loop_{"ledger"};
+  EventLoop store_loop_{"store"};
+  std::optional<EtcdCellStore> ledger_store_;
   asio::thread_pool pool_{2};
   absl::Status exit_status_;
   FileDescriptor lock_file_;
@@ -102,8 +100,6 @@ class Replica {
   std::optional<MemberReportExchange> member_reports_;
   HeartbeatTable heartbeats_{options_.fleet};
   int64_t certificate_expiry_unix_s_ = 0;
-  // See StoreFormat. Constant once the cells have started.
-  uint32_t first_added_cell_ = 0;
   std::optional<FleetClock> clock_;
   std::optional<CellHost> host_;
   std::optional<EventFile> event_file_;
@@ -115,7 +111,6 @@ class Replica {
   std::optional<TenantChangeLog> tenant_log_;
   std::optional<TenantDirectory> tenants_;
   std::optional<PolicyReconciler> policy_reconciler_;
-  std::optional<SwitchDirectory> switches_;
   std::optional<MemoryRelay> relay_;
   std::optional<AllocationApi> allocation_api_;
   std::optional<OperatorApi> operator_api_;

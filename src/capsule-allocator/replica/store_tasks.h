@@ -9,8 +9,6 @@
 
 namespace capsule::replica {
 
-inline constexpr char kFormatKey[] = "capsule/format";
-
 inline Task<store::ReadResult> ReadKey(store::StoreClient& client, std::string key) {
   return AwaitCallback<store::ReadResult>(
       [&client, key = std::move(key)](const auto& callback) { client.Read(key, callback); });

@@ -1,4 +1,4 @@
-// Counts the switches of each cell that answer this replica, whether or not it leads the cell. This
+// Counts the switches that answer this replica, whether or not it leads. This
 // file does no I/O.
 #pragma once
 
@@ -14,9 +14,9 @@ namespace capsule::replica {
 
 class SwitchReachability {
  public:
-  explicit SwitchReachability(const Fleet& fleet) : cell_count_(fleet.cell_count) {
+  explicit SwitchReachability(const Fleet& fleet) {
     for (const SwitchConfig& config : fleet.switches) {
-      switches_[config.node_address] = {.is_in_fleet_file = true, .cell = config.cell};
+      switches_[config.node_address].is_in_fleet_file = true;
     }
   }
 
@@ -34,35 +34,27 @@ class SwitchReachability {
     return addresses;
   }
 
-  void RecordAnswer(Address sender, const proto::Heartbeat& heartbeat, TimePoint now) {
-    Entry& entry = switches_[sender];
-    entry.answer_time = now;
-    if (heartbeat.has_cell()) entry.cell = heartbeat.cell();
+  void RecordAnswer(Address sender, TimePoint now) { switches_[sender].answer_time = now; }
+
+  std::vector<Address> ListAddresses() const {
+    std::vector<Address> addresses;
+    for (const auto& [address, entry] : switches_) addresses.push_back(address);
+    return addresses;
   }
 
-  std::vector<Address> ListAddresses(uint32_t cell) const {
+  // The reachable switches that have not answered within the last heartbeat interval.
+  std::vector<Address> ListQuietAddresses(TimePoint now) const {
     std::vector<Address> addresses;
     for (const auto& [address, entry] : switches_) {
-      if (entry.cell == cell) addresses.push_back(address);
+      if (entry.IsReachable(now) && now - entry.answer_time >= kHeartbeatInterval)
+        addresses.push_back(address);
     }
     return addresses;
   }
 
-  // The reachable switches of `cell` that have not answered within the last heartbeat interval.
-  std::vector<Address> ListQuietAddresses(uint32_t cell, TimePoint now) const {
-    std::vector<Address> addresses = ListAddresses(cell);
-    std::erase_if(addresses, [&](Address address) {
-      const Entry& entry = switches_.at(address);
-      return !entry.IsReachable(now) || now - entry.answer_time < kHeartbeatInterval;
-    });
-    return addresses;
-  }
-
-  // The switches of `cell` are unreachable until they answer again.
-  void ForgetAnswers(uint32_t cell) {
-    for (auto& [address, entry] : switches_) {
-      if (entry.cell == cell) entry.answer_time = {};
-    }
+  // Every switch is unreachable until it answers again.
+  void ForgetAnswers() {
+    for (auto& [address, entry] : switches_) entry.answer_time = {};
   }
 
   // Another replica reaches a switch at `address`.
@@ -79,16 +71,10 @@ class SwitchReachability {
     return addresses;
   }
 
-  // By cell: those that have answered within `timeout`.
-  std::vector<uint32_t> CountReachableSwitches(TimePoint now,
-                                               Duration timeout = kReachabilityTimeout) const {
-    std::vector<uint32_t> counts(cell_count_);
-    for (const auto& [address, entry] : switches_) {
-      if (entry.cell && *entry.cell < cell_count_ && now - entry.answer_time < timeout) {
-        ++counts[*entry.cell];
-      }
-    }
-    return counts;
+  // Those that have answered within `timeout`.
+  uint32_t CountReachableSwitches(TimePoint now, Duration timeout = kReachabilityTimeout) const {
+    return std::ranges::count_if(
+        switches_, [&](const auto& entry) { return now - entry.second.answer_time < timeout; });
   }
 
  private:
@@ -96,12 +82,10 @@ class SwitchReachability {
     bool IsReachable(TimePoint now) const { return now - answer_time < kReachabilityTimeout; }
 
     bool is_in_fleet_file = false;
-    std::optional<uint32_t> cell;
     TimePoint answer_time = {};
     TimePoint announcement_time = {};
   };
 
-  const uint32_t cell_count_;
   uint64_t tick_count_ = 0;
   // By node address.
   std::map<Address, Entry> switches_;

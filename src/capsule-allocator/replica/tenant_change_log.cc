@@ -5,8 +5,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
-#include "replica/store_confirmation.h"
-#include "replica/switch_directory.h"
+#include "replica/caller.h"
 #include "replica/tenant_keys.h"
 #include "security/crypto.h"
 
@@ -15,31 +14,6 @@ namespace {
 
 // The entries of a refill in one tick, so that they delay no other message.
 constexpr size_t kRefillBatchSize = 32;
-
-class BarrierTally {
- public:
-  explicit BarrierTally(size_t cell_count) : cell_count_(cell_count) {}
-
-  // Returns the result of WaitForCells, for the one `status` that decides it.
-  std::optional<absl::Status> AddResult(const absl::Status& status) {
-    if (HasMajority()) return std::nullopt;
-    ++result_count_;
-    if (status.ok()) ++success_count_;
-    if (HasMajority()) return absl::OkStatus();
-    if (!absl::IsFailedPrecondition(status)) error_.Update(status);
-    if (result_count_ < cell_count_) return std::nullopt;
-    return error_.ok() && success_count_ == 0 ? status : error_;
-  }
-
- private:
-  bool HasMajority() const { return 2 * success_count_ > cell_count_; }
-
-  size_t cell_count_;
-  size_t result_count_ = 0;
-  size_t success_count_ = 0;
-  // The first error of a cell that may have a quorum.
-  absl::Status error_;
-};
 
 }  // namespace
 
@@ -52,9 +26,9 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   const auto holders = co_await holder_read_.Get(read);
   SendEntry(entry, *holders);
 
-  const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
+  const absl::Status confirmation = host_.CheckConfirmation();
   // The record is committed, so the error must be an unknown outcome.
-  if (!cell.ok()) co_return absl::UnavailableError(cell.status().message());
+  if (!confirmation.ok()) co_return absl::UnavailableError(confirmation.message());
   proto::CellRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
@@ -62,7 +36,7 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
   for (const auto& holder : *holders) barrier.add_tenant_log_addresses(holder.first.ToString());
   for (Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);;) {
-    const absl::Status status = co_await WaitForCells(barrier, deadline);
+    const absl::Status status = (co_await router_.Call(barrier, deadline)).status();
     if (!absl::IsFailedPrecondition(status)) co_return status;
     const Duration delay = backoff.TakeDelay();
     if (Clock::now() + delay >= deadline) {
@@ -73,30 +47,11 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   }
 }
 
-Task<absl::Status> TenantChangeLog::WaitForCells(proto::CellRequest barrier, TimePoint deadline) {
-  const std::vector<uint32_t> cells = ListConfirmingCells(fleet_);
-  const auto executor = co_await asio::this_coro::executor;
-  const auto start_calls = [&](const auto& callback) {
-    const auto tally = std::make_shared<BarrierTally>(cells.size());
-    for (const uint32_t cell : cells) {
-      barrier.set_cell(cell);
-      asio::co_spawn(executor, router_.Call(barrier, deadline),
-                     [tally, callback](const std::exception_ptr& exception,
-                                       const absl::StatusOr<proto::CellResponse>& response) {
-                       if (exception) std::rethrow_exception(exception);
-                       if (auto result = tally->AddResult(response.status())) callback(*result);
-                     });
-    }
-  };
-  co_return co_await AwaitCallback<absl::Status>(start_calls);
-}
-
 Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
   const proto::CellRequest request = MakeStatusRequest();
-  const auto responses = co_await router_.CallEveryCell(request, Clock::now() + kStatusTimeout);
+  const auto response = co_await router_.Call(request, Clock::now() + kStatusTimeout);
   std::vector<Holders::value_type> candidates;
-  for (const auto& response : responses) {
-    if (!response.ok()) continue;
+  if (response.ok()) {
     for (const proto::SwitchStatus& status : response->cell_status().switches()) {
       const absl::StatusOr<Address> address = Address::Parse(status.spec().node_address());
       if (address.ok() && status.state() == proto::SWITCH_STATE_UP) {
@@ -104,7 +59,7 @@ Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
       }
     }
   }
-  // No cell answers during a failover.
+  // No leader answers during a failover.
   if (candidates.empty()) {
     for (const SwitchConfig& config : fleet_.switches)
       candidates.emplace_back(config.node_address, 0);
@@ -133,8 +88,7 @@ void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holder
 Task<void> TenantChangeLog::RefillForever(store::StoreClient& store) {
   for (Holders filled;;) {
     co_await SleepFor(kTenantLogRefillInterval * fleet_.cell_count);
-    const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
-    if (!cell.ok() || host_.GetLeader(*cell).replica_id != bus_.own_id()) {
+    if (!host_.CheckConfirmation().ok() || host_.GetLeader().replica_id != bus_.own_id()) {
       filled.clear();
       continue;
     }

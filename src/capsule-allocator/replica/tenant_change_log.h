@@ -24,15 +24,14 @@ class TenantChangeLog {
                   const CellHost& host, CellRouter& router)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
 
-  // Sends the committed `record`. Returns once its loss from the store would be noticed by most
-  // cells, or else by every cell that has a quorum of switches, and by at least one.
+  // Sends the committed `record`. Returns once its loss from the store would be noticed.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Returns the newest record of each name on the switches at `node_addresses` that answer in
   // time. Its `requests` has the results that follow from all copies.
   Task<Records> Read(std::set<Address> node_addresses);
 
-  // While this replica leads the first confirmed cell, sends the stored records to each holder that
+  // While this replica leads  a confirmed ledger, sends the stored records to each holder that
   // is new or has restarted.
   Task<void> RefillForever(store::StoreClient& store);
 
@@ -47,8 +46,6 @@ class TenantChangeLog {
   // The node address and incarnation of each switch that gets the copies.
   using Holders = std::set<std::pair<Address, uint64_t>>;
 
-  // Sends `barrier` to ListConfirmingCells. FAILED_PRECONDITION if none of them has a quorum.
-  Task<absl::Status> WaitForCells(proto::CellRequest barrier, TimePoint deadline);
   // Registered switches that are up, evenly spaced and so in different racks.
   Task<Holders> ChooseHolders();
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);

@@ -5,7 +5,6 @@
 // while the record is unmarked, and removes a mark itself. So the count includes every acknowledged
 // allocation, and a mark that a crash leaves behind blocks nothing.
 #include "allocator_limits/limits.h"
-#include "base/allocation_id.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
 
@@ -58,10 +57,9 @@ Task<absl::Status> TenantDirectory::AbortDeletion(const proto::Allocation& alloc
   if (!absl::IsNotFound(sequence.status())) co_return sequence.status();
   // The repeat of a create that preceded the deletion gets its first result.
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto deleted, co_await ReadRecord(name, deadline));
-  const int cell = static_cast<int>(GetCreatingCell(allocation.id()));
   const bool was_counted = deleted.deleted_tenant_id() == tenant_id &&
-                           cell < deleted.last_allocation_ids_size() &&
-                           allocation.id() <= deleted.last_allocation_ids(cell);
+                           !deleted.last_allocation_ids().empty() &&
+                           allocation.id() <= deleted.last_allocation_ids(0);
   co_return was_counted ? absl::OkStatus() : sequence.status();
 }
 

@@ -129,7 +129,6 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
   if (has_changed) record.set_revision(record.revision() + 1);
   if (is_new) record.set_credential_nonce(GenerateRandomUint64());
   if (change.rotate_credential) record.set_credential_nonce(RotateNonce(record.credential_nonce()));
-  if (!allocator::HasFleetWideQuota(tenant)) record.set_may_span_cells(true);
   *record.mutable_tenant() = std::move(tenant);
   return has_changed && !is_new;
 }
@@ -166,7 +165,6 @@ Task<absl::Status> TenantDirectory::ReadVersion() {
   const store::ReadResult version = co_await ReadKeyThroughLog(store_, kVersionKey);
   if (!version.ok()) co_return MakeStoreUnavailableError(version.status());
   if (version_ != *version) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await ReadCellCount());
     version_ = *version;
     cache_.clear();
     ++cache_generation_;
@@ -272,7 +270,6 @@ Task<absl::Status> TenantDirectory::AssignTenantId(proto::TenantRecord& record,
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
                               co_await TakeTenantId(record.deleted_tenant_id(), deadline));
   record.mutable_tenant()->set_id(id);
-  if (record.revision() == 0) record.set_home_cell((id - 1) % fleet_.cell_count);
   co_return absl::OkStatus();
 }
 
@@ -307,8 +304,8 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
     if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
   } else if (status.ok() && record.has_tenant()) {
     RemoveTenant(record);
-    record.mutable_last_allocation_ids()->Assign(change.last_allocation_ids.begin(),
-                                                 change.last_allocation_ids.end());
+    record.clear_last_allocation_ids();
+    record.add_last_allocation_ids(change.last_allocation_id);
     transaction.puts.push_back(MakeNewVersion());
   }
 

@@ -12,7 +12,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -52,11 +51,11 @@ struct TenantChange {
   // kDelete: the result of BeginDeletion, if the count followed one.
   std::optional<uint64_t> deletion_sequence{};
   // kDelete: see TenantRecord.
-  std::vector<uint64_t> last_allocation_ids{};
+  uint64_t last_allocation_id = 0;
   // The revision that the record must have.
   std::optional<uint64_t> expected_revision{};
-  // Waits for no cell: an update that names no field, or a step of an allocation's creation, whose
-  // own cell makes it known to the switches.
+  // Waits for no voter: an update that names no field, or a step of an allocation's creation, whose
+  // own commit makes it known to the switches.
   bool is_implicit = false;
 };
 
@@ -68,10 +67,9 @@ inline int64_t GetMaxRequestTimeMs(const proto::TenantRecord& record) {
 
 // Ties the writes of a recovery to the halt that it ends, so that those of a late copy fail.
 struct HaltFence {
-  uint32_t cell = 0;
   // Of the status that showed the halt.
   uint64_t observed_sequence = 0;
-  // The cell's record as last read. Absent: not read yet.
+  // The CellRecord as last read. Absent: not read yet.
   std::optional<store::KeyValue> cell_record{};
   // By another call, which had therefore repaired the tenant records.
   bool has_recovered = false;
@@ -107,21 +105,6 @@ class TenantDirectory {
   // Call it before acknowledging a create. NOT_FOUND if the tenant's deletion did not count it.
   Task<absl::Status> AbortDeletion(const proto::Allocation& allocation, TimePoint deadline);
 
-  // Call it once the home cell in `released` has released the tenant. Makes `cell` the next one,
-  // unless another call has chosen that or the tenant is gone. Returns the stored record.
-  ResultTask<proto::TenantRecord> TransferHomeCell(TenantRecordPointer released, uint32_t cell,
-                                                   TimePoint deadline);
-
-  // The lease of the cache also covers the number of cells, which a starting replica may raise.
-  // Returns once every replica knows the store's number.
-  Task<void> AnnounceCellCount();
-  // Includes the cells that this replica's fleet file lacks.
-  ResultTask<uint32_t> GetFleetCellCount();
-  // UNAVAILABLE if the store has a cell that this replica's fleet file lacks.
-  Task<absl::Status> CheckCellCount();
-  // The same as of the last poll. Thread-safe.
-  absl::Status CheckCachedCellCount() const;
-
   // Whether a recent poll has reached a quorum of the store.
   bool IsStoreReachable() const { return Clock::now() < cache_expiry_ + kStoreUnreachableTimeout; }
 
@@ -134,7 +117,7 @@ class TenantDirectory {
   // Makes later IDs exceed `max_lost_id`, and returns the stored records by name.
   ResultTask<TenantRecordsByName> PrepareReplay(uint32_t max_lost_id, TimePoint deadline);
   // Gives the tenant the state in `copy`, unless the store has a later one. Returns the stored
-  // record. `is_id_unused`: no other name has the copy's ID. CANCELLED once the cell of `fence`,
+  // record. `is_id_unused`: no other name has the copy's ID. CANCELLED once the ledger,
   // which must outlive the Task, has recovered.
   ResultTask<proto::TenantRecord> Replay(std::string name, proto::TenantRecord copy,
                                          bool is_id_unused, HaltFence& fence, TimePoint deadline);
@@ -149,7 +132,6 @@ class TenantDirectory {
   // On success the cache has every change that was acknowledged before the call.
   Task<absl::Status> RefreshCache();
   Task<absl::Status> ReadVersion();
-  Task<absl::Status> ReadCellCount();
   // Concurrent calls for one name share a read, because absence is not cached.
   ResultTask<TenantRecordPointer> ReadSharedTenant(std::string name, TimePoint deadline);
   ResultTask<TenantRecordPointer> ReadTenant(std::string name);
@@ -159,7 +141,7 @@ class TenantDirectory {
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
   // Returns an unused ID above `deleted_tenant_id`.
   ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
-  // Gives a record without a tenant an ID and a home cell.
+  // Gives a record without a tenant an ID.
   Task<absl::Status> AssignTenantId(proto::TenantRecord& record, TimePoint deadline);
   // For a `change` without a stored result. UNKNOWN if it is older than the last recovery.
   Task<absl::Status> CheckResultIsNotLost(const TenantChange& change, TimePoint deadline);
@@ -183,9 +165,8 @@ class TenantDirectory {
   // By name, while a call waits for one.
   absl::flat_hash_map<std::string, std::shared_ptr<SharedRead<absl::StatusOr<TenantRecordPointer>>>>
       tenant_reads_;
-  std::atomic<uint32_t> stored_cell_count_ = 0;
 
-  // These keep thousands of concurrent calls from delaying the cells' own store calls.
+  // These keep thousands of concurrent calls from delaying the ledger's own store calls.
   Semaphore read_slots_{32};
   Semaphore write_slots_{16};
 

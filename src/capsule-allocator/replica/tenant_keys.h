@@ -36,7 +36,6 @@ inline void AddMissingResult(requests::HistoryEntry entry, proto::RequestHistory
 inline void RemoveTenant(proto::TenantRecord& record) {
   record.set_deleted_tenant_id(record.tenant().id());
   record.clear_tenant();
-  record.clear_may_span_cells();
   record.clear_recovery_count();
   record.set_deletion_sequence((record.deletion_sequence() | 1) + 1);
 }

@@ -23,16 +23,16 @@ using CredentialNonces = absl::flat_hash_map<std::string, uint64_t>;
 ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction transaction,
                                   HaltFence& fence, TimePoint deadline) {
   if (!fence.cell_record) {
-    const std::string key = allocator::GetCellRecordKey(fence.cell);
+    const std::string key = allocator::GetCellRecordKey();
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
                                 ParseRecord<proto::CellRecord>(key, value.value_or("")));
     if (record.recovery_sequence() > fence.observed_sequence) {
       fence.has_recovered = true;
-      co_return absl::CancelledError("another call has recovered the cell");
+      co_return absl::CancelledError("another call has recovered the ledger");
     }
     if (record.halt_reason().empty()) {
-      co_return absl::UnavailableError("the cell has not stored its halt yet; retry");
+      co_return absl::UnavailableError("the ledger has not stored its halt yet; retry");
     }
     fence.cell_record = {key, value.value_or("")};
   }
@@ -115,14 +115,12 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
         record.mutable_tenant()->set_id(copy.tenant().id());
       }
       if (copy.has_tenant()) CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
-      record.set_home_cell(copy.home_cell() % fleet_.cell_count);
     }
     if (copy.has_tenant()) {
       const uint32_t id = record.tenant().id();
       *record.mutable_tenant() = copy.tenant();
       record.mutable_tenant()->set_id(id);
       record.set_credential_nonce(copy.credential_nonce());
-      record.set_may_span_cells(record.may_span_cells() || copy.may_span_cells());
     }
     record.set_revision(std::max(record.revision() + 1, copy.revision()));
     record.set_change_unix_us(copy.change_unix_us());

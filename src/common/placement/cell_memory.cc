@@ -6,10 +6,10 @@
 namespace capsule::placement {
 namespace {
 
-// `sign` is 1 or -1.
-void AddLoad(SwitchMemory& memory, const Resident& resident, double sign) {
-  memory.packets_per_s = std::max(0.0, memory.packets_per_s + sign * resident.packets_per_s);
-  memory.core_share = std::max(0.0, memory.core_share + sign * resident.core_share);
+// `load` is of a switch or of the fleet, and `part` of a resident or a switch.
+void AddPart(auto& load, const auto& part, double sign) {
+  load.packets_per_s = std::max(0.0, load.packets_per_s + sign * part.packets_per_s);
+  load.core_share = std::max(0.0, load.core_share + sign * part.core_share);
 }
 
 }  // namespace
@@ -26,7 +26,35 @@ void CellMemory::SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_place
   ApplyReservations(switch_id);
 }
 
-void CellMemory::RemoveSwitch(SwitchId switch_id) { switches_.Erase(switch_id); }
+void CellMemory::RemoveSwitch(SwitchId switch_id) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return;
+  AddPart(total_load_, *memory, -1);
+  memory->accepts_placements = false;
+  UpdateIndex(switch_id, *memory);
+  switches_.Erase(switch_id);
+}
+
+void CellMemory::AddLoad(SwitchMemory& memory, const Resident& resident, double sign) {
+  AddPart(memory, resident, sign);
+  AddPart(total_load_, resident, sign);
+}
+
+void CellMemory::UpdateIndex(SwitchId switch_id, SwitchMemory& memory) {
+  std::optional<uint32_t> used_count;
+  if (memory.accepts_placements) used_count = kBlocksPerSwitch - memory.free_blocks.total_count();
+  if (used_count == memory.indexed_used_count) return;
+  if (memory.indexed_used_count) accepting_switches_.erase({*memory.indexed_used_count, switch_id});
+  if (used_count) accepting_switches_.emplace(*used_count, switch_id);
+  memory.indexed_used_count = used_count;
+}
+
+uint32_t CellMemory::FindMaxFreeCount(std::optional<SwitchId> excluded) const {
+  for (const auto& [used_count, switch_id] : accepting_switches_) {
+    if (switch_id != excluded) return kBlocksPerSwitch - used_count;
+  }
+  return 0;
+}
 
 void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Resident resident) {
   RemoveResident(switch_id, allocation_id);
@@ -34,6 +62,7 @@ void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Res
   memory.free_blocks.SetReservedCounts({});
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
   AddLoad(memory, resident, 1);
+  memory.unsettled_count += resident.IsSettled() ? 0 : 1;
   resident.stage_counts = CountByStage(resident.layout.blocks());
   memory.residents[allocation_id] = std::move(resident);
   ApplyReservations(switch_id);
@@ -47,6 +76,7 @@ uint32_t CellMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_
   const Resident& resident = entry->second;
   const uint32_t block_count = resident.CountBlocks();
   AddLoad(*memory, resident, -1);
+  memory->unsettled_count -= resident.IsSettled() ? 0 : 1;
   resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
   memory->residents.erase(entry);
   ApplyReservations(switch_id);
@@ -112,6 +142,7 @@ void CellMemory::ApplyReservations(SwitchId switch_id) {
     }
   }
   memory->free_blocks.SetReservedCounts(reserved_counts);
+  UpdateIndex(switch_id, *memory);
 }
 
 bool CellMemory::IsMovable(AllocationId allocation_id, const Resident& resident) const {
@@ -135,33 +166,55 @@ std::optional<AllocationId> CellMemory::FindPendingRelease(SwitchId switch_id) c
   return std::nullopt;
 }
 
-CellMemory CellMemory::CopySettled() const {
-  CellMemory copy;
-  copy.switches_ = switches_;
-  copy.lost_counts_ = lost_counts_;
-  for (auto& [switch_id, memory] : copy.switches_) {
-    for (const auto& [id, resident] : switches_.at(switch_id).residents) {
-      if (resident.is_leaving) copy.RemoveResident(switch_id, id);
+void CellMemory::VisitSettled(absl::FunctionRef<void(const CellMemory&)> function) {
+  const Load total_load = total_load_;
+  std::map<AllocationId, Reservation> reservations = std::exchange(reservations_, {});
+  std::map<SwitchId, SwitchMemory> originals;
+  for (const auto& [id, reservation] : reservations) {
+    if (const SwitchMemory* memory = switches_.Find(reservation.switch_id))
+      originals.try_emplace(reservation.switch_id, *memory);
+  }
+  for (const auto& [switch_id, memory] : switches_) {
+    if (memory.unsettled_count > 0) originals.try_emplace(switch_id, memory);
+  }
+  for (const auto& [switch_id, original] : originals) {
+    SwitchMemory& memory = switches_.at(switch_id);
+    for (const auto& [id, resident] : original.residents) {
+      if (resident.is_leaving) RemoveResident(switch_id, id);
     }
     for (auto& [id, resident] : memory.residents) {
       resident.movable = true;
-      for (const BlockId block : std::exchange(resident.retired_blocks, {})) {
+      for (const BlockId block : std::exchange(resident.retired_blocks, {}))
         memory.free_blocks.Release(block);
-      }
     }
-    copy.ApplyReservations(switch_id);
+    ApplyReservations(switch_id);
   }
-  return copy;
+  function(*this);
+  for (auto& [switch_id, original] : originals) {
+    SwitchMemory& memory = switches_.at(switch_id);
+    original.indexed_used_count = memory.indexed_used_count;
+    memory = std::move(original);
+    UpdateIndex(switch_id, memory);
+  }
+  reservations_ = std::move(reservations);
+  total_load_ = total_load;
 }
 
 CellMemory CellMemory::CopyWithoutResidents() const {
   CellMemory copy;
   copy.lost_counts_ = lost_counts_;
+  copy.accepting_switches_ = accepting_switches_;
+  copy.total_load_ = total_load_;
   for (const auto& [id, memory] : switches_) {
-    copy.switches_.FindOrInsert(id) = {memory.rack,          memory.accepts_placements,
-                                       memory.packets_per_s, memory.core_share,
-                                       memory.has_delays,    {},
-                                       memory.free_blocks};
+    copy.switches_.FindOrInsert(id) = {memory.rack,
+                                       memory.accepts_placements,
+                                       memory.packets_per_s,
+                                       memory.core_share,
+                                       memory.has_delays,
+                                       {},
+                                       memory.free_blocks,
+                                       0,
+                                       memory.indexed_used_count};
   }
   return copy;
 }

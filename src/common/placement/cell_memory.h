@@ -1,8 +1,10 @@
-// Which blocks of a cell's switches are granted, and to whom. The allocator keeps this current and
-// the planner reads it. No I/O and no randomness.
+// Which blocks of the fleet's switches are granted, and to whom. The allocator keeps this current
+// and the planner reads it. No I/O and no randomness.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <map>
@@ -31,8 +33,6 @@ struct Resident {
   bool movable = false;
   // The change in progress ends by releasing all of its blocks.
   bool is_leaving = false;
-  // No quota or rack group confines it to this cell.
-  bool may_leave_cell = false;
   // Where the planner may move it.
   RackFilter racks;
   double packets_per_s = 0;
@@ -41,6 +41,8 @@ struct Resident {
   // Of `layout`. CellMemory sets it.
   StageCounts stage_counts{};
 
+  // No change of the allocation is in progress.
+  bool IsSettled() const { return movable && !is_leaving && retired_blocks.empty(); }
   uint32_t CountBlocks() const { return layout.blocks().size() + retired_blocks.size(); }
 
   template <typename Function>
@@ -62,7 +64,14 @@ struct SwitchMemory {
   // The order of iteration varies between processes, so no plan may depend on it.
   absl::flat_hash_map<AllocationId, Resident> residents;
   FreeBlocks free_blocks;
+  // Of `residents`, those that are not settled.
+  uint32_t unsettled_count = 0;
+  // Its key in CellMemory::accepting_switches(), if it is there.
+  std::optional<uint32_t> indexed_used_count = std::nullopt;
 };
+
+// The blocks of a switch that no plan can use, and its ID.
+using SwitchFullness = std::pair<uint32_t, SwitchId>;
 
 // Keeps the room that the move of a neighbor makes for the request that caused the move.
 struct Reservation {
@@ -77,6 +86,11 @@ struct Reservation {
 
 class CellMemory {
  public:
+  struct Load {
+    double packets_per_s = 0;
+    double core_share = 0;
+  };
+
   // Adds the switch or changes its attributes.
   void SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_placements);
   // Forgets the switch and its residents.
@@ -105,19 +119,31 @@ class CellMemory {
 
   // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.
   std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
-  // The memory as it will be if every change in progress succeeds, without reservations().
-  CellMemory CopySettled() const;
+  // Calls `function` while the memory is as it will be if every change in progress succeeds,
+  // without reservations(). That invalidates references to residents.
+  void VisitSettled(absl::FunctionRef<void(const CellMemory&)> function);
   // For trying out several grants. The residents' blocks stay granted.
   CellMemory CopyWithoutResidents() const;
 
   const SwitchTable<SwitchMemory>& switches() const { return switches_; }
+  // Those that accept placements, emptiest first.
+  const absl::btree_set<SwitchFullness>& accepting_switches() const { return accepting_switches_; }
+  // The most free blocks on one of those, other than `excluded`.
+  uint32_t FindMaxFreeCount(std::optional<SwitchId> excluded = std::nullopt) const;
+  const Load& total_load() const { return total_load_; }
   // By the ID of the neighbor.
   const std::map<AllocationId, Reservation>& reservations() const { return reservations_; }
 
  private:
+  // `sign` is 1 or -1.
+  void AddLoad(SwitchMemory& memory, const Resident& resident, double sign);
+  // Call it after each change of a switch. It also updates `accepting_switches_`.
   void ApplyReservations(SwitchId switch_id);
+  void UpdateIndex(SwitchId switch_id, SwitchMemory& memory);
 
   SwitchTable<SwitchMemory> switches_;
+  absl::btree_set<SwitchFullness> accepting_switches_;
+  Load total_load_;
   std::map<AllocationId, Reservation> reservations_;
   // Those of ReserveLostBlocks, and their sums. A copy for planning has only the sums.
   absl::flat_hash_map<AllocationId, Reservation> lost_reservations_;

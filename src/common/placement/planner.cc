@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
-#include <tuple>
+#include <ranges>
 #include <utility>
 
 #include "base/status.h"
@@ -11,6 +11,12 @@
 namespace capsule::placement {
 namespace {
 
+// How many more switches are compared with the first that has room.
+constexpr size_t kMaxSwitchesCompared = 64;
+// The emptiest switches whose residents may make room. A search ends with the first batch that has
+// a plan.
+constexpr size_t kNeighborBatchSize = 64;
+constexpr size_t kMaxNeighborHosts = 256;
 // Bounds the search for a destination among the neighbors whose departure makes room.
 constexpr size_t kMaxSingleNeighborsTried = 1024;
 // Bound the search for a series of evictions.
@@ -51,49 +57,90 @@ bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand
          CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
 }
 
-// Of a switch or a resident.
+// Of the fleet, a switch or a resident.
 double GetLoad(const auto& subject, LoadMetric metric) {
   return metric == LoadMetric::kPacketRate ? subject.packets_per_s : subject.core_share;
 }
 
 double ComputeMeanLoad(const CellMemory& memory, LoadMetric metric) {
-  double total = 0;
-  double count = 0;
-  for (const auto& [id, candidate] : memory.switches()) {
-    total += GetLoad(candidate, metric);
-    count += candidate.accepts_placements ? 1 : 0;
+  return GetLoad(memory.total_load(), metric) /
+         std::max<size_t>(memory.accepting_switches().size(), 1);
+}
+
+// Of `candidates`, the switch of the lowest cost that has room. `get_cost` takes a switch's free
+// blocks and packet rate. Its value without load must not fall from one candidate to the next.
+std::optional<SwitchId> FindCheapestSwitch(const CellMemory& memory, const Demand& demand,
+                                           std::optional<SwitchId> excluded, const auto& candidates,
+                                           const auto& get_cost) {
+  std::optional<std::pair<double, SwitchId>> best;
+  size_t compared_count = 0;
+  for (const auto& [used_count, id] : candidates) {
+    const uint32_t free_count = kBlocksPerSwitch - used_count;
+    if (best && (++compared_count > kMaxSwitchesCompared || get_cost(free_count, 0) > best->first))
+      break;
+    const SwitchMemory& candidate = memory.switches().at(id);
+    const std::pair rank(get_cost(free_count, candidate.packets_per_s), id);
+    if (id != excluded && (!best || rank < *best) && CanReceive(id, candidate, demand)) best = rank;
   }
-  return total / std::max(count, 1.0);
+  return best ? std::optional(best->second) : std::nullopt;
 }
 
 // The best switch, other than `excluded`, that has room for the whole of `demand`.
 std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& demand,
                                      std::optional<SwitchId> excluded) {
+  if (demand.switch_id) {
+    const SwitchMemory* required = memory.switches().Find(*demand.switch_id);
+    const bool has_room = required != nullptr && CanReceive(*demand.switch_id, *required, demand);
+    return has_room && demand.switch_id != excluded ? demand.switch_id : std::nullopt;
+  }
   const double rate_unit =
       std::max(ComputeMeanLoad(memory, LoadMetric::kPacketRate), kNegligiblePacketsPerS);
   // A busy request weighs the rate of a switch more than an idle one does.
   const double rate_weight = kRateWeight * (1 + 4 * demand.packets_per_s / rate_unit);
   const uint32_t block_count = SumBlocks(demand);
-  std::optional<std::tuple<bool, double, SwitchId>> best;
-  for (const auto& [id, candidate] : memory.switches()) {
-    if (id == excluded || candidate.free_blocks.total_count() < block_count) continue;
-    const uint32_t free_after = candidate.free_blocks.total_count() - block_count;
-    const bool packs = free_after < demand.spread_min_free_blocks;
-    const double free_share = static_cast<double>(free_after) / kBlocksPerSwitch;
-    const double load = candidate.packets_per_s / rate_unit;
-    // Packing ignores the rate of a switch until it is overloaded.
-    const double cost = packs ? free_share + rate_weight * std::max(0.0, load - kRebalanceThreshold)
-                              : rate_weight * load - free_share;
-    const std::tuple rank(packs, cost, id);
-    if ((!best || rank < *best) && CanReceive(id, candidate, demand)) best = rank;
-  }
-  if (!best) return std::nullopt;
-  return std::get<SwitchId>(*best);
+  const auto get_free_share = [&](uint32_t free_count) {
+    return static_cast<double>(free_count - block_count) / kBlocksPerSwitch;
+  };
+  const auto& switches = memory.accepting_switches();
+  const auto find_first_below = [&](uint64_t free_count) {
+    return free_count > kBlocksPerSwitch
+               ? switches.begin()
+               : switches.upper_bound(
+                     {static_cast<uint32_t>(kBlocksPerSwitch - free_count), UINT32_MAX});
+  };
+  const auto spread_end = find_first_below(uint64_t{block_count} + demand.spread_min_free_blocks);
+  const auto get_spread_cost = [&](uint32_t free_count, double packets_per_s) {
+    return rate_weight * packets_per_s / rate_unit - get_free_share(free_count);
+  };
+  if (const auto id =
+          FindCheapestSwitch(memory, demand, excluded,
+                             std::ranges::subrange(switches.begin(), spread_end), get_spread_cost))
+    return id;
+  // Packing ignores the rate of a switch until it is overloaded.
+  const auto get_packing_cost = [&](uint32_t free_count, double packets_per_s) {
+    return get_free_share(free_count) +
+           rate_weight * std::max(0.0, packets_per_s / rate_unit - kRebalanceThreshold);
+  };
+  const std::ranges::subrange fullest_first(std::reverse_iterator(find_first_below(block_count)),
+                                            std::reverse_iterator(spread_end));
+  return FindCheapestSwitch(memory, demand, excluded, fullest_first, get_packing_cost);
 }
 
 // `demand` must fit on the switch.
 BlockLayout FitNewLayout(const CellMemory& memory, SwitchId switch_id, const Demand& demand) {
   return FitLayout(memory.switches().at(switch_id).free_blocks, demand.block_counts, {}).value();
+}
+
+// Up to `max_count` of those that `demand` may use, other than `excluded`.
+std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Demand& demand,
+                                           size_t max_count,
+                                           std::optional<SwitchId> excluded = std::nullopt) {
+  std::vector<SwitchId> ids;
+  for (const auto& [used_count, id] : memory.accepting_switches()) {
+    if (ids.size() == max_count) break;
+    if (id != excluded && IsEligible(id, memory.switches().at(id), demand)) ids.push_back(id);
+  }
+  return ids;
 }
 
 absl::Status DescribeRefusal(const CellMemory& memory, const Demand& demand,
@@ -106,17 +153,14 @@ absl::Status DescribeRefusal(const CellMemory& memory, const Demand& demand,
                      "words, and arrays cannot share a stage",
                      needed_words, demand.block_counts.size(), kStageCount, kStageWords);
   }
-  std::optional<uint32_t> most_free;
-  for (const auto& [id, candidate] : memory.switches()) {
-    if (id == excluded || !IsEligible(id, candidate, demand)) continue;
-    most_free = std::max(most_free.value_or(0), candidate.free_blocks.total_count());
-  }
+  const std::vector<SwitchId> emptiest_ids = ListEmptiestSwitches(memory, demand, 1, excluded);
   const char* other = excluded ? "other " : "";
-  if (!most_free) {
+  if (emptiest_ids.empty()) {
     return MakeError(kCode, "no {}switch that meets the rack constraints accepts {} words now",
                      other, needed_words);
   }
-  const uint64_t free_words = uint64_t{*most_free} * kBlockWords;
+  const uint64_t free_words =
+      uint64_t{memory.switches().at(emptiest_ids.front()).free_blocks.total_count()} * kBlockWords;
   return MakeError(kCode, "no room for {} words in {} arrays: the emptiest {}switch has {} free{}",
                    needed_words, demand.block_counts.size(), other, free_words,
                    free_words < needed_words ? "" : ", but in too few stages");
@@ -137,16 +181,6 @@ struct Neighbor {
   auto operator<=>(const Neighbor&) const = default;
 };
 
-// The most free blocks on a switch, other than `excluded`, that accepts placements.
-uint32_t FindMaxFreeCount(const CellMemory& memory, SwitchId excluded) {
-  uint32_t max_count = 0;
-  for (const auto& [id, candidate] : memory.switches()) {
-    if (id == excluded || !candidate.accepts_placements) continue;
-    max_count = std::max(max_count, candidate.free_blocks.total_count());
-  }
-  return max_count;
-}
-
 // The blocks that the requester already has on the switch.
 const BlockLayout& GetCurrentLayout(const CellMemory& memory, SwitchId switch_id,
                                     std::optional<Requester> requester) {
@@ -161,7 +195,7 @@ void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& d
   const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
   const uint32_t block_count = SumBlocks(demand);
   const size_t available_count = host.free_blocks.total_count() + current.blocks().size();
-  const uint32_t max_neighbor_count = FindMaxFreeCount(memory, switch_id);
+  const uint32_t max_neighbor_count = memory.FindMaxFreeCount(switch_id);
   if (available_count + max_neighbor_count < block_count) return;
   for (const auto& [id, resident] : host.residents) {
     const uint32_t neighbor_count = resident.CountBlocks();
@@ -177,18 +211,6 @@ void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& d
   }
 }
 
-std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Demand& demand) {
-  std::vector<SwitchId> ids;
-  for (const auto& [id, candidate] : memory.switches()) {
-    if (IsEligible(id, candidate, demand)) ids.push_back(id);
-  }
-  std::ranges::stable_sort(ids, std::greater<>(), [&](SwitchId id) {
-    return memory.switches().at(id).free_blocks.total_count();
-  });
-  ids.resize(std::min(ids.size(), kMaxSwitchesSearched));
-  return ids;
-}
-
 Reservation MakeReservation(const CellMemory& memory, const Demand& demand,
                             std::optional<Requester> requester, const Move& move) {
   const SwitchMemory& host = memory.switches().at(move.source);
@@ -202,14 +224,9 @@ Reservation MakeReservation(const CellMemory& memory, const Demand& demand,
           requester ? requester->allocation_id : 0};
 }
 
-std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
-                                     std::optional<Requester> requester) {
-  std::vector<Neighbor> neighbors;
-  for (const auto& [id, host] : memory.switches()) {
-    if (IsEligible(id, host, demand) || (requester && requester->switch_id == id)) {
-      ListNeighbors(memory, id, demand, requester, neighbors);
-    }
-  }
+std::optional<Plan> ChooseNeighbor(const CellMemory& memory, const Demand& demand,
+                                   std::optional<Requester> requester,
+                                   std::vector<Neighbor> neighbors) {
   std::ranges::sort(neighbors);
   neighbors.resize(std::min(neighbors.size(), kMaxSingleNeighborsTried));
   for (const auto& [copied_block_count, host, id] : neighbors) {
@@ -221,6 +238,22 @@ std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& dem
     }
   }
   return std::nullopt;
+}
+
+std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
+                                     std::optional<Requester> requester) {
+  std::vector<Neighbor> neighbors;
+  std::optional<SwitchId> own_id;
+  if (requester)
+    ListNeighbors(memory, own_id.emplace(requester->switch_id), demand, requester, neighbors);
+  for (size_t count = 0;
+       const SwitchId id : ListEmptiestSwitches(memory, demand, kMaxNeighborHosts, own_id)) {
+    ListNeighbors(memory, id, demand, requester, neighbors);
+    if (++count % kNeighborBatchSize != 0) continue;
+    if (auto plan = ChooseNeighbor(memory, demand, requester, std::exchange(neighbors, {})))
+      return plan;
+  }
+  return ChooseNeighbor(memory, demand, requester, std::move(neighbors));
 }
 
 absl::StatusOr<Plan> PlanOnAnySwitch(const CellMemory& memory, const Demand& demand,
@@ -238,21 +271,19 @@ absl::StatusOr<Plan> PlanOnAnySwitch(const CellMemory& memory, const Demand& dem
 
 struct EvictionSeries {
   uint32_t copied_block_count = 0;
-  Eviction first;
+  Move first;
 };
 
 // Takes residents off `switch_id` until `demand` fits there, in `scratch`, which starts as the
-// cell's memory without residents. Each is the smallest that ends the shortage, or else the
+// memory without residents. Each is the smallest that ends the shortage, or else the
 // largest.
 std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, SwitchId switch_id,
-                                                const Demand& demand, bool may_export,
-                                                CellMemory scratch) {
-  const uint32_t max_free_count = FindMaxFreeCount(scratch, switch_id);
+                                                const Demand& demand, CellMemory scratch) {
+  const uint32_t max_free_count = scratch.FindMaxFreeCount(switch_id);
   std::vector<std::pair<uint32_t, AllocationId>> candidates;
   for (const auto& [id, resident] : host.residents) {
     const uint32_t block_count = resident.CountBlocks();
-    if (resident.movable &&
-        (block_count <= max_free_count || (may_export && resident.may_leave_cell))) {
+    if (resident.movable && block_count <= max_free_count) {
       candidates.emplace_back(block_count, id);
     }
   }
@@ -274,16 +305,12 @@ std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, Switch
     candidates.erase(next);
     const Resident& resident = host.residents.at(id);
     const Demand displaced = GetCurrentDemand(resident);
-    std::optional<Move> move;
-    if (const auto destination = ChooseSwitch(scratch, displaced, switch_id)) {
-      move = Move{id, switch_id, *destination, FitNewLayout(scratch, *destination, displaced)};
-      Resident moved = resident;
-      moved.layout = move->layout;
-      scratch.SetResident(*destination, id, std::move(moved));
-    } else if (!may_export || !resident.may_leave_cell) {
-      continue;
-    }
-    if (!series) series = {0, {switch_id, id, std::move(move)}};
+    const std::optional<SwitchId> destination = ChooseSwitch(scratch, displaced, switch_id);
+    if (!destination) continue;
+    Resident moved = resident;
+    moved.layout = FitNewLayout(scratch, *destination, displaced);
+    if (!series) series = {0, {id, switch_id, *destination, moved.layout}};
+    scratch.SetResident(*destination, id, std::move(moved));
     series->copied_block_count += block_count;
     free_counts = add_blocks(free_counts, id);
     if (CanFit(free_counts, demand.block_counts, {})) return series;
@@ -348,16 +375,15 @@ absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, Allocat
   return Move{allocation_id, source, *destination, FitNewLayout(memory, *destination, demand)};
 }
 
-std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
-                                     bool may_export) {
+std::optional<Move> PlanEviction(const CellMemory& memory, const Demand& demand) {
   const CellMemory scratch = memory.CopyWithoutResidents();
   std::optional<EvictionSeries> best;
-  for (const SwitchId id : ListEmptiestSwitches(memory, demand)) {
+  for (const SwitchId id : ListEmptiestSwitches(memory, demand, kMaxSwitchesSearched)) {
     const SwitchMemory& host = memory.switches().at(id);
     // The switches that follow lack even more blocks.
     if (best && host.free_blocks.total_count() + best->copied_block_count <= SumBlocks(demand))
       break;
-    auto series = SimulateEvictions(host, id, demand, may_export, scratch);
+    auto series = SimulateEvictions(host, id, demand, scratch);
     if (series && (!best || series->copied_block_count < best->copied_block_count)) {
       best = std::move(series);
     }

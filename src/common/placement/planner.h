@@ -1,6 +1,6 @@
 // Chooses switches and blocks. Every function is pure: the caller grants what a plan names.
-// Refusals are RESOURCE_EXHAUSTED, with the reason. Work is bounded by the switch count and a fixed
-// number of neighbor candidates.
+// Refusals are RESOURCE_EXHAUSTED, with the reason. A plan compares a fixed number of switches, in
+// the order of their free memory, and looks at others only while it has found no room.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -54,29 +54,18 @@ absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand);
 absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
                                 AllocationId allocation_id, const Demand& demand);
 
-// `settled_plan` is a plan for memory.CopySettled(), of a request that `memory` refuses. Returns an
-// allocation whose change in progress must end before that plan can start.
+// `settled_plan` is a plan within memory.VisitSettled(), of a request that `memory` refuses.
+// Returns an allocation whose change in progress must end before that plan can start.
 std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const Plan& settled_plan);
 
 // Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
 absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
                               const RackFilter& racks, std::optional<SwitchId> destination);
 
-// The first of the moves that make room for a demand.
-struct Eviction {
-  // The switch that has room once these moves have finished.
-  SwitchId switch_id = 0;
-  AllocationId allocation_id = 0;
-  // Absent: no switch of this cell can take the allocation, so it must go to another cell.
-  std::optional<Move> move;
-};
-
 // For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
 // with a destination for each displaced resident. The caller runs the first move, reserves the
-// whole switch meanwhile, and plans again. With `may_export`, a resident that may
-// leave the cell needs no destination.
-std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
-                                     bool may_export);
+// whole switch meanwhile, and plans again.
+std::optional<Move> PlanEviction(const CellMemory& memory, const Demand& demand);
 
 enum class LoadMetric : uint8_t { kPacketRate, kCoreShare };
 

@@ -1,37 +1,29 @@
-"""Creates and growths that first reach an allocator whose fleet file lacks an added cell."""
+"""Creates and growths through allocators whose fleet files lack an added cell."""
 
-from harness import check_promise, make_request_id, make_spec, start_fleet, wait_until
+from harness import check_promise, make_request_id, make_spec, start_fleet
 
 
-def add_cell_on_first_allocator(fleet):
+def add_cell(fleet):
     fleet.switches["s2"] = {"rack": 1, "cell": 1}
     fleet.write_fleet_file()
-    fleet.terminate("a1")
-    fleet.start("a1", "s2")
-    wait_until(lambda: fleet.fetch_http("a1", "/switches/2/healthz")[0] == 200)
-
-
-def repeat_while_unavailable(api, method, **fields):
-    def try_once():
-        result = api.try_call(method, **fields)
-        return result.code != "UNAVAILABLE" and [result]
-
-    return wait_until(try_once)[0]
+    fleet.start("s2")
+    fleet.run_cli("switch", "add", 2, "--fleet", fleet.fleet_path, "--no-fill")
+    fleet.wait_until_ready()
 
 
 def test_create_continues_in_the_added_cell():
     fleet = start_fleet(1)
     profile = fleet.create_tenant("acme")
     fleet.connect_api().create_allocation(65536, 20)
-    add_cell_on_first_allocator(fleet)
+    add_cell(fleet)
     request = {"spec": make_spec(), "request_id": make_request_id()}
 
     first = fleet.connect_api("a2", profile).try_call("CreateAllocation", **request)
-    assert first.code == "UNAVAILABLE"
+    check_promise(first.ok, f"the call got {first}")
 
     api = fleet.connect_api("a1", profile)
-    second = repeat_while_unavailable(api, "CreateAllocation", **request)
-    check_promise(second.ok, f"the retry got {second}")
+    second = api.try_call("CreateAllocation", **request)
+    check_promise(second.value == first.value, f"the retry got {second}")
 
 
 def test_growth_continues_in_the_added_cell():
@@ -39,33 +31,13 @@ def test_growth_continues_in_the_added_cell():
     profile = fleet.create_tenant("acme")
     fleet.connect_api().create_allocation(40000, 20)
     allocation = fleet.connect_api("a2", profile).create_allocation(128, 20)
-    add_cell_on_first_allocator(fleet)
+    add_cell(fleet)
     request = {"allocation_id": allocation.id, "row_counts": [40000]}
     request["request_id"] = make_request_id()
 
     first = fleet.connect_api("a2", profile).try_call("ResizeAllocation", **request)
-    assert first.code == "UNAVAILABLE"
-    for node in ("a2", "a3"):
-        fleet.terminate(node)
-        fleet.start(node)
-        wait_until(lambda node=node: fleet.fetch_http(node, "/readyz")[0] == 200)
+    check_promise(first.ok, f"the call got {first}")
 
     api = fleet.connect_api("a1", profile)
-    second = repeat_while_unavailable(api, "ResizeAllocation", **request)
-    check_promise(second.ok, f"the retry got {second}")
-
-
-def test_create_runs_once_if_the_added_cell_is_the_home_cell():
-    fleet = start_fleet(1)
-    add_cell_on_first_allocator(fleet)
-    # Consecutive tenants get different home cells.
-    for name in ("first", "second"):
-        profile = fleet.create_tenant(name)
-        request = {"spec": make_spec(), "request_id": make_request_id()}
-        api = fleet.connect_api("a1", profile)
-        assert repeat_while_unavailable(api, "CreateAllocation", **request).ok
-
-        fleet.connect_api("a2", profile).try_call("CreateAllocation", **request)
-
-        allocation_count = len(api.list_allocations())
-        check_promise(allocation_count == 1, f"one request made {allocation_count} allocations")
+    second = api.try_call("ResizeAllocation", **request)
+    check_promise(second.value == first.value, f"the retry got {second}")

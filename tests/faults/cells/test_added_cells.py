@@ -1,7 +1,5 @@
 """Cells are appended to the fleet file, and the allocators restart one at a time."""
 
-import time
-
 import pytest
 from harness import check_promise, poll_until, start_fleet, wait_until
 from harness.store import is_ready
@@ -15,22 +13,6 @@ def append_cells(fleet, cell_count):
     fleet.switches |= switches
     fleet.write_fleet_file()
     return list(switches)
-
-
-def test_added_cell_is_not_handed_to_a_replica_that_lacks_it():
-    fleet = start_fleet(3)
-    fleet.terminate("a1")
-    fleet.start("a1", *append_cells(fleet, 1))
-    wait_until(lambda: is_ready(fleet, "a1"))
-    api = fleet.connect_api()
-
-    def get_term():
-        return wait_until(lambda: api.call("GetFleetStatus").cells[1].term)
-
-    first_term = get_term()
-    time.sleep(12)
-    election_count = get_term() - first_term
-    check_promise(election_count <= 2, f"the cell had {election_count} elections")
 
 
 @pytest.mark.parametrize("cell_count", [1, 2])
@@ -53,14 +35,3 @@ def test_added_cells_whose_switches_are_off_stop_no_tenant(cell_count):
     wait_until(lambda: allocation.notice and allocation.notice.kind == "lost", 10)
     fleet.start(*new_switches)
     wait_until(lambda: "error" not in fleet.try_cli("alloc", "create", "--rack", 3))
-
-
-def test_cell_that_a_cold_start_adds_waits_for_its_switches():
-    fleet = start_fleet(3)
-    # The same as disks that have gone back to before the cell was added.
-    fleet.kill(*fleet.allocators)
-    append_cells(fleet, 1)
-    fleet.start(*fleet.allocators)
-    wait_until(lambda: is_ready(fleet, "a1"))
-    time.sleep(3)
-    wait_until(lambda: any("cold start" in cell["wait_reason"] for cell in fleet.list_cells()))

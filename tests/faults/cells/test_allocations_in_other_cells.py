@@ -1,6 +1,6 @@
 """Requests for an allocation that has left the cell that created it."""
 
-from harness import check_promise, start_fleet, wait_until
+from harness import check_promise, make_spec, start_fleet, wait_until
 
 
 def test_allocation_is_reachable_after_moving_through_every_cell():
@@ -34,26 +34,21 @@ def test_growth_beyond_an_initial_quota_does_not_move_a_drained_allocation():
     tenant.call("ResizeAllocation", allocation_id=allocation_id, row_counts=[6000])
 
 
-def test_growth_outside_the_home_cell_is_refused_and_does_not_move_its_allocation():
+def test_tenant_with_a_quota_grows_in_any_cell():
     fleet = start_fleet(2, cell_count=2)
     tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
-    operator.create_allocation(60_000, 20, rack=0)
     fields = {"allocation_id": tenant.create_allocation(128, 20).id}
-    tenant.call("MoveAllocation", switch_id=2, **fields)
     operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
 
-    for row_count, timeout_ms in [(10_000, 0), (10_000, 1200), (5000, 0)]:
-        growth = {"row_counts": [row_count], "queue_timeout_ms": timeout_ms}
-        result = tenant.try_call("ResizeAllocation", **growth, **fields)
-        assert result.code == "RESOURCE_EXHAUSTED"
-        check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
+    for switch_id, row_count in [(2, 10_000), (1, 20_000)]:
+        tenant.call("MoveAllocation", switch_id=switch_id, **fields)
+        result = tenant.try_call("ResizeAllocation", row_counts=[row_count], **fields)
 
-    assert "move the allocation" in result.message
-    tenant.call("MoveAllocation", switch_id=1, **fields)
-    tenant.call("ResizeAllocation", row_counts=[5000], **fields)
+        check_promise(result.ok, f"the growth got {result}")
+        assert result.value.allocation.switch_id == switch_id
 
 
-def test_growth_beyond_the_default_quota_of_its_cell_moves_to_another_cell():
+def test_default_quota_allows_a_switch_for_each_cell():
     fleet = start_fleet(4, cell_count=2)
     tenant = fleet.connect_api(profile=fleet.create_tenant("acme"))
     allocation_id = tenant.create_allocation(30_000, 20).id
@@ -62,4 +57,4 @@ def test_growth_beyond_the_default_quota_of_its_cell_moves_to_another_cell():
     result = tenant.try_call("ResizeAllocation", allocation_id=allocation_id, row_counts=[40_000])
 
     check_promise(result.ok, f"the growth got {result}")
-    assert result.value.allocation.switch_id > 2
+    assert "quota" in tenant.try_call("CreateAllocation", spec=make_spec(62_000, 20)).message

@@ -1,13 +1,12 @@
-"""A request that waits in the queue for longer than its cell keeps results."""
+"""A request that waits in the queue for longer than the ledger keeps results."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cells.test_empty_home_cell import add_switch, remove_switches
 from harness import check_promise, make_request_id, make_spec, start_fleet, wait_until
 from harness.store import restart_allocators_in_turn
 
-# They make each result long, so that a few thousand fill a cell's log.
+# They make each result long, so that a few thousand fill the log.
 ENDPOINTS = [f"127.100.100.100:{20000 + index}" for index in range(64)]
 
 
@@ -19,7 +18,7 @@ def create_fillers(api, rack_count):
 
 
 def drop_results(api, fillers):
-    """Returns once each cell has dropped the results from before the call."""
+    """Returns once the ledger has dropped the results from before the call."""
     probes = [{"allocation_id": filler.id, "request_id": make_request_id()} for filler in fillers]
     for probe in probes:
         api.call("UpdateAllocation", **probe, metadata=b"")
@@ -64,46 +63,3 @@ def test_long_queued_request_is_granted_once_after_a_failover(method, cell_count
     check_promise(result.ok, f"the repeat got {result}")
     drop_results(api, fillers)
     check_promise(api.try_call(method, **request).code == "UNKNOWN", "a late copy has run")
-
-
-def queue_create_in_transferred_home_cell():
-    """Returns once the first home cell has dropped its refusal of the create."""
-    fleet = start_fleet(2, cell_count=2)
-    operator = fleet.connect_api()
-    api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 1_000_000))
-    former_switch_id = api.create_allocation().switch_id
-    remove_switches(fleet, former_switch_id)
-    # A rack group keeps the role from returning.
-    api.create_allocation(racks={"affinity_group": "group"})
-    add_switch(fleet, former_switch_id)
-    fillers = create_fillers(operator, 2)
-    request = {"spec": make_spec(20000, 20), "request_id": make_request_id()}
-    first_call = api.start_call("CreateAllocation", 600, **request, queue_timeout_ms=600_000)
-    wait_until(lambda: first_call.is_done() or operator.count_queued_requests() == 1)
-    drop_results(operator, fillers)
-    assert operator.count_queued_requests() == 1
-    return api, operator, fillers, request, first_call
-
-
-def test_create_is_not_granted_after_its_repeat_has_got_unknown():
-    api, operator, fillers, request, first_call = queue_create_in_transferred_home_cell()
-    # Without a quota, the repeat does not ask the transferred home cell.
-    operator.call("UpdateTenant", name="acme", limits={"quota_words": 0})
-
-    assert api.try_call("CreateAllocation", **request, queue_timeout_ms=600_000).code == "UNKNOWN"
-
-    for filler in fillers:
-        operator.call("DeleteAllocation", allocation_id=filler.id)
-    result = first_call.wait_for_result()
-    check_promise(result.code == "CANCELLED", f"the first call got {result}")
-
-
-def test_repeat_finds_a_long_queued_create_in_a_transferred_home_cell():
-    api, operator, fillers, request, _first_call = queue_create_in_transferred_home_cell()
-
-    repeat = api.start_call("CreateAllocation", **request, queue_timeout_ms=600_000)
-    for filler in fillers:
-        operator.call("DeleteAllocation", allocation_id=filler.id)
-
-    result = repeat.wait_for_result()
-    check_promise(result.ok, f"the repeat got {result}")

@@ -2,12 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import check_promise, known_bug, make_request_id, start_fleet
+from harness import check_promise, make_request_id, start_fleet
 
 EXPORTED_RESULT_COUNT = 256
 
 
-@known_bug("B356")
 def test_recent_result_follows_a_busy_allocation_to_another_cell():
     api = start_fleet(4, 2).connect_api()
     record = api.create_allocation()

@@ -64,13 +64,11 @@ def test_ttl_starts_with_a_first_capsule_just_before_a_crash():
 def test_credentials_are_exported_while_the_switches_are_off():
     fleet = start_fleet(6, cell_count=2)
     client = fleet.connect_client(fleet.create_tenant("acme"))
-    switch_id = client.create_allocation([capsule.Table(1)]).info.switch_id
-    switches = fleet.run_cli("switch", "list")["switches"]
-    cells = {switch["id"]: switch["cell"] for switch in switches}
-    fleet.kill(*(f"s{other_id}" for other_id in cells if cells[other_id] == cells[switch_id]))
+    client.create_allocation([capsule.Table(1)], allowed_racks=[0])
+    fleet.kill("s1", "s2", "s3", "s4")
 
     result = fleet.try_cli("tenant", "update", "acme", "--rotate-credential", timeout_s=5)
     exported = fleet.try_cli("tenant", "export-profiles", "profiles", timeout_s=10)
     check_promise("error" not in exported, f"export-profiles returned {exported}")
     assert fleet.connect_client(fleet.directory / "profiles" / "acme.toml").list_allocations()
-    check_promise(f"switch {switch_id}" in result["error"]["message"], f"the update got {result}")
+    check_promise("are silent: 1" in result["error"]["message"], f"the update got {result}")

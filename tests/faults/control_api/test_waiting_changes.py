@@ -2,7 +2,7 @@
 
 import time
 
-from harness import check_promise, known_bug, make_request_id, poll_until, start_fleet, wait_until
+from harness import check_promise, make_request_id, poll_until, start_fleet, wait_until
 from harness.control_api import make_spec
 
 
@@ -69,7 +69,6 @@ def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_is_listed():
     assert api.get_allocation(allocation_id).epoch == 1
 
 
-@known_bug("B283", is_deterministic=False)
 def test_allocation_that_leaves_a_cell_as_it_loses_its_quorum_gets_a_loss_notice():
     fleet, api, allocation_id = move_out_of_silent_cell()
 

@@ -8,7 +8,6 @@ from harness import (
     INCREMENT,
     add_filter_rules,
     check_promise,
-    known_bug,
     poll_until,
     start_fleet,
     wait_until,
@@ -55,49 +54,53 @@ def test_another_replica_commands_a_switch_that_the_leader_cannot():
     check_promise(result.ok and result.value.allocation.epoch == 1, f"the resize returned {result}")
 
 
-def start_fleet_with_waiting_cell():
-    """Also returns an allocation of the other cell."""
+def start_waiting_fleet():
+    """Also returns an allocation on a running switch."""
     fleet = start_fleet(6, 2)
     allocation = fleet.connect_api().create_allocation(rack=0)
-    fleet.kill(*fleet.allocators, "s4", "s5", "s6")
+    fleet.kill(*fleet.allocators, "s3", "s4", "s5", "s6")
     fleet.start(*fleet.allocators)
     return fleet, allocation
 
 
-@known_bug("B146")
-def test_list_while_another_cell_waits_after_a_cold_start():
-    fleet, allocation = start_fleet_with_waiting_cell()
+def test_every_call_works_after_a_cold_start_without_a_cell():
+    fleet = start_fleet(9, 3)
+    allocation = fleet.connect_api().create_allocation(rack=0)
+    fleet.kill(*fleet.allocators, "s7", "s8", "s9")
+    fleet.start(*fleet.allocators)
     api = fleet.connect_api()
+
     wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
-    check_promise(api.try_call("ListAllocations", timeout_s=3).ok, "the list fails")
+
+    for method in ("ListAllocations", "ListTenants"):
+        check_promise(api.try_call(method, timeout_s=3).ok, f"{method} fails")
 
 
-def test_tenant_records_wait_for_every_cell_after_a_cold_start():
-    fleet, allocation = start_fleet_with_waiting_cell()
+def test_tenant_records_wait_for_the_voters_after_a_cold_start():
+    fleet, _ = start_waiting_fleet()
     api = fleet.connect_api()
-    wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
+    fleet.wait_for_leader()
 
     result = api.try_call("ListTenants", timeout_s=3)
 
-    check_promise(not result.ok, "the tenant records are used while a cell waits")
-    fleet.start("s4", "s5", "s6")
+    check_promise(not result.ok, "the tenant records are used while the ledger waits")
+    fleet.start("s3", "s4", "s5", "s6")
     wait_until(lambda: api.try_call("ListTenants").ok)
 
 
-def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
-    fleet, allocation = start_fleet_with_waiting_cell()
+def test_watch_claims_no_complete_list_while_a_cold_start_waits():
+    fleet, allocation = start_waiting_fleet()
     api = fleet.connect_api()
 
-    def read_first_list():
+    def read_complete_list():
         with contextlib.suppress(grpc.RpcError):
-            return [next(api.open_watch(timeout_s=5))]
+            first_list = next(api.open_watch(timeout_s=5))
+            return first_list.complete and [first_list]
 
-    lists = poll_until(read_first_list, 40)
-    check_promise(lists, "no watch starts")
-    assert [record.id for record in lists[0].allocations] == [allocation.id]
-    assert not lists[0].complete
-    fleet.start("s4", "s5", "s6")
-    wait_until(lambda: (lists := read_first_list()) and lists[0].complete)
+    check_promise(not poll_until(read_complete_list, 5), "a list is complete")
+    fleet.start("s3", "s4", "s5", "s6")
+    (first_list,) = wait_until(read_complete_list)
+    assert [record.id for record in first_list.allocations] == [allocation.id]
 
 
 def test_lost_allocation_of_short_lived_clients_does_not_expire():
@@ -115,9 +118,9 @@ def test_lost_allocation_of_short_lived_clients_does_not_expire():
     check_promise(not poll_until(use_and_check_expiry, 12), "an allocation in use has expired")
 
 
-def test_leader_that_cannot_command_a_switch_does_not_get_its_cell_back():
+def test_leader_that_cannot_command_a_switch_does_not_get_the_leadership_back():
     fleet = start_fleet(8, 2)
-    leader = fleet.wait_for_distinct_leaders()[0]
+    leader = fleet.wait_for_leader()
     api = fleet.connect_api()
     allocation = api.create_allocation(rack=0)
     block_commands(fleet, [leader], "s1")

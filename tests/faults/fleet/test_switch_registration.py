@@ -199,7 +199,6 @@ def test_delayed_messages_of_a_former_cell_change_nothing():
     fleet = Fleet(6, 2)
     relay = DelayingRelay(fleet.get_ip("s3"))
     fleet.start_all()
-    fleet.wait_for_distinct_leaders()
     api = fleet.connect_api()
     allocation_id = api.create_allocation(rack=2).id
     relay.delayed_ip = fleet.get_ip(fleet.wait_for_leader())
@@ -214,7 +213,7 @@ def test_delayed_messages_of_a_former_cell_change_nothing():
     created = wait_until(lambda: api.try_call("CreateAllocation", spec=spec).value)
     allocation = fleet.connect_client().open_allocation(created.allocation.id)
     send_capsules(allocation)
-    # The leases end, and no switch is declared down while the whole cell is silent.
+    # The leases end, and no switch is declared down while most switches are silent.
     drop_datagrams(fleet, "s3", "s4", "s5", "s6")
     time.sleep(2)
 

@@ -7,7 +7,6 @@ import re
 import signal
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import capsule
@@ -202,18 +201,6 @@ class Fleet:
             ]
 
         return f"a{wait_until(list_leader_ids)[0]}"
-
-    def wait_for_distinct_leaders(self):
-        """Returns each cell's leader, once they are all different and have lasted for 2 s."""
-
-        def get_stable_leaders():
-            leader_ids = [cell["leader_id"] for cell in self.list_cells()]
-            if not all(leader_ids) or len(set(leader_ids)) < len(leader_ids):
-                return None
-            time.sleep(2)
-            return leader_ids == [cell["leader_id"] for cell in self.list_cells()] and leader_ids
-
-        return [f"a{leader_id}" for leader_id in wait_until(get_stable_leaders, 60)]
 
     def wait_until_ready(self, timeout_s=60):
         """Waits until every cell has a leader and switches, and every registered switch is up."""

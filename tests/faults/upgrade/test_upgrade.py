@@ -2,12 +2,21 @@
 
 import hashlib
 import ipaddress
+import itertools
 import json
 import socket
+import threading
 from pathlib import Path
 
 import pytest
-from harness import BINARY_DIRECTORY, INCREMENT, Fleet, make_request_id, wait_until
+from harness import (
+    BINARY_DIRECTORY,
+    INCREMENT,
+    Fleet,
+    make_request_id,
+    run_in_background,
+    wait_until,
+)
 from harness.memcached import Connection, start_front_end, start_memcached
 from harness.store import is_ready, save_backup
 from harness.udp_proxy import Balancer, UdpServer, create_clients, query_servers
@@ -114,6 +123,39 @@ def test_upgrade_keeps_contents_and_epochs(switch_count, cell_count, drained_swi
     fleet.run_cli("verify")
     assert not describe_alarms(fleet, "switch_needs_upgrade")
     fleet.run_cli("alloc", "create", profile=profile)
+
+
+def test_upgrade_of_allocators_that_were_killed_during_moves_between_cells():
+    fleet = start_previous_fleet(6, 3)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 0))
+    ids = [create_filled_allocation(api, 1 + index % 6).id for index in range(12)]
+    expected = read_contents(fleet.connect_api())
+    versions = dict.fromkeys(ids, 0)
+
+    def move_until_refused(allocation_id):
+        for switch_id in itertools.cycle([1, 3, 5, 2, 6, 4]):
+            move = api.try_call("MoveAllocation", allocation_id=allocation_id, switch_id=switch_id)
+            if move.ok:
+                versions[allocation_id] = move.get_value().allocation.version
+            elif is_killed.is_set():
+                return
+
+    is_killed = threading.Event()
+    movers = [run_in_background(move_until_refused, allocation_id) for allocation_id in ids]
+    wait_until(lambda: min(versions.values()) > 6, 60)
+    is_killed.set()
+    fleet.kill(*fleet.allocators)
+    for mover in movers:
+        mover.result()
+    fleet.binary_directory = BINARY_DIRECTORY
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
+
+    api = fleet.connect_api()
+    wait_until(lambda: all(api.get_state(one) == "SERVING" for one in ids), 60)
+    assert read_contents(api) == expected
+    assert all(api.get_allocation(one).version >= versions[one] for one in ids)
+    fleet.run_cli("verify")
 
 
 def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import check_promise, make_spec, poll_until, start_fleet
+from harness import check_promise, make_spec, start_fleet
 
 
 def connect_tenants(fleet):
@@ -21,8 +21,6 @@ def test_creates_and_tenant_changes_use_the_other_cell():
     for method in ("CreateTenant", "DeleteTenant"):
         result = fleet.connect_api().try_call(method, name="acme", timeout_s=10)
         check_promise(result.ok, f"{method} got {result}")
-    has_reason = poll_until(lambda: "8, 9, 10" in fleet.list_cells()[1]["wait_reason"], 10)
-    check_promise(has_reason, "the status does not name the silent switches")
 
 
 def test_drain_leaves_no_allocation_between_the_cells():

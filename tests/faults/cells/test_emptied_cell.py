@@ -1,7 +1,7 @@
-"""A tenant whose home cell has no switch gets another, and keeps its quota and rack groups."""
+"""Tenants keep their quotas, rack groups and results when a cell loses all its switches."""
 
 import pytest
-from harness import check_promise, known_bug, make_request_id, make_spec, start_fleet, wait_until
+from harness import check_promise, make_request_id, make_spec, start_fleet, wait_until
 
 QUOTA_OPTIONS = ["--quota-words", 100_000]
 GROUP = {"anti_affinity_group": "replicas"}
@@ -45,9 +45,6 @@ def test_drained_allocation_grows_up_to_the_quota():
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *QUOTA_OPTIONS))
     allocation = api.create_allocation(30_000)
     remove_switches(fleet, allocation.switch_id)
-    refusal = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[100_000])
-    check_promise("home cell 2; move" in refusal.message, f"the first growth got {refusal}")
-    api.call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
 
     result = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[100_000])
 
@@ -76,7 +73,7 @@ def test_concurrent_copies_of_creates_run_once_and_within_the_quota():
 
 
 @pytest.mark.parametrize("has_quota", [True, False], ids=["quota", "rack_group"])
-def test_repeated_creates_get_their_results_after_the_home_cell_has_returned(has_quota):
+def test_repeated_creates_get_their_results_after_a_cell_has_returned(has_quota):
     fleet = start_fleet(3, cell_count=3)
     options = QUOTA_OPTIONS if has_quota else []
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *options))
@@ -100,7 +97,7 @@ def test_repeated_creates_get_their_results_after_the_home_cell_has_returned(has
     assert not api.list_allocations()
 
 
-def test_rack_group_stays_in_the_new_home_cell_after_the_first_gets_a_switch():
+def test_rack_group_stays_in_its_rack_after_another_cell_gets_a_switch():
     fleet = start_fleet(4, cell_count=2)
     profile = fleet.create_tenant("acme")
     remove_switches(fleet, 1, 2)
@@ -114,24 +111,21 @@ def test_rack_group_stays_in_the_new_home_cell_after_the_first_gets_a_switch():
     api = fleet.connect_api("a2", profile)
     assert check_create(api, racks={"affinity_group": "pair"}).rack == first.rack
     result = api.try_call("MoveAllocation", allocation_id=first.id, switch_id=1)
-    assert "rack group" in result.message
+    assert "constraints exclude" in result.message
 
 
-def test_lost_member_of_a_rack_group_keeps_the_home_cell_until_it_is_deleted():
+def test_lost_member_of_a_rack_group_serves_in_another_cell():
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme"))
     member = api.create_allocation(racks=GROUP)
+
     fleet.kill("s1")
     wait_until(lambda: "error" not in fleet.try_cli("switch", "remove", 1, "--force"))
 
-    result = api.try_call("CreateAllocation", spec=make_spec(racks=GROUP))
-
-    assert f"delete the lost allocation {member.id:016x}" in result.message
-    api.call("DeleteAllocation", allocation_id=member.id)
-    check_create(api, racks=GROUP)
+    wait_until(lambda: api.get_allocation(member.id).switch_id == 2)
 
 
-def test_create_is_queued_and_cancelled_in_the_new_home_cell():
+def test_create_is_queued_and_cancelled_in_the_remaining_cell():
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 10_000_000))
     operator = fleet.connect_api()
@@ -162,7 +156,7 @@ def test_create_is_refused_while_no_cell_has_a_switch():
 
 
 @pytest.mark.parametrize("method", ["CreateAllocation", "ResizeAllocation", "MoveAllocation"])
-def test_home_cell_returns_once_its_switch_is_replaced(method):
+def test_cell_is_used_again_once_its_switch_is_replaced(method):
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", 402_560))
     fleet.connect_api().create_allocation(60_000, 20, rack=1)
@@ -175,9 +169,6 @@ def test_home_cell_returns_once_its_switch_is_replaced(method):
         "ResizeAllocation": {"allocation_id": allocation_id, "row_counts": [20_000]},
         "MoveAllocation": {"allocation_id": allocation_id, "switch_id": 1},
     }
-    if method == "ResizeAllocation":
-        assert "home cell 0; move" in api.try_call(method, **fields[method]).message
-        api.call("MoveAllocation", **fields["MoveAllocation"])
 
     result = api.try_call(method, **fields[method])
 
@@ -185,18 +176,17 @@ def test_home_cell_returns_once_its_switch_is_replaced(method):
     assert "has a quota of" in api.try_call("CreateAllocation", spec=make_spec(20_001, 20)).message
 
 
-@known_bug("B301")
-@pytest.mark.parametrize("returns_home", [False, True], ids=["without_quota", "home_cell_returns"])
-def test_queued_create_gets_memory_that_is_freed_after_its_home_cell_was_emptied(returns_home):
+@pytest.mark.parametrize("has_new_switch", [False, True], ids=["without_quota", "new_switch"])
+def test_queued_create_gets_memory_that_is_freed_after_a_cell_was_emptied(has_new_switch):
     fleet = start_fleet(2, cell_count=2)
-    quota_words = 10_000_000 if returns_home else 0
+    quota_words = 10_000_000 if has_new_switch else 0
     api = fleet.connect_api(profile=fleet.create_tenant("acme", "--quota-words", quota_words))
     operator = fleet.connect_api()
     remove_switches(fleet, 1)
     first = api.create_allocation(40_000, 20)
     call = api.start_call("CreateAllocation", spec=make_spec(40_000, 20), queue_timeout_ms=10_000)
     wait_until(lambda: operator.count_queued_requests() == 1)
-    if returns_home:
+    if has_new_switch:
         add_switch(fleet, 1)
         wait_until(lambda: api.create_allocation().switch_id == 1)
 
@@ -206,28 +196,28 @@ def test_queued_create_gets_memory_that_is_freed_after_its_home_cell_was_emptied
     check_promise(result.ok, f"switch 2 is empty, but the queued create got {result}")
 
 
-@known_bug("B301", is_deterministic=False)
-def test_create_that_was_queued_before_its_home_cell_was_emptied_gets_another_cell():
+def test_queued_create_gets_a_switch_that_is_added_to_another_cell():
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *QUOTA_OPTIONS))
     operator = fleet.connect_api()
+    remove_switches(fleet, 2)
     fleet.run_cli("switch", "drain", 1)
     call = api.start_call("CreateAllocation", spec=make_spec(), queue_timeout_ms=10_000)
     wait_until(lambda: operator.count_queued_requests() == 1)
 
-    fleet.run_cli("switch", "remove", 1)
+    add_switch(fleet, 2)
 
     result = call.wait_for_result()
     check_promise(result.ok, f"switch 2 is empty, but the queued create got {result}")
 
 
-@pytest.mark.parametrize("returns_home", [False, pytest.param(True, marks=known_bug("B301"))])
-def test_allocation_that_cannot_leave_the_substitute_cell_grows_in_place(returns_home):
+@pytest.mark.parametrize("has_new_switch", [False, True])
+def test_allocation_that_cannot_leave_its_rack_grows_in_place(has_new_switch):
     fleet = start_fleet(2, cell_count=2)
     api = fleet.connect_api(profile=fleet.create_tenant("acme", *QUOTA_OPTIONS))
     remove_switches(fleet, 1)
     allocation = api.create_allocation(rack=1)
-    if returns_home:
+    if has_new_switch:
         add_switch(fleet, 1)
         wait_until(lambda: api.create_allocation().switch_id == 1)
 

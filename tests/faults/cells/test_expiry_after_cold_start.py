@@ -1,9 +1,9 @@
-"""Allocations in a healthy cell, while other cells wait for their switches after a cold start."""
+"""An allocation on a running switch, while a cold start waits for the other switches."""
 
 import time
 
 import pytest
-from harness import check_promise, known_bug, start_fleet, wait_until
+from harness import check_promise, start_fleet, wait_until
 
 import capsule
 
@@ -16,7 +16,6 @@ def restart_with_only_the_last_cell(cell_count, is_moved):
     client = fleet.connect_client(fleet.create_tenant("acme"))
     racks = [0, cell_count - 1] if is_moved else [cell_count - 1]
     allocation = client.create_allocation([capsule.Table(8)], ttl_s=TTL_S, allowed_racks=racks)
-    assert allocation.id >> 48 == racks[0]
     if is_moved:
         client.move_allocation(allocation, cell_count)
     client.load_memory(allocation, [[7] * 8])
@@ -39,12 +38,3 @@ def test_allocation_does_not_expire_while_no_call_can_reach_it(cell_count, is_mo
     check_promise(not has_expired(), "the allocation has expired")
     fleet.start(*list(fleet.switches)[:-1])
     wait_until(has_expired, 60)
-
-
-@known_bug("B403")
-def test_allocation_can_be_read_while_its_creating_cell_waits():
-    fleet, allocation_id = restart_with_only_the_last_cell(2, is_moved=True)
-
-    result = fleet.connect_api().try_call("GetAllocation", allocation_id=allocation_id, timeout_s=5)
-
-    check_promise(result.ok, f"the get fails with {result}")
