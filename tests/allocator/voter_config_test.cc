@@ -192,5 +192,28 @@ TEST(VoterConfigTest, ARollbackIsNoticedUnlessMostOfItsVotersHaveLostTheirMemory
   EXPECT_GT(rollback_count, 500'000);
 }
 
+TEST(VoterConfigTest, NoCellAndNoQuarterOfAdjacentRacksHoldsMostVoters) {
+  for (const uint32_t cell_count : {3, 4, 32}) {
+    for (const bool is_striped : {false, true}) {
+      const uint32_t rack_count = 16 * cell_count;
+      std::vector<VoterConfig::Candidate> candidates(size_t{4} * rack_count);
+      for (uint32_t index = 0; index < candidates.size(); ++index) {
+        const uint32_t rack = index / 4;
+        candidates[index] = {
+            .id = index + 1, .rack = rack, .cell = is_striped ? rack % cell_count : rack / 16};
+      }
+      const VoterConfig::SwitchIds ids = VoterConfig(proto::Voters()).ChooseVoters(candidates);
+      for (const VoterConfig::Candidate& first : candidates) {
+        const auto is_in_cell = [&](SwitchId id) { return candidates[id - 1].cell == first.cell; };
+        const auto is_in_quarter = [&](SwitchId id) {
+          return candidates[id - 1].rack - first.rack < rack_count / 4;
+        };
+        ASSERT_LE(std::ranges::count_if(ids, is_in_cell), 3);
+        ASSERT_LE(std::ranges::count_if(ids, is_in_quarter), 4);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -1,5 +1,7 @@
 #include "allocator/voter_config.h"
 
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +13,21 @@
 #include "base/check.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A zone is a range of consecutive racks, which are the likeliest to fail together. There are at
+// most kMaxVoterCount, of about equal size.
+absl::flat_hash_map<uint32_t, uint32_t> DivideRacksIntoZones(
+    const std::vector<VoterConfig::Candidate>& candidates) {
+  absl::btree_set<uint32_t> racks;
+  for (const VoterConfig::Candidate& candidate : candidates) racks.insert(candidate.rack);
+  absl::flat_hash_map<uint32_t, uint32_t> zones;
+  for (size_t index = 0; const uint32_t rack : racks)
+    zones[rack] = index++ * kMaxVoterCount / racks.size();
+  return zones;
+}
+
+}  // namespace
 
 VoterConfig::VoterConfig(const proto::Voters& record)
     : ids_(record.switch_ids().begin(), record.switch_ids().end()),
@@ -49,15 +66,20 @@ bool VoterConfig::HasQuorum(absl::FunctionRef<Vote(SwitchId)> get_vote) const {
 VoterConfig::SwitchIds VoterConfig::ChooseVoters(std::vector<Candidate> candidates) const {
   if (candidates.empty()) return {};
   const size_t voter_count = std::min(kMaxVoterCount, (candidates.size() - 1) | 1);
+  const absl::flat_hash_map<uint32_t, uint32_t> zones_by_rack = DivideRacksIntoZones(candidates);
   SwitchIds ids;
-  absl::InlinedVector<uint32_t, kMaxVoterCount> racks;
+  absl::InlinedVector<uint32_t, kMaxVoterCount> zones;
+  absl::InlinedVector<uint32_t, kMaxVoterCount> cells;
   while (ids.size() < voter_count) {
     const auto best = std::ranges::min_element(candidates, {}, [&](const Candidate& candidate) {
-      return std::tuple(candidate.health, std::ranges::count(racks, candidate.rack),
+      return std::tuple(candidate.health,
+                        std::ranges::count(zones, zones_by_rack.at(candidate.rack)),
+                        std::ranges::count(cells, candidate.cell), candidate.cell,
                         !IsVoter(candidate.id), candidate.id);
     });
     ids.push_back(best->id);
-    racks.push_back(best->rack);
+    zones.push_back(zones_by_rack.at(best->rack));
+    cells.push_back(best->cell);
     candidates.erase(best);
   }
   std::ranges::sort(ids);

@@ -46,6 +46,7 @@ class VoterConfig {
     SwitchId id = 0;
     uint32_t rack = 0;
     Health health = Health::kAvailable;
+    uint32_t cell = 0;
   };
 
   explicit VoterConfig(const proto::Voters& record);
@@ -61,9 +62,9 @@ class VoterConfig {
   // Whether in each list a strict majority has Vote::kGiven, or no voter has Vote::kMissing.
   bool HasQuorum(absl::FunctionRef<Vote(SwitchId)> get_vote) const;
 
-  // Returns the largest valid list of `candidates`. It prefers health, then different racks, then
-  // the current voters. Failures never shrink it, because that would leave fewer copies of the
-  // proof.
+  // Returns the largest valid list of `candidates`. It prefers health, then racks that are far
+  // apart in the order of their numbers, then different cells, then the current voters. Failures
+  // never shrink it, because that would leave fewer copies of the proof.
   SwitchIds ChooseVoters(std::vector<Candidate> candidates) const;
 
   void BeginChange(SwitchIds ids);

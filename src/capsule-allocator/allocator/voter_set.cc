@@ -35,10 +35,10 @@ absl::Status VoterSet::Retire(SwitchId switch_id) {
   retirement_end_times_[switch_id] = context_.now + kVoterRetirementDuration;
   selection_time_ = {};
   return MakeError(absl::StatusCode::kUnavailable,
-                   "most of the old and of the new voters of cell {} must confirm the removal of "
+                   "most of the old and of the new voters must confirm the removal of "
                    "switch {}. If they are silent, start them, or power the switch off and force "
                    "the removal",
-                   context_.options.cell, switch_id);
+                   switch_id);
 }
 
 std::vector<VoterConfig::Candidate> VoterSet::ListCandidates(const VoterConfig& config) const {
@@ -54,7 +54,7 @@ std::vector<VoterConfig::Candidate> VoterSet::ListCandidates(const VoterConfig& 
         (record.state() != proto::SWITCH_STATE_UP || !config.IsVoter(id))) {
       health = Health::kUnavailable;
     }
-    candidates.push_back({id, record.spec().rack(), health});
+    candidates.push_back({id, record.spec().rack(), health, record.spec().cell()});
   }
   return candidates;
 }
