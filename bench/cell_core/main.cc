@@ -1,9 +1,10 @@
-// The cost of the allocator core alone: the real time that the leader of 48 simulated switches
+// The cost of the allocator core alone: the real time that the leader of simulated switches
 // spends on steady churn, on a backlog, when idle, on reads, on a takeover and on refusals.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdio>
 #include <deque>
 #include <functional>
 #include <numeric>
@@ -17,24 +18,32 @@
 namespace capsule::allocator {
 namespace {
 
-// 2,000 changes per simulated second.
-constexpr uint32_t kChangesPerStep = 2;
 constexpr uint32_t kBacklogSize = 500;
-constexpr uint32_t kSwitchCount = 48;
+constexpr uint32_t kSwitchesPerCell = 64;
+
+struct Options {
+  uint32_t switch_count = 48;
+  uint32_t changes_per_s = 2000;
+  uint32_t full_percent = 50;
+  uint32_t duration_s = 30;
+
+  uint32_t GetChangesPerStep() const { return changes_per_s / 1000; }
+};
 
 double ToMicroseconds(Duration duration) {
   return std::chrono::duration<double, std::micro>(duration).count();
 }
 
-// Joins, leaves, resizes and moves that keep the allocation count steady, at about half full.
+// Joins, leaves, resizes and moves that keep the allocation count steady.
 class Churn {
  public:
-  Churn(TestFleet& fleet, uint32_t allocation_count)
+  Churn(TestFleet& fleet, uint32_t allocation_count, const Options& options)
       : fleet_(fleet),
         allocation_count_(allocation_count),
-        mean_words_(kSwitchCount * kStageCount * kStageWords / 2 /
-                    std::max(allocation_count, 3000U)) {}
+        mean_words_(uint64_t{options.switch_count} * kStageCount * kStageWords *
+                    options.full_percent / 100 / allocation_count) {}
 
+  uint64_t refusal_count() const { return refusal_count_; }
   bool IsIdle() const { return calls_.empty(); }
 
   void RunStep(uint32_t change_count) {
@@ -44,13 +53,30 @@ class Churn {
     fleet_.Step();
     std::erase_if(calls_, [&](const std::shared_ptr<Call>& call) {
       if (!call->response) return false;
-      CAPSULE_CHECK(call->response->status_code() == 0, "{}", call->response->status_message());
-      if (!call->request.has_remove()) idle_.push_back(call->response->change().allocation());
+      HandleResponse(*call);
       return true;
     });
   }
 
  private:
+  void HandleResponse(const Call& call) {
+    const auto code = static_cast<absl::StatusCode>(call.response->status_code());
+    CAPSULE_CHECK(code == absl::StatusCode::kOk || code == absl::StatusCode::kResourceExhausted,
+                  "{}", call.response->status_message());
+    if (code == absl::StatusCode::kOk) {
+      if (!call.request.has_remove()) idle_.push_back(call.response->change().allocation());
+      return;
+    }
+    ++refusal_count_;
+    if (call.request.has_create()) {
+      --live_count_;
+    } else {
+      idle_.push_back(fleet_.watched_allocations.at(call.request.has_move()
+                                                        ? call.request.move().allocation_id()
+                                                        : call.request.resize().allocation_id()));
+    }
+  }
+
   uint32_t DrawRowCount(uint32_t array_count) {
     return 1 + random_() % (2 * mean_words_ / array_count);
   }
@@ -59,7 +85,8 @@ class Churn {
     if (live_count_ < allocation_count_ || idle_.empty()) {
       const uint32_t array_count = random_() % 2 == 0 ? kStageCount : 4;
       ++live_count_;
-      return MakeCreate(DrawRowCount(array_count), array_count, ++tenant_count_);
+      return MakeCreate(DrawRowCount(array_count), array_count,
+                        1 + tenant_count_++ % allocation_count_);
     }
     std::swap(idle_[random_() % idle_.size()], idle_.back());
     const proto::Allocation allocation = std::move(idle_.back());
@@ -81,6 +108,7 @@ class Churn {
   std::vector<proto::Allocation> idle_;
   uint32_t live_count_ = 0;
   uint32_t tenant_count_ = 0;
+  uint64_t refusal_count_ = 0;
 };
 
 // Calls `run_step` until it returns false. Returns the leader's time in each call, ascending.
@@ -106,17 +134,30 @@ std::vector<Duration> TimeCall(TestFleet& fleet, const std::shared_ptr<Call>& ca
   });
 }
 
-void MeasureChanges(TestFleet& fleet, Churn& churn, uint32_t duration_s) {
+void MeasureChanges(TestFleet& fleet, Churn& churn, const Options& options) {
   fleet.written_byte_count = fleet.broadcast_byte_count = 0;
+  const uint64_t first_refusal_count = churn.refusal_count();
   const std::vector<Duration> times = TimeSteps(fleet, [&](size_t step_count) {
-    churn.RunStep(kChangesPerStep);
-    return step_count * kStepDuration < std::chrono::seconds(duration_s);
+    churn.RunStep(options.GetChangesPerStep());
+    return step_count * kStepDuration < std::chrono::seconds(options.duration_s);
   });
-  const size_t change_count = times.size() * kChangesPerStep;
+  const size_t change_count = times.size() * options.GetChangesPerStep();
   fmt::print(
       "  steady    {:.1f} us, {} B written and {} B broadcast per change; p99.9 step {:.0f} us\n",
       SumMicroseconds(times) / change_count, fleet.written_byte_count / change_count,
       fleet.broadcast_byte_count / change_count, ToMicroseconds(times[times.size() * 999 / 1000]));
+
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_status();
+  const std::shared_ptr<Call> status = fleet.Submit(request);
+  TimeCall(fleet, status);
+  double used_block_count = 0;
+  for (const proto::SwitchStatus& entry : status->response->cell_status().switches()) {
+    used_block_count += std::reduce(entry.used_blocks().begin(), entry.used_blocks().end());
+  }
+  fmt::print("            {:.0f}% full, {} of {} changes refused\n",
+             100 * used_block_count / fleet.switch_count() / kBlocksPerSwitch,
+             churn.refusal_count() - first_refusal_count, change_count);
 
   constexpr uint32_t kBacklogCount = 40;
   uint32_t started_count = 0;
@@ -157,29 +198,33 @@ void MeasureTakeover(TestFleet& fleet) {
              fleet.store.CountBytes() / 1048576.0, fleet.store.values.size());
 }
 
-// Fills the cell with creates, and times the first that are refused.
+// Fills the fleet with creates, and times the first that are refused.
 void MeasureRefusals(TestFleet& fleet) {
   constexpr size_t kRefusalCount = 100;
   double total_us = 0;
   for (size_t refusal_count = 0; refusal_count < kRefusalCount;) {
-    const std::shared_ptr<Call> call = fleet.Submit(MakeCreate(2000, kStageCount));
+    const std::shared_ptr<Call> call = fleet.Submit(MakeCreate(8000, kStageCount));
     const double call_us = SumMicroseconds(TimeCall(fleet, call));
     if (call->response->status_code() == 0) continue;
     ++refusal_count;
     total_us += call_us;
   }
-  fmt::print("  refusal   {:.0f} us, in a full cell\n", total_us / kRefusalCount);
+  fmt::print("  refusal   {:.0f} us, in a full fleet\n", total_us / kRefusalCount);
 }
 
-void RunBenchmark(uint32_t allocation_count, uint32_t duration_s) {
-  TestFleet fleet({.switches_per_cell = kSwitchCount, .switches_per_rack = 4});
+void RunBenchmark(uint32_t allocation_count, const Options& options) {
+  const uint32_t cell_count = std::max(options.switch_count / kSwitchesPerCell, 1U);
+  TestFleet fleet({.switches_per_cell = options.switch_count / cell_count,
+                   .switches_per_rack = 4,
+                   .cell_count = cell_count,
+                   .idle_switch_step_count = cell_count > 1 ? 50U : 1U});
   fleet.RunFor(std::chrono::seconds(1));
-  Churn churn(fleet, allocation_count);
-  for (uint32_t step = 0; step < allocation_count / kChangesPerStep; ++step) {
-    churn.RunStep(kChangesPerStep);
+  Churn churn(fleet, allocation_count, options);
+  for (uint32_t step = 0; step < allocation_count / options.GetChangesPerStep(); ++step) {
+    churn.RunStep(options.GetChangesPerStep());
   }
   fmt::print("{} allocations\n", allocation_count);
-  MeasureChanges(fleet, churn, duration_s);
+  MeasureChanges(fleet, churn, options);
   MeasureIdleTimeAndReads(fleet);
   MeasureTakeover(fleet);
   MeasureRefusals(fleet);
@@ -191,12 +236,21 @@ void RunBenchmark(uint32_t allocation_count, uint32_t duration_s) {
 int main(int argc, char** argv) {
   CLI::App app("Measures the allocator core on simulated switches and a store in memory");
   std::vector<uint32_t> allocation_counts = {700, 6000, 12'000};
-  uint32_t duration_s = 30;
+  capsule::allocator::Options options;
   app.add_option("--allocations", allocation_counts, "Allocation counts")
-      ->check(CLI::Range(10, 12'000));
-  app.add_option("--duration-s", duration_s, "Simulated seconds")->check(CLI::Range(1, 3600));
+      ->check(CLI::Range(100, 200'000));
+  app.add_option("--switches", options.switch_count, "Above 64, a multiple of 64")
+      ->check(CLI::Range(2, 4096));
+  app.add_option("--changes-per-s", options.changes_per_s, "A multiple of 1,000")
+      ->check(CLI::Range(1000, 100'000));
+  app.add_option("--full-percent", options.full_percent,
+                 "Requested words, as a share of the memory")
+      ->check(CLI::Range(1, 90));
+  app.add_option("--duration-s", options.duration_s, "Simulated seconds")
+      ->check(CLI::Range(1, 3600));
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (const uint32_t count : allocation_counts) {
-    capsule::allocator::RunBenchmark(count, duration_s);
+    capsule::allocator::RunBenchmark(count, options);
   }
 }

@@ -247,10 +247,15 @@ void TestFleet::SendToOtherReplicas(const Replica& sender,
 
 void TestFleet::StepSwitch(Switch& node) {
   if (node.process && node.is_paused) return;
+  const bool has_turn =
+      (now_.time_since_epoch() / kStepDuration + node.spec.id()) % shape_.idle_switch_step_count ==
+      0;
+  if (!std::exchange(node.is_busy, !node.inbox.empty()) && !node.is_busy && !has_turn) return;
   for (const auto& delivery : std::exchange(node.inbox, {})) delivery();
   if (!node.process) return;
   node.process->Poll();
   for (uint32_t count = 0; count < max_slices_per_step && node.process->RunSlice(); ++count) {
+    node.is_busy = true;
   }
   for (control::OutgoingMessage& outgoing : node.process->TakePeerMessages()) {
     SendNodeMessage(node, node.process->node_address(), outgoing.recipient,

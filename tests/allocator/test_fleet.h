@@ -28,6 +28,9 @@ struct FleetShape {
   double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
   // Leaders tell the other replicas that they lead, which postpones elections.
   bool has_replica_heartbeats = false;
+  // A switch without input or work runs only in one of this many steps, which speeds up large
+  // fleets.
+  uint32_t idle_switch_step_count = 1;
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.
@@ -68,6 +71,8 @@ class TestFleet {
     uint64_t restart_count = 0;
     // Its supervisor answers probes with exit reports.
     bool reports_exit = false;
+    // It had input or work in its last step.
+    bool is_busy = true;
   };
 
   explicit TestFleet(FleetShape shape);

@@ -141,14 +141,14 @@ TEST(UsageTest, APageOfAnOldLeaderEndsTheAccrualOfAnEarlierChange) {
     const proto::Allocation allocation = fleet.Create(1280);
     fleet.RunFor(seconds(3));
     fleet.RunChange(MakeResize(allocation, {2560}));
-    const std::string memory_usage = fleet.store.values.at(GetMemoryUsageKey(1));
+    const std::string memory_usage = fleet.store.values.at(GetMemoryUsageKey(2));
     fleet.RunChange(MakeDelete(allocation));
     // A leader of release 0.2.0 neither reads nor writes the record of the resize.
     proto::UsagePage page;
     page.set_unix_time_ms(fleet.GetUnixTimeMs() + clock_lead_ms);
     page.add_entries()->mutable_usage()->set_tenant_id(1);
     fleet.RunFor(seconds(20));
-    fleet.store.values[GetMemoryUsageKey(1)] = memory_usage;
+    fleet.store.values[GetMemoryUsageKey(2)] = memory_usage;
     fleet.store.values[GetUsagePageKey(0)] = page.SerializeAsString();
     for (uint32_t id = 1; id <= 3; ++id) fleet.RestartReplica(id);
     EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 3, 100) << clock_lead_ms;

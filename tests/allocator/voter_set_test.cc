@@ -44,7 +44,7 @@ TEST(VoterSetTest, ConvertsTheListsOfEarlierReleases) {
   // The sizes of the list and of the previous one. -1: the record has no lists.
   for (const auto& [count, previous_count] :
        {std::pair(-1, 0), {0, 0}, {2, 0}, {12, 0}, {11, 12}, {0, 2}}) {
-    RunningFleet fleet({.switches_per_cell = 12, .switches_per_rack = 12});
+    RunningFleet fleet({.switches_per_cell = 12});
     const proto::Allocation allocation = fleet.Create(100);
     ASSERT_EQ(fleet.Increment(allocation), 1);
     fleet.RunFor(milliseconds(300));
@@ -72,7 +72,7 @@ TEST(VoterSetTest, AColdStartCountsNoVoterThatHasRestarted) {
 }
 
 TEST(VoterSetTest, AColdStartNeedsHalfOfAllSwitches) {
-  RunningFleet fleet({.switches_per_cell = 12});
+  RunningFleet fleet({.switches_per_cell = 12, .switches_per_rack = 12});
   ASSERT_THAT(WaitForStableVoters(fleet), testing::IsSupersetOf({1, 2, 3, 4, 5}));
   for (SwitchId id = 6; id <= 12; ++id) fleet.KillSwitch(id);
   EXPECT_THAT(RunColdStart(fleet), testing::HasSubstr("cold start"));

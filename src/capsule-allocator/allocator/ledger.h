@@ -52,7 +52,9 @@ class Ledger {
   void RunAfterCommit(std::function<void()> callback);
   void RespondAfterCommit(RequestHandle handle, proto::CellResponse response);
 
-  // Starts a transaction if a mutation or a renewal is due and none is in flight.
+  // A mutation or a renewal is due, and no transaction is in flight.
+  bool IsTransactionDue() const;
+  // Starts a transaction if one is due.
   void Flush();
   // Repeats a transaction whose outcome is unknown.
   void Tick();
@@ -104,7 +106,6 @@ class Ledger {
     std::optional<uint64_t> call_id;
   };
 
-  bool IsTransactionDue() const;
   Transaction BuildTransaction();
 
   Context& context_;

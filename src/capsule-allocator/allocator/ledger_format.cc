@@ -63,12 +63,12 @@ std::string GetEvictionListKey(std::string_view request_key) {
                      absl::BytesToHexString(std::string(request_key)));
 }
 
-std::string GetMemoryUsageKey(uint32_t tenant_id) {
-  return fmt::format("{}{}{}", GetLedgerPrefix(), kMemoryUsagePrefix, tenant_id);
+std::string GetMemoryUsageKey(uint64_t log_number) {
+  return fmt::format("{}{}log-{:016x}", GetLedgerPrefix(), kMemoryUsagePrefix, log_number);
 }
 
-std::string GetSwitchUsageKey(SwitchId switch_id) {
-  return fmt::format("{}{}{}", GetLedgerPrefix(), kSwitchUsagePrefix, switch_id);
+std::string GetSwitchUsageKey(uint32_t group_number) {
+  return fmt::format("{}{}group-{}", GetLedgerPrefix(), kSwitchUsagePrefix, group_number);
 }
 
 std::string GetUsagePageKey(uint32_t page_number) {

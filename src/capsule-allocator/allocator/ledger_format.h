@@ -24,8 +24,8 @@ std::string GetAllocationKey(AllocationId allocation_id);
 std::string GetResultPageKey(uint64_t page_number);
 std::string GetPolicyKey(uint32_t tenant_id);
 std::string GetEvictionListKey(std::string_view request_key);
-std::string GetSwitchUsageKey(SwitchId switch_id);
-std::string GetMemoryUsageKey(uint32_t tenant_id);
+std::string GetSwitchUsageKey(uint32_t group_number);
+std::string GetMemoryUsageKey(uint64_t log_number);
 std::string GetUsagePageKey(uint32_t page_number);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
@@ -42,10 +42,9 @@ struct LedgerSnapshot {
   // Each `response` is a serialized Evictions.
   std::vector<proto::RequestResult> eviction_lists;
   std::vector<proto::UsagePage> usage_pages;
-  // Each has one tenant's word count and word-hours, as of the last change of that count.
+  // Oldest first. Each has the word counts that one transaction changed, with their word-hours.
   std::vector<proto::UsagePage> memory_usages;
-  // Each has one switch's counts that `usage_pages` lacked. An entry applies only while the
-  // tenant's page has the entry's capsule_count.
+  // Each has the counts of a group of switches that `usage_pages` lacked.
   std::vector<proto::UsagePage> switch_usages;
   std::vector<proto::TenantPolicy> policies;
 };

@@ -2,14 +2,16 @@
 //
 // A switch reports a tenant's capsules since its own start. The ledger stores each total together
 // with the counts that it includes, so a new leader adds exactly the capsules that are missing.
-// Those pages are large and wait for seconds, so a small record for each switch has the newer
-// counts.
+// Those pages are large and wait for seconds. The newer counts are in one record for each group of
+// switches, and the newer word counts in a log, to which a transaction adds at most one record.
 //
 // Word-hours follow Ledger::GetBillingTime, which only monotonic clocks advance. So both totals are
 // lower bounds. TenantUsage.gap_count rises with each event that may have left use uncounted.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -30,11 +32,8 @@ class UsageMeter {
   void HandleReport(const proto::Report& report);
   // Call it before each transaction, so that a change of memory is stored with its time.
   void StoreChanges();
-  // Stores at most one page.
+  // Stores the pages and switch groups  that are due.
   void Tick();
-
-  // Counts a gap, and stores it with the tenant's current memory.
-  void RecordGap(uint32_t tenant_id);
 
   // Answers with stored totals only, so that no later answer has lower ones. Those of one tenant
   // are first brought up to date.
@@ -42,8 +41,6 @@ class UsageMeter {
 
  private:
   struct SwitchCount {
-    void AddTo(proto::UsagePage::Entry& entry, SwitchId switch_id) const;
-
     uint64_t incarnation = 0;
     uint64_t executed_count = 0;
     bool is_in_page = true;
@@ -61,38 +58,60 @@ class UsageMeter {
     int64_t page_unix_time_ms = 0;
   };
   struct Page {
-    std::map<uint32_t, Totals> tenants;
+    std::map<uint32_t, Totals*> tenants;
     bool is_scheduled = false;
   };
 
   struct SwitchRecord {
     uint64_t incarnation = 0;
     // Includes every tenant whose count of this switch is not in its page.
-    std::set<uint32_t> tenant_ids;
+    absl::btree_map<uint32_t, const Totals*> tenants;
+  };
+  struct SwitchGroup {
+    std::map<SwitchId, SwitchRecord> switches;
+    bool is_changed = false;
+    TimePoint write_time;
+  };
+  struct ScheduledWrite {
+    TimePoint time;
+    uint32_t page_number = 0;
+    // The page lacks nothing of the log's earlier records.
+    uint64_t log_number = 0;
   };
 
   Totals& GetTotals(uint32_t tenant_id);
   void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                 uint64_t executed_count);
   void RecordElectionGaps();
-  void WriteSwitchRecord(SwitchId switch_id);
-  // Writes the tenant's memory record if its word count has changed, or with `has_gap`.
-  void AccrueMemory(uint32_t tenant_id, Totals& totals, bool has_gap = false);
+  void LoadMemoryRecord(const proto::UsagePage& page);
+  void LoadSwitchCounts(const proto::UsagePage& page);
+  void WriteSwitchGroup(uint32_t group_number, SwitchGroup& group);
+  void WriteMemoryRecord();
+  void TrimLog();
+  // Puts the tenant into the next memory record if its word count has changed.
+  void AccrueMemory(uint32_t tenant_id, Totals& totals);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
   // Returns the unix_time_ms that it gives the page.
-  int64_t AppendPage(std::string key, proto::UsagePage page);
+  int64_t AppendPage(std::string key, proto::UsagePage page, bool is_deferrable = true);
 
   Context& context_;
   Ledger& ledger_;
   CellState& state_;
   std::map<uint32_t, Page> pages_;
-  std::map<SwitchId, SwitchRecord> switch_records_;
-  std::set<SwitchId> changed_switch_ids_;
+  // By tenant ID. Never iterated, and never erased from.
+  absl::node_hash_map<uint32_t, Totals> totals_;
+  std::map<uint32_t, SwitchGroup> switch_groups_;
+  // For the next memory record.
+  absl::btree_set<uint32_t> unlogged_tenant_ids_;
+  // The log has the records from the first number up to the second, which is the next to be
+  // written.
+  uint64_t first_log_number_ = 1;
+  uint64_t next_log_number_ = 1;
   // With new counts of a draining switch, or counts of an incarnation that has been replaced.
   std::set<uint32_t> urgent_page_numbers_;
-  // The due times and numbers of the pages with `is_scheduled`, earliest first.
-  std::deque<std::pair<TimePoint, uint32_t>> scheduled_writes_;
+  // The pages with `is_scheduled`, earliest first.
+  std::deque<ScheduledWrite> scheduled_writes_;
 };
 
 }  // namespace capsule::allocator
