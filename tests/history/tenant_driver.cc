@@ -224,14 +224,17 @@ bool TenantDriver::TakeSnapshot(const Owned& owned) {
 void TenantDriver::Delete(size_t index) {
   const AllocationId id = allocations_[index].handle.GetId();
   // Only the asynchronous call returns the epoch in which the allocation was deleted.
-  Invoke({.kind = CallKind::kDelete, .allocation = id}, [&](const CallOptions& options,
-                                                            Call& call) {
-    const auto promise = std::make_shared<std::promise<absl::StatusOr<AllocationChange>>>();
-    client_->DeleteAllocationAsync(id, options, [promise](absl::StatusOr<AllocationChange> change) {
-      promise->set_value(std::move(change));
-    });
-    return CopyResult(promise->get_future().get(), call);
-  });
+  const Call deletion = Invoke(
+      {.kind = CallKind::kDelete, .allocation = id}, [&](const CallOptions& options, Call& call) {
+        const auto promise = std::make_shared<std::promise<absl::StatusOr<AllocationChange>>>();
+        client_->DeleteAllocationAsync(id, options,
+                                       [promise](absl::StatusOr<AllocationChange> change) {
+                                         promise->set_value(std::move(change));
+                                       });
+        return CopyResult(promise->get_future().get(), call);
+      });
+  // Without most voters a delete is refused, and the allocation remains.
+  if (deletion.status == "FAILED_PRECONDITION") return;
   recording_.RemoveAllocation(id);
   allocations_.erase(allocations_.begin() + index);
 }
@@ -326,7 +329,7 @@ void TenantDriver::TakeFinalSnapshots() {
 }
 
 void TenantDriver::DeleteAllocations() {
-  while (!allocations_.empty()) Delete(allocations_.size() - 1);
+  for (size_t count = allocations_.size(); count > 0; --count) Delete(count - 1);
 }
 
 }  // namespace capsule::history
