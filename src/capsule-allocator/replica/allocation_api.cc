@@ -80,35 +80,35 @@ ResultTask<proto::ChangeResult> AllocationApi::CreateForTenant(
     proto::CreateAllocationRequest request, Caller caller) {
   proto::CellRequest change = MakeCellRequest(caller);
   *change.mutable_create() = std::move(request);
-  return router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
                                                       proto::ResizeAllocationRequest request) {
   proto::CellRequest change = MakeCellRequest(caller);
   *change.mutable_resize() = std::move(request);
-  return router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
                                                     proto::MoveAllocationRequest request) {
   proto::CellRequest change = MakeCellRequest(caller);
   *change.mutable_move() = std::move(request);
-  return router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Update(Caller caller,
                                                       proto::UpdateAllocationRequest request) {
   proto::CellRequest change = MakeCellRequest(caller);
   *change.mutable_update() = std::move(request);
-  return router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
                                                       proto::DeleteAllocationRequest request) {
   proto::CellRequest change = MakeCellRequest(caller);
   *change.mutable_remove() = std::move(request);
-  return router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {

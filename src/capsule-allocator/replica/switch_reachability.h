@@ -38,6 +38,7 @@ class SwitchReachability {
 
   std::vector<Address> ListAddresses() const {
     std::vector<Address> addresses;
+    addresses.reserve(switches_.size());
     for (const auto& [address, entry] : switches_) addresses.push_back(address);
     return addresses;
   }
