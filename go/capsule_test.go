@@ -221,7 +221,7 @@ func TestCacheServesValuesOfEverySize(t *testing.T) {
 	cache := openCache(t, store)
 	ctx, cancel := context.WithTimeout(background, time.Minute)
 	defer cancel()
-	sizes := []int{0, 1, 128, 129, 1024}
+	sizes := []int{0, 1, 128, 129, 1024, 1 << 20}
 	runConcurrently(len(sizes), func(index int) {
 		key, value := fmt.Sprint("key\x00", index), bytes.Repeat([]byte{byte(index)}, sizes[index])
 		requireSuccess(cache.Put(ctx, key, value, 0))

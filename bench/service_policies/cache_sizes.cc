@@ -53,7 +53,8 @@ double ComputeOptimalHitRatio(const std::vector<Item>& items, const std::vector<
   std::vector<double> row_weights;
   for (size_t rank = 0; rank < items.size(); ++rank) {
     if (items[rank].value.empty()) continue;
-    const uint32_t item_row_count = CountItemRows(items[rank].value.size());
+    const uint32_t item_row_count =
+        CountItemRows(items[rank].value.size(), CacheLayout{{}, true}.GetRowBytes());
     row_weights.insert(row_weights.end(), item_row_count, weights[rank] / item_row_count);
   }
   std::ranges::sort(row_weights, std::greater());

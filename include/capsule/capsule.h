@@ -317,6 +317,8 @@ typedef struct capsule_store {
   bool (*fence_earlier_origins)(uintptr_t context);
   // Optional. Runs exactly once, after the last call, also if capsule_cache_server_serve fails.
   void (*release)(uintptr_t context);
+  // The most calls at once, up to 1,024. 0 means 32.
+  uint32_t thread_count;
 } capsule_store;
 
 // The value expires after `ttl_ms`. Negative: never. 0 keeps it out of the switch.

@@ -7,7 +7,7 @@ import os
 import threading
 import traceback
 import weakref
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, MutableMapping, Sequence
 from typing import Self
 
 from capsule import _native
@@ -73,7 +73,7 @@ class Client(_native.Client):
 
 
 class CacheServer(_native.CacheServer):
-    """The origin of any number of caches, on a thread of its own."""
+    """The origin of any number of caches, on threads of its own."""
 
     def __init__(self, address: str = "127.0.0.1:0") -> None:
         """Listens on `address`. Port 0 selects a free port."""
@@ -91,7 +91,7 @@ class CacheServer(_native.CacheServer):
     ) -> None:
         """Becomes the origin of `allocation`, whose endpoint 0 must be `address`.
 
-        This replaces any earlier origin and discards what the switch holds. The server's thread
+        This replaces any earlier origin and discards what the switch holds. One thread
         reads and writes `store`; after any other change to it, call `Cache.invalidate`. The default
         is an empty store in C++, which does not need the global interpreter lock.
 
@@ -103,6 +103,20 @@ class CacheServer(_native.CacheServer):
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
         self._serve(allocation, store, max_age)
+        self._allocations[allocation.id] = allocation
+
+    def serve_concurrently(
+        self,
+        allocation: _native.Allocation,
+        stores: Sequence[MutableMapping[bytes, bytes]],
+        *,
+        max_age: float = 86_400.0,
+    ) -> None:
+        """`serve` with a thread for each of `stores`, which are connections to the same data.
+
+        A thread-safe store may be listed several times.
+        """
+        self._serve_concurrently(allocation, stores, max_age)
         self._allocations[allocation.id] = allocation
 
     def __enter__(self) -> Self:

@@ -16,7 +16,7 @@ using namespace pybind11::literals;
 using services::Cache;
 using OptionalValue = std::optional<std::string>;
 
-// Bounds the memory of the reads of a batch.
+// Bounds the memory of the operations of a batch.
 constexpr size_t kMaxGroupSize = 4096;
 
 std::chrono::milliseconds ConvertTtl(std::optional<double> ttl_s) {
@@ -36,27 +36,24 @@ class PythonCache {
 
   py::list GetMany(const std::vector<std::string>& keys) {
     py::list values(keys.size());
-    for (size_t index = 0; index < keys.size();) {
-      const auto group =
-          std::span(keys).subspan(index, std::min(keys.size() - index, kMaxGroupSize));
-      for (const services::CacheReadOperation& operation : RunReads(group)) {
-        const services::CacheRead read = GetOrThrow(operation.GetResult());
-        (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
-        values[index++] = read.value ? py::object(py::bytes(*read.value)) : py::none();
-      }
-    }
+    RunOperations(
+        keys.size(), [&](size_t index) { return cache_.PrepareRead(keys[index]); },
+        [&](size_t index, const services::CacheRead& read) {
+          (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
+          values[index] = read.value ? py::object(py::bytes(*read.value)) : py::none();
+        });
     return values;
   }
 
   // An absent value deletes its key.
   void WriteMany(const std::vector<std::pair<std::string, OptionalValue>>& items,
                  std::chrono::milliseconds ttl = {}) {
-    channel_.RunBatch(
+    RunOperations(
         items.size(),
-        [&](Channel& channel, size_t index) {
-          return cache_.SubmitWrite(channel, items[index].first, items[index].second, index, ttl);
+        [&](size_t index) {
+          return cache_.PrepareWrite(items[index].first, items[index].second, ttl);
         },
-        Cache::ParseWrite);
+        [](size_t, const services::CacheRead&) {});
   }
 
   void InvalidateMany(const std::vector<std::string>& keys) {
@@ -72,24 +69,31 @@ class PythonCache {
   uint64_t GetMissCount() const { return miss_count_; }
 
  private:
-  std::vector<services::CacheReadOperation> RunReads(std::span<const std::string> keys) {
-    std::vector<services::CacheReadOperation> operations;
-    ThrowIfError(channel_.Run([&](Channel&) -> absl::Status {
-      for (const std::string& key : keys) {
-        CAPSULE_ASSIGN_OR_RETURN(services::CacheReadOperation operation, cache_.PrepareRead(key));
-        operations.push_back(std::move(operation));
+  // `prepare` runs without the GIL.
+  void RunOperations(size_t count,
+                     absl::FunctionRef<absl::StatusOr<services::CacheOperation>(size_t)> prepare,
+                     absl::FunctionRef<void(size_t, const services::CacheRead&)> handle_result) {
+    for (size_t index = 0; index < count;) {
+      std::vector<services::CacheOperation> operations;
+      ThrowIfError(channel_.Run([&](Channel&) -> absl::Status {
+        while (operations.size() < std::min(count - index, kMaxGroupSize)) {
+          CAPSULE_ASSIGN_OR_RETURN(auto operation, prepare(index + operations.size()));
+          operations.push_back(std::move(operation));
+        }
+        return absl::OkStatus();
+      }));
+      while (RunStep(operations)) {
       }
-      return absl::OkStatus();
-    }));
-    while (RunStep(operations)) {
+      for (const services::CacheOperation& operation : operations) {
+        handle_result(index++, GetOrThrow(operation.GetResult()));
+      }
     }
-    return operations;
   }
 
   // Runs the current step of every operation. Returns false when all have ended.
-  bool RunStep(std::vector<services::CacheReadOperation>& operations) {
-    std::vector<std::pair<services::CacheReadOperation*, uint32_t>> capsules;
-    for (services::CacheReadOperation& operation : operations) {
+  bool RunStep(std::vector<services::CacheOperation>& operations) {
+    std::vector<std::pair<services::CacheOperation*, uint32_t>> capsules;
+    for (services::CacheOperation& operation : operations) {
       for (uint32_t index = 0; index < operation.GetCapsuleCount(); ++index) {
         capsules.emplace_back(&operation, index);
       }
@@ -101,7 +105,7 @@ class PythonCache {
           return capsules[tag].first->SubmitCapsule(channel, capsules[tag].second, tag);
         },
         [&](const Completion& completion) {
-          services::CacheReadOperation& operation = *capsules[completion.tag].first;
+          services::CacheOperation& operation = *capsules[completion.tag].first;
           operation.HandleCompletion(completion);
           return operation.GetCapsuleCount() > 0 ? absl::OkStatus()
                                                  : operation.GetResult().status();
@@ -160,7 +164,7 @@ class ClosableServer : public Closable<services::CacheServer> {
   const std::shared_future<void> stopped_;
 };
 
-// A Python mapping from bytes to bytes. The server's thread takes the GIL for each call.
+// A Python mapping from bytes to bytes. A thread of the server takes the GIL for each call.
 class MappingStore final : public services::CacheStore {
  public:
   MappingStore(py::object mapping, const ClosableServer& server)
@@ -265,6 +269,19 @@ void Serve(ClosableServer& self, const Allocation& allocation, const py::object&
   ThrowIfError(self.Run([&](auto& server) { return server.Serve(allocation, store, options); }));
 }
 
+void ServeConcurrently(ClosableServer& self, const Allocation& allocation,
+                       const std::vector<py::object>& mappings, double max_age_s) {
+  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
+  std::vector<std::shared_ptr<services::CacheStore>> stores;
+  stores.reserve(mappings.size());
+  for (const py::object& mapping : mappings) {
+    if (!py::hasattr(mapping, "get")) throw py::type_error("each store must have a method get");
+    stores.push_back(std::make_shared<MappingStore>(mapping, self));
+  }
+  ThrowIfError(
+      self.Run([&](auto& server) { return server.ServeConcurrently(allocation, stores, options); }));
+}
+
 std::map<std::string, uint64_t> GetCounters(ClosableServer& self, const Allocation& allocation) {
   const services::CacheOriginCounters counters =
       self.Run([&](auto& server) { return server.GetCounters(allocation.GetId()); });
@@ -298,10 +315,11 @@ void BindServer(py::module_& module) {
             return self.Run([](auto& server) { return server.GetAddress().ToString(); });
           })
       .def("_serve", Serve, "allocation"_a, "store"_a, "max_age"_a)
+      .def("_serve_concurrently", ServeConcurrently, "allocation"_a, "stores"_a, "max_age"_a)
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
       .def("close", &ClosableServer::CloseAndWait,
-           "Stops the thread and waits for it. From any store, it does not wait.");
+           "Stops the threads and waits for them. From any store, it does not wait.");
 }
 
 }  // namespace

@@ -88,13 +88,34 @@ def test_cache_follows_the_expiry_and_direct_changes_of_a_store(client: capsule.
         # The key has a row, so the write refills it at once.
         fill_count = server.get_counters(allocation)["fills"]
         cache.put("plain", "brief", ttl=0.5)
-        assert server.get_counters(allocation)["fills"] > fill_count
+        wait_until(lambda: server.get_counters(allocation)["fills"] > fill_count)
         wait_until(lambda: store.get(b"plain") is None)
         assert cache.get("plain") is None
 
         server.serve(allocation, {})
         with pytest.raises(capsule.CapsuleError, match="does not support a ttl"):
             cache.put("plain", "brief", ttl=1)
+
+
+def test_store_keeps_its_thread_local_objects_until_close(client: capsule.Client) -> None:
+    local, closed_counts = threading.local(), []
+
+    class Connection:
+        call_count = 0
+
+        def __del__(self):
+            closed_counts.append(self.call_count)
+
+    class Store(dict):
+        def get(self, key):
+            if not hasattr(local, "connection"):
+                local.connection = Connection()
+            local.connection.call_count += 1
+
+    with capsule.CacheServer() as server:
+        _, cache = open_cache(client, server, Store())
+        assert cache.get_many(["a", "b", "c"]) == [None] * 3
+    assert len(closed_counts) == 1 and closed_counts[0] >= 3
 
 
 def test_cache_batches_survive_a_resize_and_a_move(client: capsule.Client) -> None:

@@ -9,6 +9,11 @@ capsule_add_test(services_test
           load_balancer_test.cc stored_pool_test.cc
   DEPENDS capsule_service_test_support)
 
+capsule_add_test(cache_simulation_test
+  SOURCES cache_simulation_test.cc cache_world.cc simulated_origin.cc store_queue_test.cc
+  DEPENDS capsule_services capsule_pipeline)
+target_include_directories(cache_simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
 capsule_add_test(services_cluster_test LABEL cluster
   SOURCES cluster_test.cc
   DEPENDS capsule_service_test_support capsule_test_support)

@@ -123,7 +123,7 @@ TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
 
 TEST_P(CacheTest, ForwardsCarryTheTimeoutOfTheirClient) {
   ManualOrigin manual(GetParam(), *store_);
-  const CachePrograms& programs = CachePrograms::Get(manual.cache.GetShape());
+  const CachePrograms& programs = CachePrograms::Get({manual.cache.GetShape()});
   for (const std::chrono::milliseconds timeout : {seconds(1), seconds(8)}) {
     // No read is repeated.
     const auto channel = Channel::Open({.timeout = timeout, .retry_interval = timeout}).value();

@@ -71,7 +71,7 @@ class CacheTakeoverTest : public CacheTest {
   }
 
   std::optional<std::string> ReadDirectly(const Allocation& allocation, std::string_view key) {
-    const CachePrograms& programs = CachePrograms::Get(GetParam());
+    const CachePrograms& programs = CachePrograms::Get({GetParam()});
     CacheCapsule read =
         programs.MakeRead(programs.EncodeKey(key, 0), "", ReadMode::kHead, Admission::kNone);
     read.bypass = Bypass::kAlways;
@@ -333,7 +333,7 @@ TEST(ValueDigestsTest, OnlyAnAcknowledgedInvalidationEvictsADigest) {
   const auto make_key = [](size_t index) { return CacheKey{.hash = index}; };
   ValueDigests digests;
   for (size_t index = 0; index < ValueDigests::kMaxDigestCount; ++index)
-    ASSERT_TRUE(digests.Insert(make_key(index), "old"));
+    ASSERT_TRUE(digests.Insert(make_key(index), "old", TimePoint()));
   for (const auto& [is_acknowledged, is_refilled] :
        {std::pair(false, false), std::pair(true, true), std::pair(true, false)}) {
     CacheKey evicted_key;
@@ -343,13 +343,14 @@ TEST(ValueDigestsTest, OnlyAnAcknowledgedInvalidationEvictsADigest) {
       eviction_index = index;
       return true;
     });
-    if (is_refilled) digests.Insert(evicted_key, "old");
+    if (is_refilled) digests.Insert(evicted_key, "old", TimePoint());
     digests.FinishEviction(eviction_index, is_acknowledged);
 
     const bool is_evicted = is_acknowledged && !is_refilled;
-    EXPECT_EQ(digests.MayDiffer(evicted_key, "new"), !is_evicted);
-    EXPECT_FALSE(digests.MayDiffer(evicted_key, "old"));
-    EXPECT_EQ(digests.Insert(make_key(ValueDigests::kMaxDigestCount), "old"), is_evicted);
+    EXPECT_EQ(digests.MayDiffer(evicted_key, "new", TimePoint()), !is_evicted);
+    EXPECT_FALSE(digests.MayDiffer(evicted_key, "old", TimePoint()));
+    EXPECT_EQ(digests.Insert(make_key(ValueDigests::kMaxDigestCount), "old", TimePoint()),
+              is_evicted);
   }
 }
 

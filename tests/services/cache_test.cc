@@ -123,7 +123,7 @@ TEST_P(CacheTest, KeysWithTheSameWordsOrAZeroHashStayApart) {
 }
 
 TEST_P(CacheTest, OriginServesWideValues) {
-  const std::string value(kMaxOriginValueBytes, 'v');
+  const std::string value(kMaxCapsuleValueBytes, 'v');
   ASSERT_OK(cache_.Put(*channel_, "", value));
   const bool has_chunks = GetParam().value_bytes == kMaxCacheValueBytes;
   if (has_chunks) ReadUntilHit("", value);
@@ -135,15 +135,35 @@ TEST_P(CacheTest, OriginServesWideValues) {
   }
   EXPECT_EQ(GetCounters().fills > 0, has_chunks);
   EXPECT_GE(has_chunks ? GetCounters().single_capsule_reads : GetCounters().oversized_reads, 3);
-  ASSERT_OK(store_->Write("", value + "v"));
+  ASSERT_OK(store_->Write("", std::string(kMaxOriginValueBytes + 1, 'v')));
   ASSERT_OK(cache_.Invalidate(*channel_, ""));
-  EXPECT_THAT(GetMessage(cache_.Get(*channel_, "").status()), HasSubstr("the limit is 1024"));
+  EXPECT_THAT(GetMessage(cache_.Get(*channel_, "").status()), HasSubstr("the limit is 1048576"));
+}
+
+TEST_P(CacheTest, LargeValuesPassThroughTheOrigin) {
+  switch_.SetFaults({.loss = 0.005, .duplication = 0.05});
+  for (const size_t size : {1025U, 2048U, 65'537U, kMaxOriginValueBytes}) {
+    std::string value;
+    while (value.size() < size) value += std::to_string(value.size() + size);
+    value.resize(size);
+    ASSERT_OK(cache_.Put(*channel_, "k", value));
+    EXPECT_TRUE(cache_.Get(*channel_, "k").value() == value) << size;
+  }
+  ASSERT_OK(cache_.SubmitRead(*channel_, "k", 0));
+  EXPECT_THAT(GetMessage(Cache::ParseRead(channel_->Poll(std::chrono::seconds(5))[0]).status()),
+              HasSubstr("use Get"));
+  ASSERT_OK(cache_.Put(*channel_, "k", std::string(3000, 'v')));
+  switch_.SetFaults({.loss = 1});
+  EXPECT_EQ(cache_.Get(*channel_, "k").value(), std::string(3000, 'v'));
 }
 
 TEST_P(CacheTest, RefusesBadInput) {
   const std::string long_key(GetParam().key_bytes + 1, 'k');
   EXPECT_TRUE(absl::IsInvalidArgument(cache_.Get(*channel_, long_key).status()));
-  EXPECT_TRUE(absl::IsInvalidArgument(cache_.Put(*channel_, "k", std::string(1025, 'v'))));
+  const std::string long_value(kMaxOriginValueBytes + 1, 'v');
+  EXPECT_TRUE(absl::IsInvalidArgument(cache_.Put(*channel_, "k", long_value)));
+  EXPECT_TRUE(
+      absl::IsInvalidArgument(cache_.SubmitWrite(*channel_, "k", long_value.substr(0, 1025), 0)));
   EXPECT_FALSE(Cache::Open(switch_.allocation(), {.admission_probability = 1.5}).ok());
   EXPECT_FALSE(Cache::Open(Allocation(AllocationInfo{})).ok());
   EXPECT_FALSE(CacheOrigin::Open(switch_.allocation(), *store_, 1).ok());
@@ -179,7 +199,8 @@ TEST_P(CacheTest, DefaultPolicyCachesEachKeyThatBecomesHot) {
 }
 
 TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
-  const CachePrograms& programs = CachePrograms::Get(GetParam());
+  const CachePrograms& programs =
+      CachePrograms::Get(FindCacheLayout(switch_.allocation().GetInfo().spec.tables).value());
   const CacheKey key = programs.EncodeKey("k", 0);
   ReadUntilHit("k", std::nullopt);
   const auto words = programs.MakeInvalidation(key).Call(*channel_, switch_.allocation()).results;
@@ -188,8 +209,8 @@ TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   ASSERT_TRUE(IsLease(lease));
   ASSERT_OK(store_->Write("k", "new"));
   ASSERT_OK(cache_.Invalidate(*channel_, "k"));
-  ASSERT_TRUE(
-      programs.SubmitFill(*channel_, switch_.allocation(), key, lease, deadline, "old", 0, 0));
+  ChannelSink sink(*channel_, switch_.allocation());
+  ASSERT_TRUE(programs.SubmitFill(sink, key, lease, deadline, "old", 0, 0));
   ASSERT_EQ(channel_->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kSent);
   EXPECT_FALSE(Read("k", "new"));
 }

@@ -57,7 +57,7 @@ void CacheWorkload::Submit(Channel& channel) {
   if (operation.is_write && random_() % 10 != 0) {
     operation.value = std::to_string(tag);
     const size_t length =
-        random_() % std::min(cache_.GetShape().value_bytes + 4, kMaxOriginValueBytes + 1);
+        random_() % std::min(cache_.GetShape().value_bytes + 4, kMaxCapsuleValueBytes + 1);
     operation.value->resize(std::max(length, operation.value->size()), 'a' + tag % 26);
   }
   if (operation.is_write || tag % 4 == 0) {

@@ -20,10 +20,13 @@ namespace capsule::services {
 inline constexpr uint32_t kMaxCacheKeyBytes = 250;
 // The widest value that a switch holds.
 inline constexpr uint32_t kMaxCacheValueBytes = 1024;
-// The widest value that fits one row, and so one capsule to the switch.
+// The widest value that fits one row, and so one capsule to the switch. The rows of a cache with a
+// larger CacheShape::value_bytes hold 8 bytes less.
 inline constexpr uint32_t kMaxCacheRowBytes = 128;
-// The widest value that fits a capsule to or from the origin.
-inline constexpr uint32_t kMaxOriginValueBytes = 1024;
+// The widest value that fits one capsule to or from the origin.
+inline constexpr uint32_t kMaxCapsuleValueBytes = 1024;
+// The widest value that passes through the origin.
+inline constexpr uint32_t kMaxOriginValueBytes = 1 << 20;
 inline constexpr std::chrono::days kMaxCacheTtl{3650};
 
 // The largest keys and values. Smaller ones give more rows in the same memory.
@@ -51,7 +54,7 @@ struct CacheOptions {
   std::optional<uint32_t> repeat_window{};
 };
 
-// `value` is valid as long as the Completion or CacheReadOperation that it came from.
+// `value` is valid as long as the Completion or CacheOperation that it came from.
 struct CacheRead {
   // Absent when the key does not exist.
   std::optional<std::string_view> value{};
@@ -62,15 +65,16 @@ struct CacheRead {
 enum class Admission : uint8_t;
 class AdmissionPolicy;
 class CachePrograms;
+class CacheSteps;
 
-// A read of any size, for a caller with an event loop. It runs in steps: submit each capsule
-// of the current step, pass their completions to HandleCompletion, and repeat until no capsule is
-// left. A small item needs one step of one capsule. Not thread-safe.
-class CacheReadOperation {
+// A read or write of any size, for a caller with an event loop. It runs in steps: submit each
+// capsule of the current step, pass their completions to HandleCompletion, and repeat until no
+// capsule is left. A small item needs one step of one capsule. Not thread-safe.
+class CacheOperation {
  public:
-  CacheReadOperation(CacheReadOperation&&) noexcept;
-  CacheReadOperation& operator=(CacheReadOperation&&) noexcept;
-  ~CacheReadOperation();
+  CacheOperation(CacheOperation&&) noexcept;
+  CacheOperation& operator=(CacheOperation&&) noexcept;
+  ~CacheOperation();
 
   // Of the current step. 0 when the operation has ended.
   uint32_t GetCapsuleCount() const;
@@ -81,16 +85,17 @@ class CacheReadOperation {
   // Runs the remaining steps and waits for them.
   void Run(Channel& channel);
 
-  // Requires that the operation has ended.
+  // Requires that the operation has ended. A write has no value, and the errors of ParseWrite.
   absl::StatusOr<CacheRead> GetResult() const;
 
  private:
   friend class Cache;
-  struct Impl;
-  explicit CacheReadOperation(std::unique_ptr<Impl> impl);
+  CacheOperation(Allocation allocation, std::unique_ptr<CacheSteps> steps);
 
-  std::unique_ptr<Impl> impl_;
+  Allocation allocation_;
+  std::unique_ptr<CacheSteps> steps_;
 };
+using CacheReadOperation = CacheOperation;
 
 // Not thread-safe: open one for each thread. Submit and Parse methods do not allocate. Endpoint 0
 // of the allocation is the origin.
@@ -113,12 +118,16 @@ class Cache {
   absl::Status Invalidate(Channel& channel, std::string_view key) const;
 
   // Get without waiting. The key is copied.
-  absl::StatusOr<CacheReadOperation> PrepareRead(std::string_view key);
+  absl::StatusOr<CacheOperation> PrepareRead(std::string_view key);
+  // Put or, for an absent `value`, Delete without waiting. Both are copied.
+  absl::StatusOr<CacheOperation> PrepareWrite(std::string_view key,
+                                              std::optional<std::string_view> value,
+                                              std::chrono::milliseconds ttl = {}) const;
 
   // Each sends one capsule and has one completion, so the origin answers SubmitRead for a value
-  // over kMaxCacheRowBytes. They fail, with no completion, for an oversized key or value
-  // (kInvalidArgument) and for a full channel (kResourceExhausted). An absent `value` deletes the
-  // key.
+  // of several rows, and neither carries one over kMaxCapsuleValueBytes. They fail, with no
+  // completion, for an oversized key or value (kInvalidArgument) and for a full channel
+  // (kResourceExhausted). An absent `value` deletes the key.
   absl::Status SubmitRead(Channel& channel, std::string_view key, uint64_t tag);
   absl::Status SubmitWrite(Channel& channel, std::string_view key,
                            std::optional<std::string_view> value, uint64_t tag,
@@ -143,7 +152,7 @@ class Cache {
   // Also returns the hash of the previous key, if the origin admits keys.
   std::pair<Admission, Word> ChooseAdmission(Word key_hash);
   absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value,
-                     std::chrono::milliseconds ttl);
+                     std::chrono::milliseconds ttl) const;
 
   Allocation allocation_;
   // Salts the digests of long keys.

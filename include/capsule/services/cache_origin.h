@@ -14,6 +14,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "capsule/allocation.h"
 #include "capsule/channel.h"
@@ -24,7 +25,7 @@ namespace capsule::services {
 // The longest that a switch serves a value without asking the origin again.
 inline constexpr std::chrono::hours kMaxCacheAge{24};
 
-// The authoritative data. The origin makes one call at a time. Whoever changes a key in any other
+// The authoritative data. Each store gets one call at a time. Whoever changes a key in any other
 // way than through the origin or by its expiry calls Cache::Invalidate afterwards.
 class CacheStore {
  public:
@@ -50,6 +51,10 @@ class CacheStore {
   // or had a failed write, its successor calls this periodically. docs/cache.md gives the cost of
   // the default, false.
   virtual bool FenceEarlierOrigins();
+
+  // Return false if every method returns within microseconds and none uses a CacheServer. Serve
+  // then calls the store on the thread of the sockets, which saves two thread switches for a miss.
+  virtual bool MayBlock() const;
 };
 
 class MemoryStore : public CacheStore {
@@ -60,6 +65,7 @@ class MemoryStore : public CacheStore {
   absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                             std::chrono::milliseconds ttl) override;
   bool FenceEarlierOrigins() override;
+  bool MayBlock() const override;
 
  private:
   using TimePoint = std::chrono::steady_clock::time_point;
@@ -102,7 +108,8 @@ struct CacheOriginCounters {
   uint64_t takeover_reads = 0;
   // The client came directly, because the switch was silent or lost.
   uint64_t direct_reads = 0;
-  // The store failed, the channel was full, or the origin has been replaced or has no lease.
+  // The store failed or was overloaded, the channel was full, or the origin has been replaced or
+  // has no lease.
   uint64_t failed_reads = 0;
 
   // After reads and after writes.
@@ -116,7 +123,8 @@ struct CacheOriginCounters {
 };
 
 // The origin of one allocation, for a caller that owns the sockets and may share them among many
-// origins. Not thread-safe. It does not allocate in the steady state.
+// origins. It calls the store on the caller's thread. Not thread-safe. It does not allocate in the
+// steady state.
 //
 // After a loss notice writes abort until the caller adopts the new epoch, which is always safe.
 class CacheOrigin {
@@ -155,18 +163,22 @@ class CacheOrigin {
   std::unique_ptr<Impl> impl_;
 };
 
-// Runs origins on a thread and sockets of its own. Thread-safe.
+// Runs origins on threads and sockets of its own. Thread-safe.
 class CacheServer {
  public:
   // Port 0 selects a free port. Register GetAddress() as endpoint 0 of each cache.
   static absl::StatusOr<std::unique_ptr<CacheServer>> Start(Address local_address);
-  // Closes the origins and joins the thread. From a store of any server, it only starts that.
+  // Closes the origins and waits for their stores. From a store of any server, it only starts that.
   ~CacheServer();
 
-  // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The
-  // server's thread calls `store`. From a store's method, Serve fails.
+  // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. One
+  // thread calls the stores of all these calls. From a store's method, Serve fails.
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options = {});
+  // Serve with a thread for each of up to 1,024 `stores`, which are connections to the same data.
+  absl::Status ServeConcurrently(const Allocation& allocation,
+                                 std::vector<std::shared_ptr<CacheStore>> stores,
+                                 const CacheOriginOptions& options = {});
 
   Address GetAddress() const;
   // All zero for an allocation that is not served.

@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "memcached/allocation_keeper.h"
+#include "services/tables.h"
 
 namespace capsule::cli {
 namespace {
@@ -50,8 +51,9 @@ absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context)
   CAPSULE_ASSIGN_OR_RETURN(options.origin_address, Address::Resolve(arguments.origin_address));
   const uint32_t value_bytes = std::min<uint32_t>(
       arguments.item_bytes + sizeof(memcached::ItemHeader), services::kMaxCacheValueBytes);
-  CAPSULE_ASSIGN_OR_RETURN(options.tables, services::Cache::MakeTables(
-                                               arguments.word_count, {.value_bytes = value_bytes}));
+  CAPSULE_ASSIGN_OR_RETURN(
+      options.tables,
+      services::MakeCacheTables(arguments.word_count, {{.value_bytes = value_bytes}}));
   context.PrintProgress("Locking the origin, which takes 1 s");
   CAPSULE_ASSIGN_OR_RETURN(const auto front_end, memcached::FrontEnd::Start(options));
   memcached::AllocationKeeper keeper(

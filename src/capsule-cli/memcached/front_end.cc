@@ -31,7 +31,7 @@ absl::StatusOr<FileDescriptor> Listen(Address& address) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const FrontEndOptions& options) {
-  const std::optional<services::CacheShape> shape = services::FindCacheShape(options.tables);
+  const std::optional<services::CacheLayout> shape = services::FindCacheLayout(options.tables);
   if (!shape || shape->key_bytes < kMaxKeyBytes) {
     return MakeInvalidArgument("tables must be those of a cache with key_bytes {}", kMaxKeyBytes);
   }

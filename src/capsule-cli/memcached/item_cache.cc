@@ -217,7 +217,8 @@ Counter ItemCache::SubmitFill(const Lookup& lookup, std::string_view data, int64
   std::array<char, sizeof(ItemHeader) + kMaxCachedDataBytes> value;
   std::memcpy(value.data(), &header, sizeof(header));
   data.copy(value.data() + sizeof(header), data.size());
-  if (!shared_.programs.SubmitStore(*channel_, allocation_, lookup.cache_key,
+  services::ChannelSink sink(*channel_, allocation_);
+  if (!shared_.programs.SubmitStore(sink, lookup.cache_key,
                                     std::string_view(value.data(), byte_count), shared_.salt,
                                     *placement, kFillTag)) {
     return kUnavailableMisses;

@@ -13,38 +13,40 @@ namespace {
 
 using services::Cache;
 
-class CacheGet : public SteppedOperation {
+class CacheCall : public SteppedOperation {
  public:
-  explicit CacheGet(services::CacheReadOperation read) : read_(std::move(read)) {}
+  explicit CacheCall(services::CacheOperation steps) : steps_(std::move(steps)) {}
 
-  uint32_t GetCapsuleCount() const override { return read_.GetCapsuleCount(); }
+  uint32_t GetCapsuleCount() const override { return steps_.GetCapsuleCount(); }
   absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) override {
-    return read_.SubmitCapsule(channel, index, tag);
+    return steps_.SubmitCapsule(channel, index, tag);
   }
   bool HandleCompletion(const Completion& completion) override {
-    return read_.HandleCompletion(completion);
+    return steps_.HandleCompletion(completion);
   }
   absl::Status GetResult(OperationResult& result) override {
-    CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, read_.GetResult());
+    CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, steps_.GetResult());
     result.SetWords(read.value.has_value(), read.hit);
     result.payload = read.value.value_or("");
     return absl::OkStatus();
   }
 
  private:
-  services::CacheReadOperation read_;
+  services::CacheOperation steps_;
 };
+
+capsule_error* StartCacheSteps(capsule_cache* cache, capsule_channel* channel,
+                               absl::StatusOr<services::CacheOperation> steps, uint64_t tag) {
+  if (!steps.ok()) return ToError(steps.status());
+  return channel->table.Start(tag, cache->cache, std::make_unique<CacheCall>(*std::move(steps)));
+}
 
 capsule_error* StartCacheWrite(capsule_cache* cache, capsule_channel* channel, std::string_view key,
                                std::optional<std::string_view> value, int64_t ttl_ms,
                                uint64_t tag) {
-  return channel->table.Start(
-      tag, cache->cache,
-      [](const Completion& completion, OperationResult&) { return Cache::ParseWrite(completion); },
-      [&](Channel& target, uint64_t capsule_tag) {
-        return cache->cache->SubmitWrite(target, key, value, capsule_tag,
-                                         std::chrono::milliseconds(ttl_ms));
-      });
+  return StartCacheSteps(cache, channel,
+                         cache->cache->PrepareWrite(key, value, std::chrono::milliseconds(ttl_ms)),
+                         tag);
 }
 
 }  // namespace
@@ -59,9 +61,7 @@ void capsule_cache_destroy(capsule_cache* cache) { delete cache; }
 
 capsule_error* capsule_cache_submit_get(capsule_cache* cache, capsule_channel* channel,
                                         const char* key, size_t key_size, uint64_t tag) {
-  absl::StatusOr<services::CacheReadOperation> read = cache->cache->PrepareRead({key, key_size});
-  if (!read.ok()) return ToError(read.status());
-  return channel->table.Start(tag, cache->cache, std::make_unique<CacheGet>(*std::move(read)));
+  return StartCacheSteps(cache, channel, cache->cache->PrepareRead({key, key_size}), tag);
 }
 
 capsule_error* capsule_cache_submit_put(capsule_cache* cache, capsule_channel* channel,

@@ -1,6 +1,7 @@
 #include "base/status.h"
 #include "c_api/handles.h"
 #include "capsule/services/cache_origin.h"
+#include "client_limits/limits.h"
 
 // NOLINTBEGIN(readability-identifier-naming)
 struct capsule_cache_server {
@@ -18,18 +19,21 @@ struct capsule_store_result {
 namespace capsule::c_api {
 namespace {
 
+constexpr uint32_t kDefaultStoreThreadCount = 32;
+
+void ReleaseStore(const capsule_store* store) {
+  if (store->release != nullptr) store->release(store->context);
+  delete store;
+}
+
+// The calls of one thread.
 class CallbackStore : public services::CacheStore {
  public:
-  explicit CallbackStore(const capsule_store& store) : store_(store) {}
-  CallbackStore(const CallbackStore&) = delete;
-  CallbackStore& operator=(const CallbackStore&) = delete;
-  ~CallbackStore() override {
-    if (store_.release != nullptr) store_.release(store_.context);
-  }
+  explicit CallbackStore(std::shared_ptr<const capsule_store> store) : store_(std::move(store)) {}
 
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
     last_read_ = {};
-    store_.read(store_.context, key.data(), key.size(), &last_read_);
+    store_->read(store_->context, key.data(), key.size(), &last_read_);
     CAPSULE_RETURN_IF_ERROR(last_read_.status);
     return std::optional<std::string_view>(last_read_.value);
   }
@@ -42,7 +46,8 @@ class CallbackStore : public services::CacheStore {
     return CallWrite(key, value, ttl);
   }
   bool FenceEarlierOrigins() override {
-    return store_.fence_earlier_origins != nullptr && store_.fence_earlier_origins(store_.context);
+    return store_->fence_earlier_origins != nullptr &&
+           store_->fence_earlier_origins(store_->context);
   }
 
  private:
@@ -51,12 +56,12 @@ class CallbackStore : public services::CacheStore {
     // An empty view may have a null pointer, which would mean a deletion.
     const std::string_view bytes = value && !value->empty() ? *value : "";
     capsule_store_result result;
-    store_.write(store_.context, key.data(), key.size(), value ? bytes.data() : nullptr,
-                 bytes.size(), ttl.count(), &result);
+    store_->write(store_->context, key.data(), key.size(), value ? bytes.data() : nullptr,
+                  bytes.size(), ttl.count(), &result);
     return result.status;
   }
 
-  const capsule_store store_;
+  const std::shared_ptr<const capsule_store> store_;
   capsule_store_result last_read_;
 };
 
@@ -93,11 +98,18 @@ const char* capsule_cache_server_get_address(const capsule_cache_server* server)
 capsule_error* capsule_cache_server_serve(capsule_cache_server* server,
                                           const capsule_allocation* allocation,
                                           const capsule_store* store) {
-  auto callback_store = std::make_shared<CallbackStore>(*store);
+  const std::shared_ptr<const capsule_store> functions(new capsule_store(*store), ReleaseStore);
   if (store->read == nullptr || store->write == nullptr) {
     return ToError(MakeInvalidArgument("store->read and store->write must not be NULL"));
   }
-  return ToError(server->server->Serve(allocation->allocation, std::move(callback_store)));
+  if (store->thread_count > services::kMaxStoreCount) {
+    return ToError(MakeInvalidArgument("store->thread_count is {}, but the limit is {}",
+                                       store->thread_count, services::kMaxStoreCount));
+  }
+  std::vector<std::shared_ptr<services::CacheStore>> stores(
+      store->thread_count == 0 ? kDefaultStoreThreadCount : store->thread_count);
+  std::ranges::generate(stores, [&] { return std::make_shared<CallbackStore>(functions); });
+  return ToError(server->server->ServeConcurrently(allocation->allocation, std::move(stores)));
 }
 }
 

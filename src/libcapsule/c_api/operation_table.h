@@ -26,7 +26,7 @@ struct OperationResult {
 // Sets `result` from the completion of an operation's only capsule.
 using ResultParser = absl::Status (*)(const Completion& completion, OperationResult& result);
 
-// An operation of several capsules, with the interface of services::CacheReadOperation.
+// An operation of several capsules, with the interface of services::CacheOperation.
 class SteppedOperation {
  public:
   virtual ~SteppedOperation() = default;

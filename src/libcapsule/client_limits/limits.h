@@ -89,9 +89,16 @@ inline constexpr std::chrono::seconds kMaxCloseDuration{2};
 inline constexpr std::chrono::microseconds kSlowReadDuration{100};
 inline constexpr std::chrono::seconds kKeptAnswerLifetime{60};
 inline constexpr size_t kMaxKeptAnswerCount = 8192;
-// A CacheServer receives again after this long, so that it knows how long each request has waited.
-inline constexpr std::chrono::milliseconds kOriginReceiveInterval{2};
+// Of one origin.
 inline constexpr size_t kMaxQueuedReadCount = 65'536;
+// Each store of CacheServer::ServeConcurrently has a thread.
+inline constexpr size_t kMaxStoreCount = 1024;
+// The large values that one origin holds for their transfers, and how many of a client's timeouts
+// an idle transfer lasts.
+inline constexpr size_t kMaxTransferBytes = 256 << 20;
+inline constexpr int kTransferTimeoutCount = 2;
+// A step's datagrams fit the default receive buffer of a socket.
+inline constexpr size_t kMaxPartsPerStep = 64;
 // In a new epoch, the requests to an origin without a lease wait this long for the allocator.
 inline constexpr std::chrono::milliseconds kConfirmationTimeout{500};
 // Below the default timeout of a client, which thus learns that its write was not applied.

@@ -1,10 +1,12 @@
 #include "capsule/services/cache.h"
 
 #include <absl/random/random.h>
+#include <sodium/randombytes.h>
 
 #include "base/status.h"
 #include "services/admission_policy.h"
 #include "services/cache_protocol.h"
+#include "services/cache_steps.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -22,45 +24,13 @@ absl::Status SubmitCapsule(const CacheCapsule& capsule, Channel& channel,
   return capsule.Submit(channel, allocation, tag) ? absl::OkStatus() : MakeChannelFullError();
 }
 
-using WritePayload = std::array<char, kMaxCacheKeyBytes + kMaxOriginValueBytes>;
+using WritePayload = std::array<char, kMaxCacheKeyBytes + kMaxCapsuleValueBytes>;
 static_assert(sizeof(WritePayload) <= kMaxPayloadBytes);
 
-// `key` must fit the shape. The result points into `payload`.
-absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, const Channel& channel,
-                                       std::string_view key, std::optional<std::string_view> value,
-                                       std::chrono::milliseconds ttl, WritePayload& payload) {
-  if (ttl.count() < 0 || ttl > kMaxCacheTtl) {
-    return MakeInvalidArgument("ttl is {} ms, but must be from 0 to {} days", ttl.count(),
-                               kMaxCacheTtl.count());
-  }
-  CAPSULE_RETURN_IF_ERROR(CheckValueSize(value.value_or("")));
-  size_t size = key.copy(payload.data(), kMaxCacheKeyBytes);
-  if (value) size += value->copy(payload.data() + size, kMaxOriginValueBytes);
-  const WriteHeader header = {value.has_value(), key.size(), static_cast<Word>(ttl.count())};
-  return programs.MakeWrite(header, channel.GetTimeout(), {payload.data(), size});
-}
-
-bool IsOriginReply(const Completion& completion) {
-  return completion.outcome == Outcome::kEndpointReplied && completion.results.size() == 1 &&
-         completion.results[0] <= kOriginFailed;
-}
-
-// kOriginFailed for anything but a reply of the origin.
-OriginCode GetOriginCode(const Completion& completion) {
-  return IsOriginReply(completion) ? static_cast<OriginCode>(completion.results[0]) : kOriginFailed;
-}
-
-// Requires the code kOriginAborted or kOriginFailed.
-[[gnu::cold]] absl::Status MakeOriginError(const Completion& completion) {
-  if (!completion.IsOk()) return ToStatus(completion);
-  if (!IsOriginReply(completion)) {
-    return absl::InternalError("the reply is not that of a cache or its origin");
-  }
-  if (GetOriginCode(completion) == kOriginAborted) {
-    return MakeError(absl::StatusCode::kAborted, "the write was not applied: {}",
-                     completion.payload);
-  }
-  return MakeError(absl::StatusCode::kUnknown, "the origin failed: {}", completion.payload);
+absl::Status CheckTtl(std::chrono::milliseconds ttl) {
+  if (ttl.count() >= 0 && ttl <= kMaxCacheTtl) return absl::OkStatus();
+  return MakeInvalidArgument("ttl is {} ms, but must be from 0 to {} days", ttl.count(),
+                             kMaxCacheTtl.count());
 }
 
 }  // namespace
@@ -74,9 +44,9 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
     return MakeInvalidArgument("repeat_window is {}, but the limit is {}", *options.repeat_window,
                                kMaxRepeatWindow);
   }
-  const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
-  if (!shape) return MakeWrongTablesError(allocation, "Cache");
-  return Cache(allocation, CachePrograms::Get(*shape), options);
+  const std::optional<CacheLayout> layout = FindCacheLayout(allocation.GetInfo().spec.tables);
+  if (!layout) return MakeWrongTablesError(allocation, "Cache");
+  return Cache(allocation, CachePrograms::Get(*layout), options);
 }
 
 Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options)
@@ -108,7 +78,7 @@ absl::Status Cache::CheckKey(std::string_view key) const {
 }
 
 absl::StatusOr<std::optional<std::string>> Cache::Get(Channel& channel, std::string_view key) {
-  CAPSULE_ASSIGN_OR_RETURN(CacheReadOperation operation, PrepareRead(key));
+  CAPSULE_ASSIGN_OR_RETURN(CacheOperation operation, PrepareRead(key));
   operation.Run(channel);
   CAPSULE_ASSIGN_OR_RETURN(const CacheRead read, operation.GetResult());
   return std::optional<std::string>(read.value);
@@ -124,12 +94,34 @@ absl::Status Cache::Delete(Channel& channel, std::string_view key) {
 }
 
 absl::Status Cache::Write(Channel& channel, std::string_view key,
-                          std::optional<std::string_view> value, std::chrono::milliseconds ttl) {
+                          std::optional<std::string_view> value,
+                          std::chrono::milliseconds ttl) const {
+  CAPSULE_ASSIGN_OR_RETURN(CacheOperation operation, PrepareWrite(key, value, ttl));
+  operation.Run(channel);
+  return operation.GetResult().status();
+}
+
+absl::StatusOr<CacheOperation> Cache::PrepareRead(std::string_view key) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
-  WritePayload payload;
-  CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
-                           MakeWrite(*programs_, channel, key, value, ttl, payload));
-  return ParseWrite(capsule.Call(channel, allocation_));
+  const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
+  const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
+  return CacheOperation(allocation_, std::make_unique<ReadSteps>(*programs_, key, encoded,
+                                                                 admission, previous_key_hash));
+}
+
+absl::StatusOr<CacheOperation> Cache::PrepareWrite(std::string_view key,
+                                                   std::optional<std::string_view> value,
+                                                   std::chrono::milliseconds ttl) const {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  CAPSULE_RETURN_IF_ERROR(CheckTtl(ttl));
+  CAPSULE_RETURN_IF_ERROR(CheckValueSize(value.value_or("")));
+  Word transfer_id = 0;
+  // Forked processes would draw equal numbers from absl::BitGen.
+  if (value.value_or("").size() > kMaxCapsuleValueBytes) {
+    randombytes_buf(&transfer_id, sizeof(transfer_id));
+  }
+  return CacheOperation(allocation_,
+                        std::make_unique<WriteSteps>(*programs_, key, value, ttl, transfer_id));
 }
 
 absl::Status Cache::Invalidate(Channel& channel, std::string_view key) const {
@@ -167,10 +159,19 @@ absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,
                                 std::optional<std::string_view> value, uint64_t tag,
                                 std::chrono::milliseconds ttl) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  CAPSULE_RETURN_IF_ERROR(CheckTtl(ttl));
+  if (value.value_or("").size() > kMaxCapsuleValueBytes) {
+    return MakeInvalidArgument(
+        "the value has {} bytes, but SubmitWrite carries {}; use Put or PrepareWrite",
+        value->size(), kMaxCapsuleValueBytes);
+  }
   WritePayload payload;
-  CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
-                           MakeWrite(*programs_, channel, key, value, ttl, payload));
-  return SubmitCapsule(capsule, channel, allocation_, tag);
+  size_t size = key.copy(payload.data(), kMaxCacheKeyBytes);
+  if (value) size += value->copy(payload.data() + size, kMaxCapsuleValueBytes);
+  const WriteHeader header = {value ? kInlineValue : kNoValue, key.size(),
+                              static_cast<Word>(ttl.count())};
+  return SubmitCapsule(programs_->MakeWrite(header, channel.GetTimeout(), {payload.data(), size}),
+                       channel, allocation_, tag);
 }
 
 absl::StatusOr<CacheRead> Cache::ParseRead(const Completion& completion) {

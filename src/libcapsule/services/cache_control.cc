@@ -48,33 +48,58 @@ std::string MakeSocketId(Address address) {
   return fmt::format("{}/{:x}/{:x}:{:x}", boot_id, status.st_ino, address.ip, address.port);
 }
 
-// The update may still take effect after `deadline`.
-absl::Status SendOriginChange(const Allocation& allocation, OriginChange change,
-                              TimePoint deadline) {
-  const auto promise = std::make_shared<std::promise<absl::Status>>();
-  std::future<absl::Status> result = promise->get_future();
-  allocation.RequestUpdate({.marks_managed = true, .origin = std::move(change)},
-                           [promise](const absl::Status& status) { promise->set_value(status); });
-  if (result.wait_until(deadline) == std::future_status::ready) return result.get();
-  return absl::UnavailableError("no allocator has answered");
-}
+class SocketTakeoverIo final : public TakeoverIo {
+ public:
+  SocketTakeoverIo(const Allocation& allocation, Channel& channel)
+      : allocation_(allocation), channel_(channel) {}
+
+  bool Submit(const Program& program, const Request& request) override {
+    return channel_.Submit(allocation_, program, request);
+  }
+  TimePoint GetTime() const override { return Clock::now(); }
+  void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
+
+  void WaitForCompletions(absl::FunctionRef<void(const Completion&)> handle_completion) override {
+    while (channel_.GetPendingCount() > 0) {
+      std::ranges::for_each(channel_.Poll(kCacheControlTimeout), handle_completion);
+    }
+  }
+
+  absl::Status ChangeOrigin(const OriginChange& change, TimePoint deadline) override {
+    const auto promise = std::make_shared<std::promise<absl::Status>>();
+    std::future<absl::Status> result = promise->get_future();
+    allocation_.RequestUpdate(
+        {.marks_managed = true, .origin = change},
+        [promise](const absl::Status& status) { promise->set_value(status); });
+    if (result.wait_until(deadline) != std::future_status::ready) {
+      return absl::UnavailableError("no allocator has answered");
+    }
+    absl::Status status = result.get();
+    // The handle's watch may be behind.
+    if (!status.ok()) allocation_.ConfirmRecord(Clock::now());
+    return status;
+  }
+
+ private:
+  const Allocation& allocation_;
+  Channel& channel_;
+};
 
 // The steps of TakeOverCache.
 class TakeoverRun {
  public:
-  TakeoverRun(const Allocation& allocation, Channel& channel, Address endpoint_address)
-      : allocation_(allocation), channel_(channel) {
-    result_.socket_id = MakeSocketId(endpoint_address);
-    // Forked processes would draw equal numbers from absl::BitGen.
-    std::random_device random;
-    result_.slot_sequence = std::uniform_int_distribution<Word>(1, Word{1} << 37)(random);
-  }
+  TakeoverRun(TakeoverIo& io, const Allocation& allocation, std::string socket_id, Word secret)
+      : io_(io),
+        allocation_(allocation),
+        result_{.socket_id = std::move(socket_id),
+                .slot_sequence = 1 + (MixWord(secret) >> 27),
+                .secret = secret} {}
 
   absl::StatusOr<Takeover> Run() {
     // A silent switch fails the call here, before the earlier origin is fenced.
-    CAPSULE_ASSIGN_OR_RETURN(const Completion owner_read, SwapWord(kOwnerIndex, 0, 0));
+    CAPSULE_ASSIGN_OR_RETURN(const SwapResult owner_read, SwapWord(kOwnerIndex, 0, 0));
     result_.epoch = owner_read.epoch;
-    const Word owner = owner_read.results[0];
+    const Word owner = owner_read.found;
     CAPSULE_ASSIGN_OR_RETURN(const AllocationSpec earlier_spec, RaiseGeneration(owner));
     CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership(owner));
     // The origins of release 0.2 left no generation in the record.
@@ -89,7 +114,7 @@ class TakeoverRun {
     const bool lacks_slots = CountRegistrations() > kMaxInheritedSlotCount;
     CAPSULE_RETURN_IF_ERROR(PublishGeneration(lacks_slots));
     if (lacks_slots) CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/false));
-    result_.lease_start_time = Clock::now();
+    result_.lease_start_time = io_.GetTime();
     CAPSULE_RETURN_IF_ERROR(CheckOwnership());
 
     const uint32_t free_count = kCacheControlWordCount - kFirstSlotIndex - CountRegistrations();
@@ -106,7 +131,7 @@ class TakeoverRun {
   // Afterwards no earlier origin can renew its lease at the allocators. Returns the replaced spec.
   absl::StatusOr<AllocationSpec> RaiseGeneration(Word owner) {
     const std::string id = FormatAllocationId(allocation_.GetId());
-    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+    const TimePoint deadline = io_.GetTime() + kCacheControlTimeout;
     Backoff backoff(kCacheControlRetryDelay, client::kMaxCallRetryDelay);
     while (true) {
       AllocationSpec spec = allocation_.GetInfo().spec;
@@ -119,49 +144,58 @@ class TakeoverRun {
             kMaxGeneration / kGenerationStep);
       }
       result_.generation = ComputeNextGeneration(last_generation, result_.epoch);
-      const absl::Status status = SendOriginChange(
-          allocation_, {spec.origin_generation, result_.generation, result_.socket_id}, deadline);
+      const absl::Status status = io_.ChangeOrigin(
+          {spec.origin_generation, result_.generation, result_.socket_id}, deadline);
       if (status.ok()) return spec;
-      if (!(absl::IsAborted(status) || absl::IsUnavailable(status)) || Clock::now() >= deadline) {
+      if (!(absl::IsAborted(status) || absl::IsUnavailable(status)) || io_.GetTime() >= deadline) {
         return MakeError(status.code(),
                          "the new origin of allocation {} could not be recorded at the allocators "
                          "({}); serve again",
                          id, GetMessage(status));
       }
-      // Starts a read, in case the handle's watch is behind.
-      allocation_.ConfirmRecord(Clock::now());
-      std::this_thread::sleep_for(backoff.TakeDelay());
+      io_.Sleep(backoff.TakeDelay());
     }
   }
 
   // OK, after a delay, if the capsule of the failed `completion` is to be sent again.
-  static absl::Status WaitForRetry(const Completion& completion, TimePoint deadline) {
+  absl::Status WaitForRetry(const Completion& completion, TimePoint deadline) {
     if (completion.outcome == Outcome::kFaulted || completion.outcome >= Outcome::kRejected ||
-        Clock::now() > deadline) {
+        io_.GetTime() > deadline) {
       return ToStatus(completion);
     }
-    std::this_thread::sleep_for(kCacheControlRetryDelay);
+    io_.Sleep(kCacheControlRetryDelay);
     return absl::OkStatus();
   }
 
-  absl::StatusOr<Completion> SwapWord(uint32_t index, Word expected, Word desired) {
-    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+  struct SwapResult {
+    Word found = 0;
+    uint32_t epoch = 0;
+  };
+
+  absl::StatusOr<SwapResult> SwapWord(uint32_t index, Word expected, Word desired) {
+    const TimePoint deadline = io_.GetTime() + kCacheControlTimeout;
     while (true) {
-      const Completion completion =
-          MakeControlSwap({index, expected, desired}).Call(channel_, allocation_);
-      if (completion.IsOk()) return completion;
-      CAPSULE_RETURN_IF_ERROR(WaitForRetry(completion, deadline));
+      std::optional<SwapResult> result;
+      Completion failure = {.outcome = Outcome::kUnavailable};
+      if (MakeControlSwap({index, expected, desired}).Submit(io_, 0)) {
+        io_.WaitForCompletions([&](const Completion& completion) {
+          if (completion.IsOk()) result = {completion.results[0], completion.epoch};
+          failure = completion;
+        });
+      }
+      if (result) return *result;
+      CAPSULE_RETURN_IF_ERROR(WaitForRetry(failure, deadline));
     }
   }
 
   // Returns the previous owner. The owner word only rises, so no generation owns an epoch twice.
   absl::StatusOr<Word> ClaimOwnership(Word expected) {
     while (true) {
-      CAPSULE_ASSIGN_OR_RETURN(const Completion completion,
+      CAPSULE_ASSIGN_OR_RETURN(const SwapResult swap,
                                SwapWord(kOwnerIndex, expected, result_.generation));
-      const Word found = completion.results[0];
-      if (completion.epoch != result_.epoch || found > result_.generation)
-        return MakeInterruptionError(completion.epoch);
+      const Word found = swap.found;
+      if (swap.epoch != result_.epoch || found > result_.generation)
+        return MakeInterruptionError(swap.epoch);
       // An attempt that got no answer may have written the new generation already.
       if (found == expected || found == result_.generation) return expected;
       expected = found;
@@ -169,9 +203,8 @@ class TakeoverRun {
   }
 
   absl::Status CheckOwnership() {
-    CAPSULE_ASSIGN_OR_RETURN(const Completion completion, SwapWord(kOwnerIndex, 0, 0));
-    if (completion.results[0] == result_.generation) return absl::OkStatus();
-    return MakeInterruptionError(completion.epoch);
+    CAPSULE_ASSIGN_OR_RETURN(const SwapResult swap, SwapWord(kOwnerIndex, 0, 0));
+    return swap.found == result_.generation ? absl::OkStatus() : MakeInterruptionError(swap.epoch);
   }
 
   absl::Status MakeInterruptionError(uint32_t epoch) const {
@@ -186,28 +219,26 @@ class TakeoverRun {
                            absl::FunctionRef<Word(uint32_t, Word)> update) {
     std::vector<uint32_t> indexes(end_index - begin_index);
     std::iota(indexes.begin(), indexes.end(), begin_index);
-    TimePoint deadline = Clock::now() + kCacheControlTimeout;
+    TimePoint deadline = io_.GetTime() + kCacheControlTimeout;
     while (!indexes.empty()) {
       const size_t remaining_count = indexes.size();
       std::erase_if(indexes, [&](uint32_t index) {
         return MakeControlSwap({index, words_[index], update(index, words_[index])})
-            .Submit(channel_, allocation_, index);
+            .Submit(io_, index);
       });
       std::optional<Completion> failure;
-      while (channel_.GetPendingCount() > 0) {
-        for (const Completion& completion : channel_.Poll(kCacheControlTimeout)) {
-          const uint32_t index = completion.tag;
-          if (!completion.IsOk()) {
-            failure = completion;
-          } else if (std::exchange(words_[index], completion.results[0]) == completion.results[0]) {
-            words_[index] = update(index, words_[index]);
-            continue;
-          }
-          indexes.push_back(index);
+      io_.WaitForCompletions([&](const Completion& completion) {
+        const uint32_t index = completion.tag;
+        if (!completion.IsOk()) {
+          failure = completion;
+        } else if (std::exchange(words_[index], completion.results[0]) == completion.results[0]) {
+          words_[index] = update(index, words_[index]);
+          return;
         }
-      }
+        indexes.push_back(index);
+      });
       // Under a rate limit, all words together may take longer than one timeout.
-      if (indexes.size() < remaining_count) deadline = Clock::now() + kCacheControlTimeout;
+      if (indexes.size() < remaining_count) deadline = io_.GetTime() + kCacheControlTimeout;
       if (failure) CAPSULE_RETURN_IF_ERROR(WaitForRetry(*failure, deadline));
       // A word that a successor wrote must never become the expected value of a swap.
       CAPSULE_RETURN_IF_ERROR(CheckOwnership());
@@ -230,8 +261,8 @@ class TakeoverRun {
   absl::Status WaitForLease(const AllocationSpec& earlier_spec) {
     const bool has_same_socket =
         !result_.socket_id.empty() && earlier_spec.origin_socket_id == result_.socket_id;
-    for (const TimePoint end_time = Clock::now() + kLeaseExpiryDelay; Clock::now() < end_time;
-         std::this_thread::sleep_for(kCacheControlRetryDelay)) {
+    for (const TimePoint end_time = io_.GetTime() + kLeaseExpiryDelay; io_.GetTime() < end_time;
+         io_.Sleep(kCacheControlRetryDelay)) {
       CAPSULE_RETURN_IF_ERROR(
           UpdateWords(kHolderIndex, kHolderIndex + 1, [](uint32_t, Word word) { return word; }));
       const Word holder = words_[kHolderIndex];
@@ -251,8 +282,8 @@ class TakeoverRun {
     });
   }
 
+  TakeoverIo& io_;
   const Allocation& allocation_;
-  Channel& channel_;
   bool is_first_origin_ = false;
   // What the switch is expected to hold.
   std::array<Word, kCacheControlWordCount> words_{};
@@ -274,10 +305,19 @@ CacheCapsule MakeControlSwap(const ControlSwap& swap) {
           .is_follow_up = true};
 }
 
+absl::StatusOr<Takeover> RunTakeover(TakeoverIo& io, const Allocation& allocation,
+                                     std::string socket_id, Word secret) {
+  return TakeoverRun(io, allocation, std::move(socket_id), secret).Run();
+}
+
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address) {
   CAPSULE_ASSIGN_OR_RETURN(const auto channel,
                            Channel::Open({.local_address = {endpoint_address.ip, 0}}));
-  return TakeoverRun(allocation, *channel, endpoint_address).Run();
+  SocketTakeoverIo io(allocation, *channel);
+  // Forked processes would draw equal numbers from absl::BitGen.
+  std::random_device random;
+  return RunTakeover(io, allocation, MakeSocketId(endpoint_address),
+                     std::uniform_int_distribution<Word>()(random));
 }
 
 }  // namespace capsule::services

@@ -2,6 +2,7 @@
 // written. Origins change its words only by compare-and-swap. See journal/cache-takeover.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <chrono>
@@ -9,7 +10,7 @@
 #include <vector>
 
 #include "base/timing.h"
-#include "capsule/allocation.h"
+#include "capsule/client.h"
 #include "client_limits/limits.h"
 #include "services/cache_protocol.h"
 
@@ -66,6 +67,8 @@ struct Takeover {
   // See AllocationSpec::origin_socket_id. Empty if the socket is unknown.
   std::string socket_id{};
   Word slot_sequence = 0;
+  // Random.
+  Word secret = 0;
   // Half of the free slots, which leaves the rest to a successor if this origin dies.
   std::vector<ControlWord> own_slots{};
   // Writes of earlier origins that may still reach the store.
@@ -73,6 +76,25 @@ struct Takeover {
   // There may be other such writes, of any key.
   bool has_unregistered_writes = false;
 };
+
+// The clock, channel and allocators of a takeover. Its methods may block.
+class TakeoverIo : public CapsuleSink {
+ public:
+  virtual TimePoint GetTime() const = 0;
+  virtual void Sleep(Duration duration) = 0;
+  // Waits for every submitted capsule. The views of a result are valid during `handle_completion`.
+  virtual void WaitForCompletions(absl::FunctionRef<void(const Completion&)> handle_completion) = 0;
+  // The update may still take effect after `deadline`. After a conflict, starts a read of the
+  // record.
+  virtual absl::Status ChangeOrigin(const OriginChange& change, TimePoint deadline) = 0;
+
+ protected:
+  ~TakeoverIo() = default;
+};
+
+// TakeOverCache for the socket `socket_id`. `secret` is random.
+absl::StatusOr<Takeover> RunTakeover(TakeoverIo& io, const Allocation& allocation,
+                                     std::string socket_id, Word secret);
 
 // Fences every earlier origin, waits until none holds the lease, and expires every row. Blocks.
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address);

@@ -49,6 +49,10 @@ struct CacheKey {
   }
 
   bool operator==(const CacheKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const CacheKey& key) {
+    return State::combine(std::move(state), key.hash, key.tail);
+  }
 
   // Selects the row. With the other two words it determines the first eight bytes of the key.
   Word hash = 0;

@@ -3,10 +3,14 @@
 
 #include "base/status.h"
 #include "capsule/services/cache_origin.h"
+#include "services/tables.h"
 
 namespace capsule::services {
 
-inline absl::Status ValidateOriginOptions(uint64_t tag_prefix, const CacheOriginOptions& options) {
+// Returns the layout of the cache.
+inline absl::StatusOr<CacheLayout> ValidateOriginArguments(const Allocation& allocation,
+                                                           uint64_t tag_prefix,
+                                                           const CacheOriginOptions& options) {
   if ((tag_prefix & CacheOrigin::kTagMask) != 0) {
     return MakeInvalidArgument("tag_prefix is {:#x}, but its bits {:#x} must be zero", tag_prefix,
                                CacheOrigin::kTagMask);
@@ -15,7 +19,9 @@ inline absl::Status ValidateOriginOptions(uint64_t tag_prefix, const CacheOrigin
     return MakeInvalidArgument("max_age is {} ms, but must be from 10 ms to {} hours",
                                options.max_age.count(), kMaxCacheAge.count());
   }
-  return absl::OkStatus();
+  const std::optional<CacheLayout> layout = FindCacheLayout(allocation.GetInfo().spec.tables);
+  if (!layout) return MakeWrongTablesError(allocation, "Cache");
+  return *layout;
 }
 
 }  // namespace capsule::services

@@ -31,11 +31,13 @@ absl::Status MakeReplacedError() {
       "another origin has replaced the one at endpoint 0; register the new one, or serve again");
 }
 
-CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix)
+CacheOwnership::CacheOwnership(OriginIo& io, Allocation allocation, Takeover takeover,
+                               uint64_t tag_prefix)
     : generation_(takeover.generation),
       state_(takeover.epoch, takeover.lease_start_time),
       next_maintenance_time_(takeover.lease_start_time),
       slot_sequence_(takeover.slot_sequence),
+      io_(io),
       allocation_(std::move(allocation)),
       tag_prefix_(tag_prefix),
       takeover_(std::move(takeover)) {
@@ -47,14 +49,14 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
   if (!has_earlier_writes_) next_maintenance_time_ += CacheOrigin::kMaintenanceInterval;
 }
 
-bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel) {
+[[gnu::noinline]] bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch) {
   if (is_replaced() || epoch < takeover_.epoch) return false;
   if (found == 0) {
-    state_.ObserveEmptyTable(epoch, Clock::now());
-    StartOwnerCheck(channel);
+    state_.ObserveEmptyTable(epoch, io_.GetTime());
+    StartOwnerCheck();
     return epoch > takeover_.epoch;
   }
-  if (epoch > takeover_.epoch || found > generation_) Resign(channel);
+  if (epoch > takeover_.epoch || found > generation_) Resign();
   return false;
 }
 
@@ -91,13 +93,13 @@ void CacheOwnership::RecordFailedWrite(Word key_hash) {
   UpdateHasEarlierWrites();
 }
 
-void CacheOwnership::ForgetEarlierWrites(bool has_filled, Channel& channel) {
+void CacheOwnership::ForgetEarlierWrites(bool has_filled) {
   // If one of these is lost, the next origin asks its store again.
   for (const ControlWord& slot : std::exchange(takeover_.inherited_slots, {})) {
-    SubmitSwap({slot.index, slot.value, slot.value & ~kFingerprintMask}, kIgnoredTag, channel);
+    SubmitSwap({slot.index, slot.value, slot.value & ~kFingerprintMask}, kIgnoredTag);
   }
   // It does not match the mark of a failed write.
-  SubmitSwap({kCompletenessIndex, generation_, kAllWritesRegistered}, kIgnoredTag, channel);
+  SubmitSwap({kCompletenessIndex, generation_, kAllWritesRegistered}, kIgnoredTag);
   takeover_.has_unregistered_writes &= has_filled;
   UpdateHasEarlierWrites();
 }
@@ -107,8 +109,8 @@ void CacheOwnership::UpdateHasEarlierWrites() {
                         !overdue_fingerprints_.empty();
 }
 
-absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& channel) {
-  if (is_replaced()) return MakeReplacedError();
+absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot() {
+  if (is_replaced() || is_resigning_) return MakeReplacedError();
   const bool has_table =
       state_.IsInPhase(Phase::kOwner, allocation_.GetEpoch()) && !HasUnpublishedFailure();
   if (has_table && !free_slot_indexes_.empty()) {
@@ -119,7 +121,7 @@ absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& cha
   }
   if (has_table && shared_slot_index_) return *shared_slot_index_;
   if (!has_table || !failed_slot_indexes_.empty()) {
-    StartOwnerCheck(channel);
+    StartOwnerCheck();
     if (!is_check_pending_) return MakeChannelFullError();
   }
   return std::nullopt;
@@ -135,7 +137,7 @@ ControlSwap CacheOwnership::ProposeSwap(uint32_t slot_index, Word fingerprint, T
   return {slot.index, slot.expected, slot.proposed};
 }
 
-bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel) {
+bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch) {
   if (is_replaced()) {
     // The swap may have followed those of Resign.
     must_resign_again_ = true;
@@ -150,7 +152,7 @@ bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch,
   }
   slot.found = is_swapped ? slot.proposed : found;
   ReleaseSlot(slot_index);
-  StartOwnerCheck(channel);
+  StartOwnerCheck();
   return false;
 }
 
@@ -165,37 +167,41 @@ void CacheOwnership::ReleaseSlot(uint32_t slot_index) {
   (slot.found ? failed_slot_indexes_ : free_slot_indexes_).push_back(slot_index);
 }
 
-bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel) {
-  return MakeControlSwap(swap).Submit(channel, allocation_, tag_prefix_ | tag);
+bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag) {
+  return MakeControlSwap(swap).Submit(io_, tag_prefix_ | tag);
 }
 
-bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
-  if (now < next_maintenance_time_) return false;
+void CacheOwnership::EndStoreWrite(uint32_t slot_index, bool is_late) {
+  has_late_write_ |= is_late;
+  ReleaseSlot(slot_index);
+  if (--store_write_count_ == 0 && is_resigning_) Resign();
+}
+
+void CacheOwnership::Maintain(TimePoint now) {
   next_maintenance_time_ = now + CacheOrigin::kMaintenanceInterval;
   if (is_replaced()) {
-    if (must_resign_again_) Resign(channel);
-    return false;
+    if (must_resign_again_) Resign();
+    return;
   }
-  CheckRecord(now, channel);
-  if (is_replaced()) return false;
-  StartOwnerCheck(channel);
-  if (!state_.IsInPhase(Phase::kOwner, allocation_.GetEpoch())) return true;
-  if (!HasUnpublishedFailure()) ClearFreeSlots(now, channel);
-  PollInheritedSlots(now, channel);
-  return true;
+  CheckRecord(now);
+  if (is_replaced()) return;
+  StartOwnerCheck();
+  if (!state_.IsInPhase(Phase::kOwner, allocation_.GetEpoch())) return;
+  if (!HasUnpublishedFailure()) ClearFreeSlots(now);
+  PollInheritedSlots(now);
 }
 
-void CacheOwnership::PollInheritedSlots(TimePoint now, Channel& channel) {
+void CacheOwnership::PollInheritedSlots(TimePoint now) {
   std::span<ControlWord> slots = takeover_.inherited_slots;
   // The slots of a killed origin stay, and polling all of them would use up a low rate limit.
   if (!slots.empty() && now > takeover_.lease_start_time + kLeaseExpiryDelay) {
     std::ranges::rotate(slots, slots.begin() + 1);
     slots = slots.first(1);
   }
-  for (const ControlWord& slot : slots) SubmitSwap({slot.index, 0, 0}, kInheritedSlotTag, channel);
+  for (const ControlWord& slot : slots) SubmitSwap({slot.index, 0, 0}, kInheritedSlotTag);
 }
 
-void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
+void CacheOwnership::ClearFreeSlots(TimePoint now) {
   for (size_t position = free_slot_indexes_.size(); position-- > 0;) {
     const uint32_t slot_index = free_slot_indexes_[position];
     const Slot& slot = slots_[slot_index];
@@ -203,34 +209,34 @@ void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
                           (slot.proposed == 0 || slot.proposed == slot.expected);
     if (is_clear) continue;
     std::erase(free_slot_indexes_, slot_index);
-    if (!SubmitSwap(ProposeSwap(slot_index, 0, now), kFirstTag + slot_index, channel)) {
+    if (!SubmitSwap(ProposeSwap(slot_index, 0, now), kFirstTag + slot_index)) {
       ReleaseSlot(slot_index);
     }
   }
 }
 
-void CacheOwnership::CheckRecord(TimePoint now, Channel& channel) {
-  const bool has_read_record = record_read_time_ && allocation_.ConfirmRecord(*record_read_time_);
+void CacheOwnership::CheckRecord(TimePoint now) {
+  const bool has_read_record = record_read_time_ && io_.ConfirmRecord(*record_read_time_);
   const AllocationInfo info = allocation_.GetInfo();
   if (info.spec.origin_generation == kUnknownOriginGeneration) {
     if (state_.IsInPhase(Phase::kOwner, info.epoch)) RecordGenerationAfterRecovery();
     return;
   }
-  if (info.spec.origin_generation != generation_) return Resign(channel);
+  if (info.spec.origin_generation != generation_) return Resign();
   if (has_read_record) state_.RenewLease(*std::exchange(record_read_time_, std::nullopt));
   // The lease of an idle origin without a timer ends although its switch answers.
   const bool lacks_switch =
       !allocation_.IsSwitchAvailable() || HoldsLease(now) || state_.phase() == Phase::kUnclaimed;
   if (lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2) && !record_read_time_) {
     record_read_time_ = now;
-    allocation_.ConfirmRecord(now);
+    io_.ConfirmRecord(now);
   }
 }
 
 // Fails if a successor has raised the generation since the recovery.
 void CacheOwnership::RecordGenerationAfterRecovery() {
   if (is_update_pending_->exchange(true)) return;
-  allocation_.RequestUpdate(
+  io_.RequestUpdate(
       {.marks_managed = true,
        .origin = OriginChange{kUnknownOriginGeneration, generation_, takeover_.socket_id}},
       // After any other error, such as for a revoked credential, the update is not repeated.
@@ -239,40 +245,40 @@ void CacheOwnership::RecordGenerationAfterRecovery() {
       });
 }
 
-bool CacheOwnership::SubmitFailureMark(Word expected, Channel& channel) {
-  return SubmitSwap({kCompletenessIndex, expected, generation_ + 1}, kFailureMarkTag, channel);
+bool CacheOwnership::SubmitFailureMark(Word expected) {
+  return SubmitSwap({kCompletenessIndex, expected, generation_ + 1}, kFailureMarkTag);
 }
 
 // The swap is repeated until it finds its mark, a successor's word or an empty table.
-void CacheOwnership::FinishFailureMark(Word found, Channel& channel) {
+void CacheOwnership::FinishFailureMark(Word found) {
   if (found == kAllWritesRegistered || found == generation_) {
-    is_check_pending_ = SubmitFailureMark(found, channel);
+    is_check_pending_ = SubmitFailureMark(found);
     return;
   }
   failure_state_ = FailureState::kWritten;
-  StartOwnerCheck(channel);
+  StartOwnerCheck();
 }
 
-void CacheOwnership::StartOwnerCheck(Channel& channel) {
+void CacheOwnership::StartOwnerCheck() {
   if (is_check_pending_) return;
   if (failure_state_ == FailureState::kUnwritten) {
-    is_check_pending_ = SubmitFailureMark(kAllWritesRegistered, channel);
+    is_check_pending_ = SubmitFailureMark(kAllWritesRegistered);
     return;
   }
-  check_time_ = Clock::now();
+  check_time_ = io_.GetTime();
   checked_slot_count_ = failed_slot_indexes_.size();
   check_restores_ = state_.IsInPhase(Phase::kClaiming, allocation_.GetEpoch());
   is_check_pending_ =
-      SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag, channel);
+      SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag);
 }
 
-absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch, Channel& channel) {
-  const TimePoint now = Clock::now();
+absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch) {
+  const TimePoint now = io_.GetTime();
   state_.ObserveEmptyTable(epoch, now);
-  CheckRecord(now, channel);
-  if (is_replaced()) return MakeReplacedError();
+  CheckRecord(now);
+  if (is_replaced() || is_resigning_) return MakeReplacedError();
   if (state_.IsInPhase(Phase::kClaiming, epoch)) {
-    StartOwnerCheck(channel);
+    StartOwnerCheck();
     return absl::OkStatus();
   }
   // AcquireSlot checks again.
@@ -286,17 +292,16 @@ absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch, Channel& channel) 
                    epoch);
 }
 
-absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel) {
-  if (owner == 0 && !check_restores_) return HandleEmptyTable(epoch, channel);
+absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch) {
+  if (owner == 0 && !check_restores_) return HandleEmptyTable(epoch);
   if (owner != 0 && owner != generation_) {
-    Resign(channel);
+    Resign();
     return MakeReplacedError();
   }
   state_.ConfirmClaim(epoch);
   const bool is_restoring = state_.IsInPhase(Phase::kRestoring, epoch);
   // The handle can adopt an epoch just before a claim is submitted, which then proves nothing.
-  if (!is_restoring && !state_.IsInPhase(Phase::kOwner, epoch))
-    return HandleEmptyTable(epoch, channel);
+  if (!is_restoring && !state_.IsInPhase(Phase::kOwner, epoch)) return HandleEmptyTable(epoch);
   state_.RenewLease(check_time_);
   if (failure_state_ == FailureState::kWritten) failure_state_ = FailureState::kPublished;
   for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
@@ -307,45 +312,47 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
   failed_slot_indexes_.erase(
       failed_slot_indexes_.begin(),
       failed_slot_indexes_.begin() + static_cast<ptrdiff_t>(checked_slot_count_));
-  if (is_restoring) StartRestoration(channel);
+  if (is_restoring) StartRestoration();
   return absl::OkStatus();
 }
 
 // The words are written one at a time, and the completeness last. So a successor that interrupts
 // the restoration finds every inherited slot or knows that some are missing.
-void CacheOwnership::StartRestoration(Channel& channel) {
+void CacheOwnership::StartRestoration() {
   Word completeness = takeover_.has_unregistered_writes ? generation_ : kAllWritesRegistered;
-  if (failure_state_ != FailureState::kNone) completeness = generation_ + 1;
+  // A write that is in the store has lost its registration.
+  if (failure_state_ != FailureState::kNone || store_write_count_ > 0)
+    completeness = generation_ + 1;
   unrestored_words_ = {{kCompletenessIndex, completeness}, {kHolderIndex, generation_}};
   std::ranges::copy(takeover_.inherited_slots, std::back_inserter(unrestored_words_));
   unrestored_words_.push_back({kGenerationIndex, generation_});
-  SubmitRestoration(channel);
+  SubmitRestoration();
 }
 
-void CacheOwnership::ContinueRestoration(Word found, uint32_t epoch, Channel& channel) {
+void CacheOwnership::ContinueRestoration(Word found, uint32_t epoch) {
   if (!state_.IsInPhase(Phase::kRestoring, epoch)) return;
   const bool has_conflict = found != 0 && found != unrestored_words_.back().value;
   unrestored_words_.pop_back();
   if (has_conflict || unrestored_words_.empty()) {
     state_.FinishRestoration();
   } else {
-    SubmitRestoration(channel);
+    SubmitRestoration();
   }
 }
 
-void CacheOwnership::SubmitRestoration(Channel& channel) {
+void CacheOwnership::SubmitRestoration() {
   const ControlWord& word = unrestored_words_.back();
   is_check_pending_ = allocation_.GetEpoch() == state_.epoch() &&
-                      SubmitSwap({word.index, 0, word.value}, kRestorationTag, channel);
+                      SubmitSwap({word.index, 0, word.value}, kRestorationTag);
 }
 
-absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Channel& channel) {
+absl::Status CacheOwnership::HandleCompletion(const Completion& completion) {
   const uint64_t tag = completion.tag & CacheOrigin::kTagMask;
   const bool has_reply = completion.outcome == Outcome::kReplied && completion.results.size() == 1;
   const Word found = has_reply ? completion.results[0] : 0;
   if (tag < kOwnerCheckTag) {
     const uint32_t slot_index = tag - kFirstTag;
-    if (!has_reply || FinishSwap(slot_index, found, completion.epoch, channel)) {
+    if (!has_reply || FinishSwap(slot_index, found, completion.epoch)) {
       ReleaseSlot(slot_index);
     }
   } else if (tag == kInheritedSlotTag) {
@@ -354,28 +361,35 @@ absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Chan
     });
     UpdateHasEarlierWrites();
   } else if (tag == kResignationTag || tag == kRepeatedResignationTag) {
-    HandleResignationResult(tag == kRepeatedResignationTag, completion.outcome, channel);
+    HandleResignationResult(tag == kRepeatedResignationTag, completion.outcome);
   } else if (tag != kIgnoredTag) {
     is_check_pending_ = false;
     if (is_replaced()) return MakeReplacedError();
     // AcquireSlot checks again in the epoch that has been adopted since.
     if (completion.outcome == Outcome::kLost && !allocation_.IsLost()) return absl::OkStatus();
     if (!has_reply) return ToStatus(completion);
-    if (tag == kOwnerCheckTag) return FinishOwnerCheck(found, completion.epoch, channel);
-    if (tag == kFailureMarkTag) FinishFailureMark(found, channel);
-    if (tag == kRestorationTag) ContinueRestoration(found, completion.epoch, channel);
+    if (tag == kOwnerCheckTag) return FinishOwnerCheck(found, completion.epoch);
+    if (tag == kFailureMarkTag) FinishFailureMark(found);
+    if (tag == kRestorationTag) ContinueRestoration(found, completion.epoch);
   }
   return absl::OkStatus();
 }
 
-void CacheOwnership::Resign(Channel& channel) {
+void CacheOwnership::Close() {
+  state_.MarkReplaced();
+  Resign();
+}
+
+void CacheOwnership::Resign() {
+  is_resigning_ = store_write_count_ > 0;
+  if (is_resigning_) return;
   state_.MarkReplaced();
   must_resign_again_ = resignation_repeat_count_ > 0;
   if (must_resign_again_) return;
   unconfirmed_resignations_.clear();
   const auto submit_swap = [&](const ControlSwap& swap) {
     unconfirmed_resignations_.push_back(swap);
-    must_resign_again_ |= !SubmitSwap(swap, kResignationTag, channel);
+    must_resign_again_ |= !SubmitSwap(swap, kResignationTag);
   };
   for (const Slot& slot : slots_) {
     // The slot holds one of two registrations, which a successor may mark at any time.
@@ -389,14 +403,14 @@ void CacheOwnership::Resign(Channel& channel) {
   submit_swap({kHolderIndex, generation_, generation_ | kReleasedBit});
 }
 
-void CacheOwnership::HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel) {
+void CacheOwnership::HandleResignationResult(bool is_repeat, Outcome outcome) {
   const bool has_failed = outcome != Outcome::kReplied && outcome != Outcome::kThrottled;
   must_resign_again_ |= has_failed;
   if (!is_repeat && (outcome != Outcome::kThrottled || resignation_repeat_count_ > 0)) return;
   if (outcome == Outcome::kReplied) unconfirmed_resignations_.pop_back();
   if (has_failed || unconfirmed_resignations_.empty() ||
       ++resignation_repeat_count_ > kMaxConsecutiveThrottledCount ||
-      !SubmitSwap(unconfirmed_resignations_.back(), kRepeatedResignationTag, channel)) {
+      !SubmitSwap(unconfirmed_resignations_.back(), kRepeatedResignationTag)) {
     resignation_repeat_count_ = 0;
     must_resign_again_ |= !std::exchange(unconfirmed_resignations_, {}).empty();
   }

@@ -9,32 +9,34 @@
 #include <vector>
 
 #include "services/cache_control.h"
+#include "services/cache_origin_io.h"
 #include "services/cache_ownership_state.h"
 
 namespace capsule::services {
 
 absl::Status MakeReplacedError();
 
-// Not thread-safe. No method blocks.
+// Not thread-safe. No method blocks. `io` must outlive it.
 class CacheOwnership {
  public:
   // The low bits of the tags of its capsules are in this range.
   static constexpr uint64_t kFirstTag = 0xff00;
   static constexpr uint64_t kLastTag = 0xff9f;
 
-  CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix);
+  CacheOwnership(OriginIo& io, Allocation allocation, Takeover takeover, uint64_t tag_prefix);
 
   const Allocation& allocation() const { return allocation_; }
   Word generation() const { return generation_; }
+  Word secret() const { return takeover_.secret; }
   // Final.
   bool is_replaced() const { return state_.phase() == Phase::kReplaced; }
   bool HoldsLease(TimePoint now) const { return state_.HoldsLease(now); }
 
   // Records that a forward carried the generation `found` in `epoch`. Returns whether that makes it
   // this origin's: it is its own, or 0 in an epoch that began after the takeover.
-  bool Observe(Word found, uint32_t epoch, Channel& channel) {
+  bool Observe(Word found, uint32_t epoch) {
     if (found != generation_) [[unlikely]] {
-      return ObserveOtherGeneration(found, epoch, channel);
+      return ObserveOtherGeneration(found, epoch);
     }
     return !is_replaced();
   }
@@ -50,24 +52,29 @@ class CacheOwnership {
   void ObserveSwitchTime(std::chrono::microseconds switch_time);
   // Whether the store may have changed outside the lease of the origin that wrote to it. Every
   // read then needs the lease, because a successor may have cached the earlier value.
-  bool may_overlap_writes() const { return has_earlier_writes_ || has_late_write_; }
-  void RecordLateWrite() { has_late_write_ = true; }
+  bool may_overlap_writes() const {
+    return has_earlier_writes_ || has_late_write_ || store_write_count_ > 0;
+  }
+  // After a successful FinishSwap.
+  void BeginStoreWrite() { ++store_write_count_; }
+  // Releases the slot. A write is late if it may have reached the store after the lease had ended.
+  void EndStoreWrite(uint32_t slot_index, bool is_late);
   // The key's row is invalid, and the store has returned an error for a write of it. Its slot
   // keeps the registration until the control table shows that writes are unregistered.
   void RecordFailedWrite(Word key_hash);
   // Call when the store has ruled out the writes of earlier origins. If `has_filled`, rows may
   // predate an unregistered write, so only the next origin can forget those.
-  void ForgetEarlierWrites(bool has_filled, Channel& channel);
+  void ForgetEarlierWrites(bool has_filled);
 
   // Returns a slot for ProposeSwap. If there is none, one becomes free with a later completion, or
   // HandleCompletion returns the reason why it cannot. The last free slot is shared by all further
   // callers until they have released it.
-  absl::StatusOr<std::optional<uint32_t>> AcquireSlot(Channel& channel);
+  absl::StatusOr<std::optional<uint32_t>> AcquireSlot();
   // The swap that registers `fingerprint` in an acquired slot, or kWildcardFingerprint in the
   // shared one. 0 registers nothing.
   ControlSwap ProposeSwap(uint32_t slot_index, Word fingerprint, TimePoint now);
   // Returns whether the swap succeeded, which also renews the lease. Otherwise releases the slot.
-  bool FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel);
+  bool FinishSwap(uint32_t slot_index, Word found, uint32_t epoch);
   // The registration stays until the slot's next use or the next maintenance, which saves a capsule
   // for each write.
   void ReleaseSlot(uint32_t slot_index);
@@ -76,12 +83,12 @@ class CacheOwnership {
     return free_slot_indexes_.size() + failed_slot_indexes_.size() < slots_.size();
   }
 
-  // Does the periodic work if that is due, and returns whether it was.
-  bool Maintain(TimePoint now, Channel& channel);
+  TimePoint next_maintenance_time() const { return next_maintenance_time_; }
+  void Maintain(TimePoint now);
   // An error means that no slot can be acquired now.
-  absl::Status HandleCompletion(const Completion& completion, Channel& channel);
-  // Gives up the cache, the lease and the registrations. No store write may be in progress.
-  void Resign(Channel& channel);
+  absl::Status HandleCompletion(const Completion& completion);
+  // Gives up the cache and the lease at once, and the registrations once no write is in the store.
+  void Close();
 
  private:
   using Phase = OwnershipState::Phase;
@@ -109,46 +116,53 @@ class CacheOwnership {
     bool is_confirmed = false;
   };
 
-  bool ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel);
-  bool SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel);
+  bool ObserveOtherGeneration(Word found, uint32_t epoch);
+  // Close for an origin that has found a successor. That waits for the lease, so the writes that
+  // are in the store end first.
+  void Resign();
+  bool SubmitSwap(const ControlSwap& swap, uint64_t tag);
   // Does nothing while a check or a restoration is in progress.
-  void StartOwnerCheck(Channel& channel);
-  absl::Status HandleEmptyTable(uint32_t epoch, Channel& channel);
-  absl::Status FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel);
-  void StartRestoration(Channel& channel);
-  void ContinueRestoration(Word found, uint32_t epoch, Channel& channel);
-  void SubmitRestoration(Channel& channel);
-  void ClearFreeSlots(TimePoint now, Channel& channel);
-  void PollInheritedSlots(TimePoint now, Channel& channel);
-  bool SubmitFailureMark(Word expected, Channel& channel);
-  void FinishFailureMark(Word found, Channel& channel);
+  void StartOwnerCheck();
+  absl::Status HandleEmptyTable(uint32_t epoch);
+  absl::Status FinishOwnerCheck(Word owner, uint32_t epoch);
+  void StartRestoration();
+  void ContinueRestoration(Word found, uint32_t epoch);
+  void SubmitRestoration();
+  void ClearFreeSlots(TimePoint now);
+  void PollInheritedSlots(TimePoint now);
+  bool SubmitFailureMark(Word expected);
+  void FinishFailureMark(Word found);
   bool HasUnpublishedFailure() const {
     return failure_state_ == FailureState::kUnwritten || failure_state_ == FailureState::kWritten;
   }
-  void HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel);
+  void HandleResignationResult(bool is_repeat, Outcome outcome);
   // Resigns if the allocation's record names a successor. Otherwise renews the lease from it, if
   // the switch does not.
-  void CheckRecord(TimePoint now, Channel& channel);
+  void CheckRecord(TimePoint now);
   void RecordGenerationAfterRecovery();
   void UpdateHasEarlierWrites();
 
-  // A read uses only these four.
+  // A read uses only these six.
   const Word generation_;
   OwnershipState state_;
   bool has_earlier_writes_ = false;
   bool has_late_write_ = false;
+  uint32_t store_write_count_ = 0;
+  TimePoint next_maintenance_time_;
 
   bool is_check_pending_ = false;
   // The pending check makes this origin the owner of an empty table.
   bool check_restores_ = false;
   bool must_resign_again_ = false;
+  // Resign waits for store_write_count_ to reach 0.
+  bool is_resigning_ = false;
   FailureState failure_state_ = FailureState::kNone;
-  TimePoint next_maintenance_time_;
   Word slot_sequence_;
   std::vector<Slot> slots_;
   // A stack, so that few slots are in use.
   std::vector<uint8_t> free_slot_indexes_;
   std::optional<uint8_t> shared_slot_index_;
+  OriginIo& io_;
   const Allocation allocation_;
   const uint64_t tag_prefix_;
 

@@ -1,13 +1,17 @@
 // The capsules of the key cache.
 //
 // The first table starts with the generation of the current origin (cache_control.h). A row of
-// the second is [key hash, key tail (two key words only), state, value words]. The state is either
+// the last is [key hash, key tail (two key words only), state, value words]. The state is either
 //
 //   a lease: a nonce from the switch, or
 //   the key's tag + the origin's generation + the expiry time, with a code in the low bits.
 //
 // A read subtracts the tag, the generation and the switch's time, so one comparison rejects a
 // lease, another tag, a value of an earlier origin and an expired value.
+//
+// A wide cache has a table of seeds in between. A capsule adds the seed of its key's bucket to both
+// key words, so the origin can move the keys of a bucket to other rows. A seed only rises, also in
+// a resize, so no key returns to a row that its invalidations have missed.
 //
 // A fill succeeds only while the row still holds the lease that the miss returned, and an
 // invalidation replaces the lease or value by a new lease. An origin stays linearizable if it
@@ -30,12 +34,17 @@
 #include "capsule/endpoint.h"
 #include "capsule/services/cache.h"
 #include "services/cache_key.h"
+#include "services/tables.h"
 
 namespace capsule::services {
 
 // The code of a state: 0 for a key that does not exist, else the value's size + 1. The code of a
 // chunk is its index.
 inline constexpr Word kStateCodeMask = 0x7ff;
+
+// The bits of a key's hash from this one on select its bucket, so the keys of a bucket have
+// unrelated rows.
+inline constexpr int kBucketShift = 24;
 
 // Nonces have the top bit set and valid states do not.
 constexpr bool IsLease(Word state) { return (state >> 63) != 0; }
@@ -51,6 +60,9 @@ enum MissWord : uint8_t {
   // + the time. For Admission::kByOrigin it is no lease, but the low 63 bits of the hash of the
   // client's previous key.
   kMissNewLease,
+  // Only for Admission::kByOrigin, in a layout with seeds.
+  kMissSeed,
+  kMissWordCount,
 };
 inline constexpr Word kMissingChunkState = 1;
 
@@ -63,10 +75,18 @@ constexpr Word EncodeReadTimeout(std::chrono::milliseconds timeout) {
   return std::clamp<Word>(timeout / kReadTimeoutUnit, 1, kStateCodeMask);
 }
 
+// For a timeout in milliseconds.
+constexpr std::chrono::milliseconds DecodeTimeout(Word word) {
+  return std::chrono::milliseconds(std::min<Word>(word, UINT32_MAX));
+}
+
+// For kUploadedValue the payload has the ID of a transfer in place of the value.
+enum ValueKind : uint8_t { kNoValue, kInlineValue, kUploadedValue };
+
 // The first argument of a write. The second is the client's timeout in milliseconds. The payload is
 // the key and then the value. The switch forwards the generation.
 struct WriteHeader {
-  Word has_value : 8;
+  Word value_kind : 8;
   Word key_size : 8;
   // 0: the value does not expire.
   Word ttl_ms : 48;
@@ -74,21 +94,47 @@ struct WriteHeader {
 
 inline bool IsCacheWrite(const Forward& forward) { return forward.words.size() == 1; }
 
-// The only result word of an origin's reply. The payload is the value or an error message.
-enum OriginCode : uint8_t { kOriginOk, kOriginAbsent, kOriginAborted, kOriginFailed };
+// A value over kMaxCapsuleValueBytes travels in parts of that size, each in a capsule with these
+// arguments. The client chooses the ID of an upload, and the origin that of a download.
+enum PartArgument : uint8_t {
+  kPartTransferId,
+  kPartIndex,
+  kPartValueSize,
+  kPartIsUpload,
+  kPartTimeout,
+  kPartArgumentCount,
+};
+
+inline bool IsCachePart(const Forward& forward) {
+  return forward.arguments.size() == kPartArgumentCount;
+}
+
+constexpr size_t CountParts(size_t value_size) {
+  return (value_size + kMaxCapsuleValueBytes - 1) / kMaxCapsuleValueBytes;
+}
+
+constexpr std::string_view GetPart(std::string_view value, size_t index) {
+  return value.substr(index * kMaxCapsuleValueBytes, kMaxCapsuleValueBytes);
+}
+
+// The first result word of an origin's reply. The payload is the value or an error message.
+enum OriginCode : uint8_t {
+  kOriginOk,
+  kOriginAbsent,
+  kOriginAborted,
+  kOriginFailed,
+  // The value's size and the ID of its download follow.
+  kOriginLarge,
+  // The part's index follows. The payload is the part of a download.
+  kOriginPart,
+};
 
 inline constexpr size_t kMaxErrorBytes = 256;
 
-inline void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
-                      std::string_view payload = {}) {
-  const Word word = code;
-  endpoint.Reply(target, {&word, 1}, payload);
-}
-
-inline void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
-                      const absl::Status& status) {
-  SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
-}
+// kOriginFailed for anything but a reply of the origin.
+OriginCode GetOriginCode(const Completion& completion);
+// For a completion that is neither a row nor has the expected code.
+absl::Status MakeOriginError(const Completion& completion);
 
 inline absl::Status MakeLeaseError() {
   return absl::UnavailableError(
@@ -121,8 +167,34 @@ struct CacheRow {
   std::string_view bytes;
 };
 
+// Takes the capsules for one allocation.
+class CapsuleSink {
+ public:
+  // As Channel::Submit.
+  [[nodiscard]] virtual bool Submit(const Program& program, const Request& request) = 0;
+
+ protected:
+  ~CapsuleSink() = default;
+};
+
+class ChannelSink final : public CapsuleSink {
+ public:
+  ChannelSink(Channel& channel, const Allocation& allocation)
+      : channel_(channel), allocation_(allocation) {}
+
+  bool Submit(const Program& program, const Request& request) override {
+    return channel_.Submit(allocation_, program, request);
+  }
+
+ private:
+  Channel& channel_;
+  const Allocation& allocation_;
+};
+
 // A program with its request, which expects a reply.
 struct CacheCapsule {
+  using Arguments = std::array<Word, kPartArgumentCount>;
+
   Request MakeRequest(uint64_t tag) const {
     return {.arguments = std::span(arguments).first(argument_count),
             .payload = payload,
@@ -134,12 +206,15 @@ struct CacheCapsule {
   [[nodiscard]] bool Submit(Channel& channel, const Allocation& allocation, uint64_t tag) const {
     return channel.Submit(allocation, *program, MakeRequest(tag));
   }
+  [[nodiscard]] bool Submit(CapsuleSink& sink, uint64_t tag) const {
+    return sink.Submit(*program, MakeRequest(tag));
+  }
   Completion Call(Channel& channel, const Allocation& allocation) const {
     return channel.Call(allocation, *program, MakeRequest(0));
   }
 
   const Program* program = nullptr;
-  std::array<Word, 4> arguments{};
+  Arguments arguments{};
   size_t argument_count = 0;
   std::string_view payload{};
   bool idempotent = true;
@@ -171,13 +246,13 @@ enum class Admission : uint8_t {
   kByOrigin,
 };
 
-// The programs of one shape. Each Submit method returns false when the channel is full.
+// The programs of one shape. Each Submit method returns false when the sink is full.
 class CachePrograms {
  public:
-  // `shape` is a result of FindCacheShape. The result lives until the process ends. Thread-safe.
-  static const CachePrograms& Get(const CacheShape& shape);
+  // `layout` is a result of FindCacheLayout. The result lives until the process ends. Thread-safe.
+  static const CachePrograms& Get(const CacheLayout& layout);
 
-  const CacheShape& GetShape() const { return shape_; }
+  const CacheLayout& GetShape() const { return layout_; }
 
   // Requires key.size() <= GetShape().key_bytes.
   CacheKey EncodeKey(std::string_view key, Word salt) const {
@@ -200,7 +275,7 @@ class CachePrograms {
     const bool has_tag = tag != kFullKeyTag || has_sample;
     const Word sample = previous_key_hash << 1 >> 1;
     return {read_programs_[GetReadIndex(mode, admission, has_tag)],
-            has_sample ? std::array{key.hash, key.tail, sample, tag}
+            has_sample ? CacheCapsule::Arguments{key.hash, key.tail, sample, tag}
                        : GetKeyWords({key.hash, key.tail, tag}),
             key_word_count_ + size_t{has_tag} + size_t{has_sample},
             key.tag == kDigestKeyTag ? key_text : std::string_view(),
@@ -215,6 +290,11 @@ class CachePrograms {
             payload,
             /*idempotent=*/false};
   }
+  // `payload` is empty for a download.
+  CacheCapsule MakePart(const CacheCapsule::Arguments& arguments, std::string_view payload) const {
+    return {part_program_, arguments,           kPartArgumentCount,
+            payload,       /*idempotent=*/true, Bypass::kIfUnavailable};
+  }
   // The reply has the new lease or 0, the generation, and the time.
   CacheCapsule MakeInvalidation(const CacheKey& key) const {
     return {.program = invalidation_program_,
@@ -224,18 +304,17 @@ class CachePrograms {
   }
   // An invalidation that also executes `swap`, and returns the word that it found instead of the
   // generation.
-  [[nodiscard]] bool SubmitRegistration(Channel& channel, const Allocation& allocation,
-                                        const CacheKey& key, const ControlSwap& swap,
-                                        uint64_t tag) const;
+  [[nodiscard]] bool SubmitRegistration(CapsuleSink& sink, const CacheKey& key,
+                                        const ControlSwap& swap, uint64_t tag) const;
   // `deadline` is the generation + the expiry time. `value` must fit the shape; absent: the key
   // does not exist. Each capsule completes with Outcome::kSent.
-  [[nodiscard]] bool SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
-                                Word lease, Word deadline, std::optional<std::string_view> value,
-                                uint32_t placement, uint64_t tag) const;
-  // Gives `key` its row with a new lease, which its next miss brings to the origin. Completes like
-  // a fill.
-  [[nodiscard]] bool SubmitAdmission(Channel& channel, const Allocation& allocation,
-                                     const CacheKey& key, uint64_t tag) const;
+  [[nodiscard]] bool SubmitFill(CapsuleSink& sink, const CacheKey& key, Word lease, Word deadline,
+                                std::optional<std::string_view> value, uint32_t placement,
+                                uint64_t tag) const;
+  // Gives `key` its row with a new lease, which its next miss brings to the origin. Raises its
+  // bucket's seed to `seed` first. Completes like a fill.
+  [[nodiscard]] bool SubmitAdmission(CapsuleSink& sink, const CacheKey& key, Word seed,
+                                     uint64_t tag) const;
 
   // Entries without a lease, a generation or an expiry time: chunks, and the values of a client
   // that is the only user of its cache and validates them itself. A lookup that misses returns no
@@ -243,32 +322,31 @@ class CachePrograms {
   CacheCapsule MakeLookup(const CacheKey& key) const {
     return {lookup_program_, GetKeyWords(key), key_word_count_ + 1};
   }
-  [[nodiscard]] bool SubmitStore(Channel& channel, const Allocation& allocation,
-                                 const CacheKey& key, std::string_view value, Word salt,
-                                 uint32_t placement, uint64_t tag) const;
+  [[nodiscard]] bool SubmitStore(CapsuleSink& sink, const CacheKey& key, std::string_view value,
+                                 Word salt, uint32_t placement, uint64_t tag) const;
 
  private:
   // The arguments of a fill or store that precede the value: the key's hash, the lease or the key's
   // tail, and the new state.
   using RowHeader = std::array<Word, 3>;
 
-  explicit CachePrograms(const CacheShape& shape);
+  explicit CachePrograms(const CacheLayout& layout);
 
   static constexpr size_t GetReadIndex(ReadMode mode, Admission admission, bool has_tag) {
     return static_cast<size_t>(mode) * 6 + size_t{has_tag} * 3 + static_cast<size_t>(admission);
   }
-  std::array<Word, 4> GetKeyWords(const CacheKey& key) const {
+  CacheCapsule::Arguments GetKeyWords(const CacheKey& key) const {
     return {key.hash, key_word_count_ == 1 ? key.tag : key.tail, key.tag};
   }
   // Sends any chunks of `value`, and then its first row with `program`.
-  bool SubmitValue(Channel& channel, const Allocation& allocation, const Program& program,
-                   const RowHeader& header, std::string_view value, Word salt, uint32_t placement,
-                   uint64_t tag) const;
+  bool SubmitValue(CapsuleSink& sink, const Program& program, const RowHeader& header,
+                   std::string_view value, Word salt, uint32_t placement, uint64_t tag) const;
 
-  CacheShape shape_;
+  CacheLayout layout_;
   size_t key_word_count_;
   std::array<const Program*, 18> read_programs_{};
   const Program* write_program_;
+  const Program* part_program_;
   const Program* invalidation_program_;
   const Program* registration_program_;
   const Program* admission_program_;

@@ -16,6 +16,10 @@ constexpr uint64_t kMissesPerHalving = 16;
 constexpr uint32_t kMaxReadCount = 1023;
 constexpr float kMinMissRatio = 1.0F / 64;
 constexpr float kSampleWeight = 1.0F / 1024;
+// They are consecutive, so their rows are adjacent in memory.
+constexpr uint32_t kCandidateSeedCount = 16;
+// The misses of a key that loses its row to a new seed, until it has another.
+constexpr float kRefillWeight = 2;
 
 uint16_t MakeFingerprint(Word key_hash) { return key_hash >> 47; }
 
@@ -25,28 +29,83 @@ void RowPlanner::SetRowCount(uint32_t row_count) {
   if (row_count == rows_.size()) return;
   const std::vector<Row> old_rows = std::exchange(rows_, std::vector<Row>(row_count));
   for (uint32_t index = 0; index < row_count && !old_rows.empty(); ++index) {
-    rows_[index].counters = old_rows[GetLinearHashRow(index, old_rows.size())].counters;
+    rows_[index].bucket = old_rows[GetLinearHashRow(index, old_rows.size())].bucket;
   }
   for (uint32_t index = 0; index < old_rows.size(); ++index) {
     const Item& item = old_rows[index].item;
-    if (GetLinearHashRow(item.key_hash, old_rows.size()) == index) InsertItem(item);
+    if (GetLinearHashRow(item.key_hash + item.seed, old_rows.size()) == index) InsertItem(item);
   }
 }
 
 uint32_t RowPlanner::GetRowIndex(const Item& item, uint32_t position) const {
-  const Word hash = position == 0 ? item.key_hash
+  const Word hash = position == 0 ? item.key_hash + item.seed
                                   : MakeChunkKey(item.key_hash, item.placement, position - 1).hash;
   return GetLinearHashRow(hash, rows_.size());
 }
 
+uint32_t RowPlanner::GetBucketIndex(Word key_hash) const {
+  return GetLinearHashRow(key_hash >> kBucketShift, rows_.size());
+}
+
+uint32_t RowPlanner::GetHeadIndex(Word key_hash) const {
+  return GetLinearHashRow(key_hash + GetSeed(key_hash), rows_.size());
+}
+
+const RowPlanner::Item* RowPlanner::FindMember(const Bucket& bucket, uint32_t member) const {
+  const Item& item = rows_[GetLinearHashRow(member + bucket.seed, rows_.size())].item;
+  return item.row_count > 0 && static_cast<uint32_t>(item.key_hash) == member ? &item : nullptr;
+}
+
+void RowPlanner::RaiseSeed(Word key_hash, Word seed) {
+  Bucket& bucket = GetBucket(key_hash);
+  if (seed <= bucket.seed) return;
+  for (const uint32_t member : bucket.members) {
+    if (const Item* const item = FindMember(bucket, member)) EvictItem(GetRowIndex(*item, 0));
+  }
+  bucket.seed = seed;
+}
+
+bool RowPlanner::ImproveSeed(Word key_hash, size_t value_size, Word step) {
+  const Bucket& bucket = GetBucket(key_hash);
+  const Word first_seed = bucket.seed + step;
+  const auto read_count = static_cast<float>(GetReadCount(key_hash));
+  const float head_weight = rows_[GetHeadIndex(key_hash)].item.weight;
+  if (head_weight == 0 || read_count <= 1 || first_seed + kCandidateSeedCount < bucket.seed) {
+    return false;
+  }
+  // What the seeds cost in the first rows of the bucket's keys.
+  std::array<float, kCandidateSeedCount> weights{};
+  const auto add_weights = [&](Word hash, float refill_weight) {
+    for (uint32_t index = 0; index < kCandidateSeedCount; ++index) {
+      weights[index] +=
+          refill_weight +
+          rows_[GetLinearHashRow(hash + first_seed + index, rows_.size())].item.weight;
+    }
+  };
+  add_weights(key_hash, 0);
+  for (const uint32_t member : bucket.members) {
+    if (const Item* const item = FindMember(bucket, member)) {
+      add_weights(member, kRefillWeight * static_cast<float>(item->row_count));
+    }
+  }
+  const auto* const best = std::ranges::min_element(weights);
+  const Word seed = first_seed + (best - weights.begin());
+  if (*best >= std::min(head_weight, read_count)) return false;
+  const float members_weight =
+      *best - rows_[GetLinearHashRow(key_hash + seed, rows_.size())].item.weight;
+  if (members_weight + FindPlacement(key_hash, value_size, seed).weight >= read_count) return false;
+  RaiseSeed(key_hash, seed);
+  return true;
+}
+
 void RowPlanner::RecordMiss(Word key_hash, bool has_lease) {
-  const uint32_t row_index = GetRowIndex({key_hash}, 0);
+  const uint32_t row_index = GetHeadIndex(key_hash);
   if (rows_[row_index].item.key_hash == key_hash && !has_lease) EvictItem(row_index);
   AddReads(key_hash, 1);
   if (++miss_count_ % kMissesPerHalving != 0) return;
   Row& aged_row = rows_[miss_count_ / kMissesPerHalving % rows_.size()];
   aged_row.item.weight /= 2;
-  for (ReadCounter& aged_counter : aged_row.counters) aged_counter.count /= 2;
+  for (ReadCounter& aged_counter : aged_row.bucket.counters) aged_counter.count /= 2;
 }
 
 void RowPlanner::RecordSample(Word key_hash) {
@@ -55,7 +114,7 @@ void RowPlanner::RecordSample(Word key_hash) {
 }
 
 bool RowPlanner::RecordHits(Word key_hash, uint32_t hit_count) {
-  const Item item = rows_[GetRowIndex({key_hash}, 0)].item;
+  const Item item = rows_[GetHeadIndex(key_hash)].item;
   if (item.row_count == 0 || (item.key_hash ^ key_hash) << 1 != 0) return false;
   AddReads(key_hash, hit_count);
   InsertItem(item);
@@ -63,7 +122,7 @@ bool RowPlanner::RecordHits(Word key_hash, uint32_t hit_count) {
 }
 
 void RowPlanner::AddReads(Word key_hash, uint32_t read_count) {
-  auto& counters = rows_[GetRowIndex({key_hash}, 0)].counters;
+  auto& counters = GetBucket(key_hash).counters;
   auto* counter = std::ranges::find(counters, MakeFingerprint(key_hash), &ReadCounter::fingerprint);
   if (counter == counters.end()) {
     counter = std::ranges::min_element(counters, {}, &ReadCounter::count);
@@ -73,14 +132,15 @@ void RowPlanner::AddReads(Word key_hash, uint32_t read_count) {
 }
 
 uint32_t RowPlanner::GetReadCount(Word key_hash) const {
-  for (const ReadCounter& counter : rows_[GetRowIndex({key_hash}, 0)].counters) {
+  for (const ReadCounter& counter : GetBucket(key_hash).counters) {
     if (counter.fingerprint == MakeFingerprint(key_hash)) return counter.count;
   }
   return 0;
 }
 
-RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size) const {
-  Item best = {key_hash, CountItemRows(value_size), 0, std::numeric_limits<float>::infinity()};
+RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size, Word seed) const {
+  Item best = {key_hash, static_cast<uint32_t>(seed), CountItemRows(value_size, row_bytes_), 0,
+               std::numeric_limits<float>::infinity()};
   const uint32_t head_index = GetRowIndex(best, 0);
   const float head_weight = rows_[head_index].item.weight;
   for (Item item = best; item.placement < kPlacementCount && best.weight > head_weight;
@@ -99,19 +159,27 @@ RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size) con
 
 bool RowPlanner::ShouldAdmit(Word key_hash, size_t value_size) const {
   const auto read_count = static_cast<float>(GetReadCount(key_hash));
-  return read_count > rows_[GetRowIndex({key_hash}, 0)].item.weight &&
-         read_count > FindPlacement(key_hash, value_size).weight;
+  return read_count > rows_[GetHeadIndex(key_hash)].item.weight &&
+         read_count > FindPlacement(key_hash, value_size, GetSeed(key_hash)).weight;
 }
 
 uint32_t RowPlanner::PlaceItem(Word key_hash, size_t value_size) {
-  const uint32_t head_index = GetRowIndex({key_hash}, 0);
+  const uint32_t head_index = GetHeadIndex(key_hash);
   Item item = rows_[head_index].item;
   // Fills that share a lease must agree on their chunks.
-  if (item.key_hash != key_hash || item.row_count != CountItemRows(value_size)) {
+  if (item.key_hash != key_hash || item.row_count != CountItemRows(value_size, row_bytes_)) {
     EvictItem(head_index);
-    item = FindPlacement(key_hash, value_size);
+    item = FindPlacement(key_hash, value_size, GetSeed(key_hash));
   }
   InsertItem(item);
+  Bucket& bucket = GetBucket(key_hash);
+  auto& members = bucket.members;
+  auto* member = std::ranges::find(members, static_cast<uint32_t>(key_hash));
+  if (member == members.end()) {
+    member = std::ranges::find_if(
+        members, [&](uint32_t other) { return FindMember(bucket, other) == nullptr; });
+  }
+  if (member != members.end()) *member = key_hash;
   return item.placement;
 }
 

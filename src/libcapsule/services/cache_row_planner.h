@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "capsule/limits.h"
+#include "capsule/services/cache.h"
 
 namespace capsule::services {
 
@@ -15,6 +15,8 @@ namespace capsule::services {
 // Not thread-safe.
 class RowPlanner {
  public:
+  explicit RowPlanner(uint32_t row_bytes = kMaxCacheRowBytes) : row_bytes_(row_bytes) {}
+
   // Of the cache. Call it before any other method, and after a resize.
   void SetRowCount(uint32_t row_count);
 
@@ -29,9 +31,19 @@ class RowPlanner {
   // Records a fill, and returns the placement of its chunks (cache_chunks.h).
   uint32_t PlaceItem(Word key_hash, size_t value_size);
 
+  // For a cache with seeds (cache_protocol.h). Each bucket starts with the seed 0.
+  Word GetSeed(Word key_hash) const { return GetBucket(key_hash).seed; }
+  // Forgets the items of the key's bucket, unless it has `seed` or a higher one already.
+  void RaiseSeed(Word key_hash, Word seed);
+  // Raises the seed by about `step` if that lets the key be admitted at a clearly lower cost.
+  // Returns whether it has.
+  bool ImproveSeed(Word key_hash, size_t value_size, Word step);
+
  private:
   struct Item {
     Word key_hash = 0;
+    // Selects its first row, with the hash.
+    uint32_t seed = 0;
     // 0: no item.
     uint8_t row_count = 0;
     uint8_t placement = 0;
@@ -42,20 +54,34 @@ class RowPlanner {
     uint16_t fingerprint = 0;
     uint16_t count = 0;
   };
+  // There are as many as rows.
+  struct Bucket {
+    std::array<ReadCounter, 4> counters;
+    Word seed = 0;
+    // The low bits of the hashes of some keys that have been placed.
+    std::array<uint32_t, 4> members{};
+  };
   struct Row {
     Item item;
-    // Of the keys whose first row this is.
-    std::array<ReadCounter, 4> counters;
+    Bucket bucket;
   };
 
+  uint32_t GetBucketIndex(Word key_hash) const;
+  const Bucket& GetBucket(Word key_hash) const { return rows_[GetBucketIndex(key_hash)].bucket; }
+  Bucket& GetBucket(Word key_hash) { return rows_[GetBucketIndex(key_hash)].bucket; }
+  // Under the seed of its bucket.
+  uint32_t GetHeadIndex(Word key_hash) const;
+  // Null unless a key with the low hash bits `member` is placed.
+  const Item* FindMember(const Bucket& bucket, uint32_t member) const;
   uint32_t GetRowIndex(const Item& item, uint32_t position) const;
   // The placement that evicts the least weight, which is then the item's `weight`.
-  Item FindPlacement(Word key_hash, size_t value_size) const;
+  Item FindPlacement(Word key_hash, size_t value_size, Word seed) const;
   void AddReads(Word key_hash, uint32_t read_count);
   // Sets its weight.
   void InsertItem(Item item);
   void EvictItem(uint32_t row_index);
 
+  const uint32_t row_bytes_;
   std::vector<Row> rows_;
   uint64_t miss_count_ = 0;
   // A moving average over the samples. Each miss brings one, so this is also their rate.

@@ -3,113 +3,216 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/synchronization/mutex.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
 
+#include "base/file.h"
 #include "base/fork.h"
-#include "base/status.h"
-#include "base/timing.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
-#include "services/cache_protocol.h"
-#include "services/cache_read_queue.h"
-#include "services/tables.h"
+#include "services/cache_origin_options.h"
+#include "services/served_cache.h"
 
 namespace capsule::services {
-namespace {
 
-thread_local bool is_cache_server_thread = false;
-
-}  // namespace
-
+// Its thread owns the sockets and the origins' state machines, and never waits for a store.
 class CacheServer::Impl {
  public:
-  Impl(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<Channel> channel)
+  Impl(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<Channel> channel, FileDescriptor wakeup)
       : endpoint_(std::move(endpoint)),
         channel_(std::move(channel)),
+        wakeup_(std::move(wakeup)),
         address_(endpoint_->GetAddress()),
         thread_([this](const std::stop_token& stop) {
-          is_cache_server_thread = true;
           while (!stop.stop_requested()) {
-            if (!HandleEvents()) WaitForEvents();
+            if (!HandleEvents()) WaitForEvents(/*accepts_forwards=*/true);
           }
           CloseOrigins();
         }) {}
 
-  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
-                     const CacheOriginOptions& options) {
-    if (store == nullptr) return MakeInvalidArgument("store is null");
-    if (IsOwnThread()) {
-      return absl::FailedPreconditionError(
-          "a store's method cannot call Serve; use another thread");
-    }
+  // With `shares_thread`, `stores` has one entry.
+  absl::Status Serve(const Allocation& allocation, std::vector<std::shared_ptr<CacheStore>> stores,
+                     bool shares_thread, const CacheOriginOptions& options) {
+    CAPSULE_RETURN_IF_ERROR(CheckServeCall(stores));
+    CAPSULE_ASSIGN_OR_RETURN(const CacheLayout layout,
+                             ValidateOriginArguments(allocation, 0, options));
     // The origin that is installed last must be the one that took over last.
     BeginTakeover(allocation.GetId());
     const absl::Cleanup end_takeover = [&] {
-      const absl::MutexLock lock(&takeover_mutex_);
+      const absl::MutexLock lock(&mutex_);
       takeover_ids_.erase(allocation.GetId());
     };
     CAPSULE_RETURN_IF_ERROR(endpoint_->CheckIdConflict(allocation));
+    CAPSULE_ASSIGN_OR_RETURN(StoreSet store_set, MakeStoreSet(stores, shares_thread));
+    CAPSULE_ASSIGN_OR_RETURN(Takeover takeover, TakeOverCache(allocation, address_));
     const uint64_t tag_prefix = next_tag_prefix_ += CacheOrigin::kTagMask + 1;
-    CAPSULE_ASSIGN_OR_RETURN(auto origin,
-                             CacheOrigin::Open(allocation, *store, tag_prefix, options, address_));
+    auto cache = std::make_unique<ServedCache>(allocation, layout, std::move(takeover),
+                                               std::move(store_set), tag_prefix, options);
+    cache->set_channel(*channel_);
+    cache->set_endpoint(*endpoint_);
+
+    std::unique_ptr<StoreSet> earlier_stores;
     const absl::MutexLock lock(&mutex_);
+    caches_[tag_prefix] = std::move(cache);
+    absl::Status status = endpoint_->Accept(allocation, tag_prefix);
     const uint64_t earlier_prefix = std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix);
-    if (auto node = caches_.extract(earlier_prefix))
-      replaced_origins_.push_back(std::move(node.mapped().origin));
-    const CacheShape shape = FindCacheShape(allocation.GetInfo().spec.tables).value();
-    caches_[tag_prefix] = {std::move(store), std::move(origin), &CachePrograms::Get(shape)};
-    return endpoint_->Accept(allocation, tag_prefix);
+    if (earlier_prefix != 0) earlier_stores = RetireCache(earlier_prefix);
+    return status;
   }
 
   CacheOriginCounters GetCounters(AllocationId id) {
-    // The server's thread holds the mutex while it calls a store.
-    const absl::MutexLockMaybe lock(IsOwnThread() ? nullptr : &mutex_);
+    const absl::MutexLock lock(&mutex_);
     const auto entry = tag_prefixes_.find(id);
     if (entry == tag_prefixes_.end()) return {};
-    return FindOrigin(entry->second)->GetCounters();
+    return FindCache(entry->second)->core().counters();
   }
 
   Address address() const { return address_; }
   const ProcessOwner& owner() const { return owner_; }
-  bool IsOwnThread() const { return std::this_thread::get_id() == thread_.get_id(); }
 
  private:
-  struct ServedCache {
-    std::shared_ptr<CacheStore> store;
-    std::unique_ptr<CacheOrigin> origin;
-    const CachePrograms* programs = nullptr;
-  };
+  absl::Status CheckServeCall(const std::vector<std::shared_ptr<CacheStore>>& stores) const {
+    if (owner_.IsInherited()) return MakeInheritedError("CacheServer");
+    if (stores.empty() || stores.size() > kMaxStoreCount) {
+      return MakeInvalidArgument("there are {} stores, but there must be from 1 to {}",
+                                 stores.size(), kMaxStoreCount);
+    }
+    if (std::ranges::count(stores, nullptr) > 0) return MakeInvalidArgument("store is null");
+    if (!StorePool::IsPoolThread()) return absl::OkStatus();
+    return absl::FailedPreconditionError("a store's method cannot call Serve; use another thread");
+  }
 
   void BeginTakeover(AllocationId id) {
     const auto is_free = [&] { return !takeover_ids_.contains(id); };
-    const absl::MutexLock lock(&takeover_mutex_, absl::Condition(&is_free));
+    const absl::MutexLock lock(&mutex_, absl::Condition(&is_free));
     takeover_ids_.insert(id);
   }
 
-  // Null for the tag of an origin that Serve has replaced.
-  CacheOrigin* FindOrigin(uint64_t tag) const {
-    const auto cache = caches_.find(tag & ~CacheOrigin::kTagMask);
-    return cache == caches_.end() ? nullptr : cache->second.origin.get();
+  absl::StatusOr<StoreSet> MakeStoreSet(const std::vector<std::shared_ptr<CacheStore>>& stores,
+                                        bool shares_thread) {
+    const bool needs_pool = !shares_thread || stores[0]->MayBlock();
+    StoreSet set;
+    const absl::MutexLock lock(&mutex_);
+    if (needs_pool) {
+      if (shares_thread) set.pool = shared_pool_.lock();
+      if (set.pool == nullptr) {
+        CAPSULE_ASSIGN_OR_RETURN(
+            set.pool, StorePool::Start(stores.size(), std::bind_front(&Impl::QueueResult, this)));
+      }
+      if (shares_thread) shared_pool_ = set.pool;
+    }
+    absl::erase_if(locked_stores_, [](const auto& entry) { return entry.second.expired(); });
+    for (const std::shared_ptr<CacheStore>& store : stores) {
+      std::shared_ptr<LockedStore> locked = locked_stores_[store.get()].lock();
+      if (locked == nullptr) locked.reset(new LockedStore{store});
+      locked_stores_[store.get()] = set.stores.emplace_back(std::move(locked));
+    }
+    return set;
   }
 
-  // Needs mutex_.
+  // Needs mutex_. Waits until the cache's stores are idle, and returns them. The cache stays for a
+  // while, to finish its capsules.
+  std::unique_ptr<StoreSet> RetireCache(uint64_t tag_prefix) {
+    ServedCache& cache = *FindCache(tag_prefix);
+    replaced_caches_.push_back(&cache);
+    eventfd_write(wakeup_.get(), 1);
+    const auto is_drained = [&] { return cache.IsDrained(); };
+    mutex_.Await(absl::Condition(&is_drained));
+    retired_prefixes_.emplace_back(tag_prefix, Clock::now() + kMaxCloseDuration);
+    return cache.TakeStores();
+  }
+
+  void QueueResult(std::unique_ptr<StoreJob> job) {
+    const std::scoped_lock lock(results_mutex_);
+    results_.push_back(std::move(job));
+    if (results_.size() == 1) eventfd_write(wakeup_.get(), 1);
+  }
+
+  // Needs mutex_, as do the next three methods. Null for the tag of a retired cache.
+  ServedCache* FindCache(uint64_t tag) const {
+    const auto cache = caches_.find(tag & ~CacheOrigin::kTagMask);
+    return cache == caches_.end() ? nullptr : cache->second.get();
+  }
+
   void MaintainOrigins() {
-    for (const auto& origin : replaced_origins_) origin->Close(*channel_);
-    replaced_origins_.clear();
-    if (const TimePoint now = Clock::now(); now >= next_maintenance_time_) {
-      next_maintenance_time_ = now + kStopCheckInterval;
-      for (const auto& [tag_prefix, cache] : caches_) cache.origin->Maintain(*channel_);
+    // Before a successor on this socket, which has not waited for the lease, gets a request.
+    for (ServedCache* cache : std::exchange(replaced_caches_, {})) cache->Close();
+    const TimePoint now = Clock::now();
+    if (now < next_maintenance_time_) return;
+    next_maintenance_time_ = now + kStopCheckInterval;
+    for (; !retired_prefixes_.empty() && retired_prefixes_.front().second < now;
+         retired_prefixes_.pop_front()) {
+      caches_.erase(retired_prefixes_.front().first);
     }
+    for (const auto& [tag_prefix, cache] : caches_) cache->Maintain(now);
+  }
+
+  // Returns false if no capsule has completed within `timeout`.
+  bool HandleCompletions(Duration timeout) {
+    const std::span<const Completion> completions = channel_->Poll(timeout);
+    for (const Completion& completion : completions) {
+      if (ServedCache* cache = FindCache(completion.tag))
+        cache->core().HandleCompletion(completion);
+    }
+    return !completions.empty();
+  }
+
+  // Returns false if there were none.
+  bool HandleStoreResults() {
+    std::unique_lock lock(results_mutex_);
+    const auto jobs = std::exchange(results_, {});
+    lock.unlock();
+    for (const std::unique_ptr<StoreJob>& job : jobs) FindCache(job->owner)->FinishJob(*job);
+    return !jobs.empty();
+  }
+
+  // Returns false if there was nothing to do.
+  bool HandleEvents(bool accepts_forwards = true) {
+    const absl::MutexLock lock(&mutex_);
+    MaintainOrigins();
+    bool has_events = HandleStoreResults();
+    for (const Forward& forward :
+         accepts_forwards ? endpoint_->Poll() : std::span<const Forward>()) {
+      if (ServedCache* cache = FindCache(forward.tag)) cache->core().HandleForward(forward);
+      has_events = true;
+    }
+    has_events |= HandleCompletions({});
+    channel_->Flush();
+    endpoint_->Flush();
+    return has_events;
+  }
+
+  void WaitForEvents(bool accepts_forwards) const {
+    const TimePoint now = Clock::now();
+    const TimePoint deadline = std::clamp(channel_->GetNextDeadline().value_or(TimePoint::max()),
+                                          now, now + kStopCheckInterval);
+    std::array<pollfd, 3> descriptors = {
+        {{wakeup_.get(), POLLIN, 0},
+         {accepts_forwards ? endpoint_->GetFileDescriptor() : -1, POLLIN, 0},
+         {channel_->GetFileDescriptor(), POLLIN, 0}}};
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+    poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
+    eventfd_t count = 0;
+    if (descriptors[0].revents != 0) eventfd_read(wakeup_.get(), &count);
+  }
+
+  // Returns whether every store is idle.
+  bool CloseCaches() {
+    const absl::MutexLock lock(&mutex_);
+    for (const auto& [tag_prefix, cache] : caches_) cache->Close();
+    return std::ranges::all_of(caches_,
+                               [](const auto& entry) { return entry.second->IsDrained(); });
   }
 
   void CloseOrigins() {
+    while (!CloseCaches()) {
+      if (!HandleEvents(/*accepts_forwards=*/false)) WaitForEvents(/*accepts_forwards=*/false);
+    }
     const absl::MutexLock lock(&mutex_);
-    for (const auto& [tag_prefix, cache] : caches_) cache.origin->Close(*channel_);
-    MaintainOrigins();
     const TimePoint deadline = Clock::now() + kMaxCloseDuration;
     while (channel_->GetPendingCount() > 0 && Clock::now() < deadline &&
            HandleCompletions(kCloseTimeout)) {
@@ -117,103 +220,31 @@ class CacheServer::Impl {
     endpoint_->Flush();
   }
 
-  // Needs mutex_. Returns false if no capsule has completed within `timeout`.
-  bool HandleCompletions(Duration timeout) {
-    const std::span<const Completion> completions = channel_->Poll(timeout);
-    for (const Completion& completion : completions) {
-      if (CacheOrigin* origin = FindOrigin(completion.tag)) {
-        origin->HandleCompletion(completion, *endpoint_, *channel_);
-      }
-      // A fill's completion calls no store.
-      if (completion.outcome != Outcome::kSent) ReceiveForwardsIfDue();
-    }
-    return !completions.empty();
-  }
-
-  // Needs mutex_, as do the next three methods.
-  void HandleForward(const Forward& forward) {
-    if (CacheOrigin* origin = FindOrigin(forward.tag))
-      origin->HandleForward(forward, *endpoint_, *channel_);
-  }
-
-  // Queues the reads that it does not reach within `read_duration`. A write calls no store yet.
-  // Returns false if nothing has arrived.
-  bool ReceiveForwards(Duration read_duration) {
-    receive_time_ = Clock::now();
-    const std::span<const Forward> forwards = endpoint_->Poll();
-    for (const Forward& forward : forwards) {
-      if (IsCacheWrite(forward) ||
-          (read_queue_.IsEmpty() && Clock::now() < receive_time_ + read_duration)) {
-        HandleForward(forward);
-      } else if (const auto cache = caches_.find(forward.tag); cache != caches_.end()) {
-        const Duration timeout = cache->second.programs->GetClientTimeout(forward);
-        read_queue_.AddRead(forward, {receive_time_, timeout}, *endpoint_);
-      }
-    }
-    return !forwards.empty();
-  }
-
-  // In the socket, requests would wait for an unknown time.
-  void ReceiveForwardsIfDue() {
-    const TimePoint now = Clock::now();
-    if (now < receive_time_ + kOriginReceiveInterval) return;
-    while (ReceiveForwards({}) && receive_time_ < now + kOriginReceiveInterval) {
-    }
-    receive_time_ = Clock::now();
-  }
-
-  // Answers at least one, if any is queued.
-  void AnswerQueuedReads(TimePoint deadline) {
-    while (!read_queue_.IsEmpty()) {
-      read_queue_.AnswerNextRead([this](const Forward& read) { HandleForward(read); }, *endpoint_);
-      ReceiveForwardsIfDue();
-      if (Clock::now() >= deadline) return;
-    }
-  }
-
-  // Returns false if there was nothing to do.
-  bool HandleEvents() {
-    const absl::MutexLock lock(&mutex_);
-    MaintainOrigins();
-    const bool has_forwards = ReceiveForwards(kOriginReceiveInterval);
-    const TimePoint start_time = Clock::now();
-    const bool has_completions = HandleCompletions({});
-    // Reads get as much time as the writes among the completions have taken.
-    const TimePoint now = Clock::now();
-    AnswerQueuedReads(now + std::max<Duration>(now - start_time, kOriginReceiveInterval));
-    channel_->Flush();
-    endpoint_->Flush();
-    return has_forwards || has_completions || !read_queue_.IsEmpty();
-  }
-
-  void WaitForEvents() const {
-    const TimePoint now = Clock::now();
-    const TimePoint deadline = std::clamp(channel_->GetNextDeadline().value_or(TimePoint::max()),
-                                          now, now + kStopCheckInterval);
-    std::array<pollfd, 2> descriptors = {
-        {{endpoint_->GetFileDescriptor(), POLLIN, 0}, {channel_->GetFileDescriptor(), POLLIN, 0}}};
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
-    poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
-  }
-
   const std::unique_ptr<Endpoint> endpoint_;
   const std::unique_ptr<Channel> channel_;
+  // An eventfd for the thread.
+  const FileDescriptor wakeup_;
   const Address address_;
   const ProcessOwner owner_;
   std::atomic<uint64_t> next_tag_prefix_ = 0;
-  absl::Mutex takeover_mutex_;
-  // The allocations with a Serve in progress. Guarded by takeover_mutex_.
-  absl::flat_hash_set<AllocationId> takeover_ids_;
-  // Guards the maps and the origins. Unlike std::mutex it does not starve a waiter under load.
+  std::mutex results_mutex_;
+  std::vector<std::unique_ptr<StoreJob>> results_;
+
+  // Guards the rest. Unlike std::mutex it does not starve a waiter under load.
   absl::Mutex mutex_;
+  // The allocations with a Serve in progress.
+  absl::flat_hash_set<AllocationId> takeover_ids_;
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
+  // The one thread of the caches that have a single store.
+  std::weak_ptr<StorePool> shared_pool_;
+  absl::flat_hash_map<const CacheStore*, std::weak_ptr<LockedStore>> locked_stores_;
   // By tag prefix.
-  absl::flat_hash_map<uint64_t, ServedCache> caches_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<ServedCache>> caches_;
   // Serve has replaced these, and the thread closes them.
-  std::vector<std::unique_ptr<CacheOrigin>> replaced_origins_;
+  std::vector<ServedCache*> replaced_caches_;
+  // With the time of their removal from caches_, in that order.
+  std::deque<std::pair<uint64_t, TimePoint>> retired_prefixes_;
   TimePoint next_maintenance_time_;
-  TimePoint receive_time_;
-  ReadQueue read_queue_;
   std::jthread thread_;
 };
 
@@ -221,24 +252,31 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
   CAPSULE_ASSIGN_OR_RETURN(auto endpoint, Endpoint::Open(local_address));
   CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kInvalidationTimeout,
                                                         .local_address = {local_address.ip, 0}}));
-  return std::unique_ptr<CacheServer>(
-      new CacheServer(std::make_unique<Impl>(std::move(endpoint), std::move(channel))));
+  FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup.is_open()) return absl::ErrnoToStatus(errno, "cannot create an eventfd");
+  return std::unique_ptr<CacheServer>(new CacheServer(
+      std::make_unique<Impl>(std::move(endpoint), std::move(channel), std::move(wakeup))));
 }
 
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 CacheServer::~CacheServer() {
   if (impl_->owner().IsInherited()) {
     LeakObject(std::move(impl_));
-  } else if (is_cache_server_thread) {
-    // The server's thread may be this one, or be waiting for it.
+  } else if (StorePool::IsPoolThread()) {
+    // The server may be waiting for this thread.
     std::thread([impl = std::move(impl_)]() mutable { impl.reset(); }).detach();
   }
 }
 
 absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                                 const CacheOriginOptions& options) {
-  if (impl_->owner().IsInherited()) return MakeInheritedError("CacheServer");
-  return impl_->Serve(allocation, std::move(store), options);
+  return impl_->Serve(allocation, {std::move(store)}, /*shares_thread=*/true, options);
+}
+
+absl::Status CacheServer::ServeConcurrently(const Allocation& allocation,
+                                            std::vector<std::shared_ptr<CacheStore>> stores,
+                                            const CacheOriginOptions& options) {
+  return impl_->Serve(allocation, std::move(stores), /*shares_thread=*/false, options);
 }
 
 Address CacheServer::GetAddress() const { return impl_->address(); }

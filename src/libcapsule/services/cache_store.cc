@@ -1,11 +1,28 @@
-// CacheStore and MemoryStore.
+// CacheStore, its calls, and MemoryStore.
 #include <typeinfo>
 
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
+#include "services/cache_origin_io.h"
 
 namespace capsule::services {
+
+StoreResult RunStoreCall(CacheStore& store, const StoreCall& call) {
+  if (call.kind == StoreCall::Kind::kFence) {
+    return {store.FenceEarlierOrigins() ? absl::OkStatus() : absl::UnavailableError("")};
+  }
+  if (call.kind == StoreCall::Kind::kWrite) {
+    return {call.value && call.ttl.count() > 0
+                ? store.WriteWithTtl(call.key_text, *call.value, call.ttl)
+                : store.Write(call.key_text, call.value)};
+  }
+  const absl::StatusOr<std::optional<std::string_view>> value = store.Read(call.key_text);
+  if (!value.ok()) return {value.status()};
+  if (value->value_or("").size() > kMaxOriginValueBytes) return {CheckValueSize(**value)};
+  return {.value = *value,
+          .ttl = call.needs_ttl ? store.GetTtl(call.key_text) : std::chrono::milliseconds()};
+}
 
 absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view /*value*/,
                                       std::chrono::milliseconds /*ttl*/) {
@@ -13,6 +30,11 @@ absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view
 }
 
 bool CacheStore::FenceEarlierOrigins() { return false; }
+
+bool CacheStore::MayBlock() const { return true; }
+
+// A subclass may.
+bool MemoryStore::MayBlock() const { return typeid(*this) != typeid(MemoryStore); }
 
 // It is not thread-safe, so no other call is in progress. A subclass may be.
 bool MemoryStore::FenceEarlierOrigins() { return typeid(*this) == typeid(MemoryStore); }

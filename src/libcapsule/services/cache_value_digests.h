@@ -25,12 +25,12 @@ class ValueDigests {
 
   // Returns false if there is no room, in which case the key must not be filled. The row
   // expires within `lifetime` on the switch's clock.
-  bool Insert(const CacheKey& key, std::optional<std::string_view> value,
+  bool Insert(const CacheKey& key, std::optional<std::string_view> value, TimePoint now,
               Duration lifetime = kMaxCacheAge) {
     if (entries_.size() == kMaxDigestCount && !entries_.contains(key.hash)) return false;
     Entry& entry = entries_[key.hash];
     entry = {ComputeItemDigest(key, value), key.tail,
-             std::max(entry.expiry_time, Clock::now() + lifetime * kLifetimePercent / 100)};
+             std::max(entry.expiry_time, now + lifetime * kLifetimePercent / 100)};
     for (Eviction& eviction : evictions_) eviction.is_refilled |= eviction.key_hash == key.hash;
     return true;
   }
@@ -39,10 +39,10 @@ class ValueDigests {
   void Erase(const CacheKey& key) { entries_.erase(key.hash); }
 
   // Whether the switch may hold another value than `value`. Requires an Insert for every fill.
-  bool MayDiffer(const CacheKey& key, std::optional<std::string_view> value) const {
+  bool MayDiffer(const CacheKey& key, std::optional<std::string_view> value, TimePoint now) const {
     const auto entry = entries_.find(key.hash);
     return entry != entries_.end() && entry->second.digest != ComputeItemDigest(key, value) &&
-           Clock::now() < entry->second.expiry_time;
+           now < entry->second.expiry_time;
   }
 
   // Does nothing unless the room is nearly used up. `submit_invalidation` takes a key without its

@@ -88,7 +88,7 @@ double CountStages(const std::vector<TableSpec>& tables, double top_row_count) {
 
 absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<TableSpec>& tables,
                                                          uint64_t word_count) {
-  if (const auto shape = FindCacheShape(tables)) return Cache::MakeTables(word_count, *shape);
+  if (const auto layout = FindCacheLayout(tables)) return MakeCacheTables(word_count, *layout);
   if (AreLoadBalancerTables(tables)) return LoadBalancer::MakeTables(word_count);
   if (const auto shape = FindSketchShape(tables)) {
     return MakeSketchTables(word_count, shape->depth, shape->key_word_count * sizeof(Word),
@@ -101,25 +101,33 @@ absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<Table
 
 absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
                                                          const CacheShape& shape) {
-  if (shape.key_bytes < 1 || shape.key_bytes > kMaxCacheKeyBytes) {
-    return MakeInvalidArgument("key_bytes is {}, but must be from 1 to {}", shape.key_bytes,
+  return MakeCacheTables(word_count, {shape, /*has_seeds=*/shape.value_bytes > kMaxCacheRowBytes});
+}
+
+absl::StatusOr<std::vector<TableSpec>> MakeCacheTables(uint64_t word_count,
+                                                       const CacheLayout& layout) {
+  if (layout.key_bytes < 1 || layout.key_bytes > kMaxCacheKeyBytes) {
+    return MakeInvalidArgument("key_bytes is {}, but must be from 1 to {}", layout.key_bytes,
                                kMaxCacheKeyBytes);
   }
-  if (shape.value_bytes < 1 || shape.value_bytes > kMaxCacheValueBytes) {
-    return MakeInvalidArgument("value_bytes is {}, but must be from 1 to {}", shape.value_bytes,
+  if (layout.value_bytes < 1 || layout.value_bytes > kMaxCacheValueBytes) {
+    return MakeInvalidArgument("value_bytes is {}, but must be from 1 to {}", layout.value_bytes,
                                kMaxCacheValueBytes);
   }
-  const bool has_chunks = shape.value_bytes > kMaxCacheRowBytes;
-  const uint32_t key_word_count = has_chunks || shape.key_bytes > sizeof(Word) ? 2 : 1;
-  const uint32_t array_count =
-      key_word_count + 1 + CountWords(std::min(shape.value_bytes, kMaxCacheRowBytes));
-  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
-                           CountRows(word_count, kCacheControlWordCount, array_count));
+  const bool has_chunks = layout.value_bytes > kMaxCacheRowBytes;
+  const uint32_t key_word_count = has_chunks || layout.key_bytes > sizeof(Word) ? 2 : 1;
+  const uint32_t array_count = key_word_count + 1 + CountWords(layout.GetRowBytes());
+  CAPSULE_ASSIGN_OR_RETURN(
+      const uint32_t row_count,
+      CountRows(word_count, kCacheControlWordCount, array_count + (layout.has_seeds ? 1 : 0)));
   const std::string name =
       fmt::format("cache{}{}", key_word_count * sizeof(Word), has_chunks ? "_chunked" : "");
-  return std::vector<TableSpec>{
+  std::vector<TableSpec> tables = {
       {"control", TablePolicy::kDirect, kCacheControlWordCount, 1, /*is_managed=*/true},
       {name, TablePolicy::kKeyed, row_count, array_count}};
+  if (layout.has_seeds)
+    tables.insert(tables.begin() + 1, {"seeds", TablePolicy::kSketch, row_count, 1});
+  return tables;
 }
 
 absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_count) {
@@ -173,15 +181,16 @@ absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint3
   });
 }
 
-std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
-  if (tables.size() != 2 || tables[0].row_count < kCacheControlWordCount ||
+std::optional<CacheLayout> FindCacheLayout(const std::vector<TableSpec>& tables) {
+  if (tables.size() < 2 || tables[0].row_count < kCacheControlWordCount ||
       tables[1].array_count > kMaxArrays) {
     return std::nullopt;
   }
   const uint32_t row_bytes = tables[1].array_count * sizeof(Word);
-  for (const CacheShape shape :
-       {CacheShape{}, CacheShape{8, row_bytes - 16}, CacheShape{.value_bytes = row_bytes - 24}}) {
-    if (MatchesExceptRowCounts(tables, Cache::MakeTables(0, shape))) return shape;
+  for (const CacheLayout layout :
+       {CacheLayout{{}, /*has_seeds=*/true}, CacheLayout{}, CacheLayout{{8, row_bytes - 16}},
+        CacheLayout{{.value_bytes = row_bytes - 24}}}) {
+    if (MatchesExceptRowCounts(tables, MakeCacheTables(0, layout))) return layout;
   }
   return std::nullopt;
 }

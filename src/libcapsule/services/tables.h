@@ -5,6 +5,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,21 @@ namespace capsule::services {
 // The rows of a cache's first table, which cache_control.h describes.
 inline constexpr uint32_t kCacheControlWordCount = kBlockWords;
 
+struct CacheLayout : CacheShape {
+  // The value bytes of one row.
+  uint32_t GetRowBytes() const {
+    return std::min<uint32_t>(value_bytes, kMaxCacheRowBytes - (has_seeds ? sizeof(Word) : 0));
+  }
+
+  // Whether the table "seeds" lets the origin choose the rows of keys. Its stage is that of the
+  // last value word. Requires value_bytes > kMaxCacheRowBytes.
+  bool has_seeds = false;
+};
+
+// Cache::MakeTables, which gives every wide cache seeds.
+absl::StatusOr<std::vector<TableSpec>> MakeCacheTables(uint64_t word_count,
+                                                       const CacheLayout& layout);
+
 struct SketchShape {
   uint32_t depth;
   uint32_t key_word_count;
@@ -29,7 +45,7 @@ struct SketchShape {
 };
 
 // Each returns the parameter that MakeTables was given, or nothing for other tables.
-std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables);
+std::optional<CacheLayout> FindCacheLayout(const std::vector<TableSpec>& tables);
 std::optional<SketchShape> FindSketchShape(std::vector<TableSpec> tables);
 bool AreLoadBalancerTables(const std::vector<TableSpec>& tables);
 

@@ -13,7 +13,7 @@
 namespace capsule::services {
 
 // A write, or a read that needs an invalidation first.
-struct CacheOperation {
+struct PendingOperation {
   // Writes are rare, so their state is not in the CPU cache. This overlaps the misses.
   [[gnu::always_inline]] void Prefetch() const {
     __builtin_prefetch(&target);
@@ -27,6 +27,9 @@ struct CacheOperation {
   std::string value;
   std::chrono::milliseconds ttl{};
   RequestTiming timing;
+  // From the acknowledgement of the invalidation. The lease is 0 if the key has no row.
+  Word lease = 0;
+  Word switch_time_us = 0;
   // Of the store write.
   absl::Status status;
   std::optional<uint32_t> next_free_index;
@@ -38,7 +41,7 @@ struct CacheOperation {
 };
 
 // Not thread-safe.
-class CacheOperations {
+class PendingOperations {
  public:
   // Returns the index of an entry in which only `key` is set, unless `max_count` are in use.
   std::optional<uint32_t> Add(const CacheKey& key, size_t max_count) {
@@ -47,24 +50,25 @@ class CacheOperations {
       first_free_index_ = operations_.size();
       operations_.emplace_back();
     }
-    CacheOperation& operation = operations_[*first_free_index_];
+    PendingOperation& operation = operations_[*first_free_index_];
     operation.Prefetch();
     ++counts_[key.hash];
     operation.key = key;
     return std::exchange(first_free_index_, operation.next_free_index);
   }
 
-  // The entry stays intact until the next Add.
-  const CacheOperation& Release(uint32_t index) {
-    CacheOperation& operation = (*this)[index];
+  // The entry stays intact until the next Add, except for a large value.
+  const PendingOperation& Release(uint32_t index) {
+    PendingOperation& operation = (*this)[index];
     const auto count = counts_.find(operation.key.hash);
     CAPSULE_CHECK(count != counts_.end(), "operation {} completed twice", index);
     if (--count->second == 0) counts_.erase(count);
+    if (operation.value.size() > kMaxCapsuleValueBytes) std::string().swap(operation.value);
     operation.next_free_index = std::exchange(first_free_index_, index);
     return operation;
   }
 
-  CacheOperation& operator[](uint32_t index) {
+  PendingOperation& operator[](uint32_t index) {
     CAPSULE_CHECK(index < operations_.size(), "operation {} is not the origin's", index);
     return operations_[index];
   }
@@ -75,7 +79,7 @@ class CacheOperations {
   // By key hash.
   absl::flat_hash_map<Word, uint32_t> counts_;
   // Entries are reused, with the capacity of their strings.
-  std::vector<CacheOperation> operations_;
+  std::vector<PendingOperation> operations_;
   std::optional<uint32_t> first_free_index_;
 };
 

@@ -1,0 +1,74 @@
+// The threads on which a CacheServer calls its stores.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "services/cache_origin_io.h"
+#include "services/store_queue.h"
+
+namespace capsule::services {
+
+// A store of the user's, which takes one call at a time however many caches it serves.
+struct LockedStore {
+  std::shared_ptr<CacheStore> store;
+  std::mutex mutex{};
+};
+using LockedStores = std::vector<std::shared_ptr<LockedStore>>;
+
+// A StoreCall and its result, with the bytes that their views point to.
+struct StoreJob {
+  StoreJob(uint64_t job_owner, const LockedStores& job_stores, const StoreCall& job_call);
+  StoreJob(const StoreJob&) = delete;
+  StoreJob& operator=(const StoreJob&) = delete;
+
+  const uint64_t owner;
+  // The thread with index i calls stores[i]. They must outlive the job.
+  const LockedStores& stores;
+  const std::string key_text;
+  std::string value;
+  StoreCall call;
+  StoreResult result;
+};
+
+// Thread-safe.
+class StorePool {
+ public:
+  // Receives each job once, with its result, on any thread. It must not call the pool.
+  using ResultFunction = std::function<void(std::unique_ptr<StoreJob>)>;
+
+  static absl::StatusOr<std::unique_ptr<StorePool>> Start(size_t thread_count,
+                                                          ResultFunction handle_result);
+  // Requires that every job has had its result.
+  ~StorePool();
+
+  // Whether the calling thread belongs to any pool.
+  static bool IsPoolThread();
+
+  void AddJob(std::unique_ptr<StoreJob> job);
+  // The threads do this too, between their calls.
+  void RefuseOverdueJobs();
+  // Those that have begun run to their end.
+  void RefuseJobs(uint64_t owner, const absl::Status& reason);
+
+ private:
+  explicit StorePool(ResultFunction handle_result) : handle_result_(std::move(handle_result)) {}
+
+  void RunJobs(size_t thread_index);
+  // Needs mutex_.
+  void RefuseOverdueJobs(TimePoint now);
+
+  const ResultFunction handle_result_;
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  // These two are guarded by mutex_.
+  StoreQueue<std::unique_ptr<StoreJob>> queue_;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace capsule::services
