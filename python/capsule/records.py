@@ -52,6 +52,10 @@ class AllocationInfo(NamedTuple):
     endpoints: list[str]
     # NaN for about 2 s after an allocator failover or the start of the switch.
     packets_per_s: float
+    # Up to 1,024 bytes of the tenant's own, which outlast a loss. A load balancer uses them itself.
+    metadata: bytes
+    # Rises with each change of the metadata or the endpoints.
+    metadata_version: int
 
 
 class Change(NamedTuple):

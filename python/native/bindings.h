@@ -15,6 +15,7 @@ void BindPrograms(py::module_& module);
 void BindClient(py::module_& module);
 // Requires BindClient.
 void BindTenantCalls(py::module_& module);
+void BindAsyncChannel(py::module_& module);
 void BindChannel(py::module_& module);
 void BindEndpoint(py::module_& module);
 void BindCache(py::module_& module);

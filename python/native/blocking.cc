@@ -12,8 +12,6 @@
 namespace capsule::python {
 namespace {
 
-constexpr std::chrono::microseconds kThrottleDelay{500};
-
 // For a thread without the GIL. Throws what a handler raises.
 void CheckSignals() {
   // Only the main thread runs signal handlers, and another thread may outlive the interpreter.

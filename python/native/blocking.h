@@ -16,6 +16,8 @@
 namespace capsule::python {
 
 inline constexpr std::chrono::milliseconds kSignalCheckInterval{50};
+// Before a throttled capsule is sent again.
+inline constexpr std::chrono::microseconds kThrottleDelay{500};
 // A poll holds its object's lock for this part of its wait, in which a channel may spin.
 inline constexpr Duration kMaxLockedWait = std::chrono::microseconds(200);
 

@@ -7,6 +7,7 @@
 
 #include "capsule/services/cache.h"
 #include "capsule/services/cache_origin.h"
+#include "native/async_channel.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -38,10 +39,7 @@ class PythonCache {
     py::list values(keys.size());
     RunOperations(
         keys.size(), [&](size_t index) { return cache_.PrepareRead(keys[index]); },
-        [&](size_t index, const services::CacheRead& read) {
-          (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
-          values[index] = read.value ? py::object(py::bytes(*read.value)) : py::none();
-        });
+        [&](size_t index, const services::CacheRead& read) { values[index] = FinishRead(read); });
     return values;
   }
 
@@ -65,10 +63,60 @@ class PythonCache {
         [](const Completion& completion) { return ToStatus(completion); });
   }
 
+  // An object that uses these three makes no blocking calls.
+  void StartRead(AsyncChannel& channel, py::object future, std::string_view key) {
+    channel.Start(std::move(future), FindObject(*this),
+                  std::make_unique<Operation>(GetOrThrow(cache_.PrepareRead(key)), this));
+  }
+
+  void StartWrite(AsyncChannel& channel, py::object future, std::string_view key,
+                  std::optional<std::string_view> value, std::optional<double> ttl_s) {
+    channel.Start(std::move(future), FindObject(*this),
+                  std::make_unique<Operation>(
+                      GetOrThrow(cache_.PrepareWrite(key, value, ConvertTtl(ttl_s))), nullptr));
+  }
+
+  void StartInvalidation(AsyncChannel& async_channel, py::object future, const std::string& key) {
+    const auto submit = [this, key](Channel& channel, uint64_t tag) {
+      return cache_.SubmitInvalidation(channel, key, tag);
+    };
+    const auto parse = [](const Completion& completion) {
+      ThrowIfError(ToStatus(completion));
+      return py::none();
+    };
+    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+  }
+
   uint64_t GetHitCount() const { return hit_count_; }
   uint64_t GetMissCount() const { return miss_count_; }
 
  private:
+  class Operation final : public AsyncOperation {
+   public:
+    // `reader` is null for a write.
+    Operation(services::CacheOperation steps, PythonCache* reader)
+        : steps_(std::move(steps)), reader_(reader) {}
+
+    uint32_t GetCapsuleCount() const override { return steps_.GetCapsuleCount(); }
+    absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) override {
+      return steps_.SubmitCapsule(channel, index, tag);
+    }
+    py::object HandleCompletion(const Completion& completion) override {
+      if (!steps_.HandleCompletion(completion) || steps_.GetCapsuleCount() > 0) return {};
+      const services::CacheRead result = GetOrThrow(steps_.GetResult());
+      return reader_ == nullptr ? py::none() : reader_->FinishRead(result);
+    }
+
+   private:
+    services::CacheOperation steps_;
+    PythonCache* const reader_;
+  };
+
+  py::object FinishRead(const services::CacheRead& read) {
+    (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
+    return read.value ? py::object(py::bytes(*read.value)) : py::none();
+  }
+
   // `prepare` runs without the GIL.
   void RunOperations(size_t count,
                      absl::FunctionRef<absl::StatusOr<services::CacheOperation>(size_t)> prepare,
@@ -137,6 +185,21 @@ using ServerLifetime = std::promise<void>;
 
 // Positive while this thread runs the Python code of a store.
 thread_local int store_call_depth = 0;
+
+// Keeps the Python state of a store's thread from one call to the next. Creating it maps memory,
+// and would reset the store's `threading.local` objects. Construct it with the GIL.
+class ThreadStateReference {
+ public:
+  ThreadStateReference() { py::gil_scoped_acquire().inc_ref(); }
+  ThreadStateReference(const ThreadStateReference&) = delete;
+  ThreadStateReference& operator=(const ThreadStateReference&) = delete;
+  ~ThreadStateReference() {
+    if (Py_IsInitialized() == 0) return;
+    // The finalizers of those objects are a store's code too.
+    ++store_call_depth;
+    py::gil_scoped_acquire().dec_ref();
+  }
+};
 
 class ClosableServer : public Closable<services::CacheServer> {
  public:
@@ -239,6 +302,7 @@ class MappingStore final : public services::CacheStore {
   absl::Status CallMapping(const std::function<void()>& call) {
     bool has_returned = false;
     RunWithGil([&] {
+      thread_local const ThreadStateReference reference;
       try {
         call();
         has_returned = true;
@@ -278,8 +342,8 @@ void ServeConcurrently(ClosableServer& self, const Allocation& allocation,
     if (!py::hasattr(mapping, "get")) throw py::type_error("each store must have a method get");
     stores.push_back(std::make_shared<MappingStore>(mapping, self));
   }
-  ThrowIfError(
-      self.Run([&](auto& server) { return server.ServeConcurrently(allocation, stores, options); }));
+  ThrowIfError(self.Run(
+      [&](auto& server) { return server.ServeConcurrently(allocation, stores, options); }));
 }
 
 std::map<std::string, uint64_t> GetCounters(ClosableServer& self, const Allocation& allocation) {
@@ -360,6 +424,9 @@ void BindCache(py::module_& module) {
           "invalidate", [](Self& self, const std::string& key) { self.InvalidateMany({key}); },
           "key"_a, "Call after changing `key` directly in the origin's store.")
       .def("invalidate_many", &Self::InvalidateMany, "keys"_a)
+      .def("_start_read", &Self::StartRead, "channel"_a, "future"_a, "key"_a)
+      .def("_start_write", &Self::StartWrite, "channel"_a, "future"_a, "key"_a, "value"_a, "ttl"_a)
+      .def("_start_invalidation", &Self::StartInvalidation, "channel"_a, "future"_a, "key"_a)
       .def_property_readonly("hit_count", &Self::GetHitCount, "Reads that the switch answered.")
       .def_property_readonly("miss_count", &Self::GetMissCount, "Reads that the origin answered.");
 }

@@ -1,4 +1,5 @@
 // Channel.
+#include "native/async_channel.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -115,8 +116,7 @@ class PythonChannel {
     ThrowIfError(CheckAccepted(
         channel_->Submit(allocation, program, {words, payload, index, idempotent, expect_reply})));
     free_indexes_.pop_back();
-    pending_[index] = {tag, py::cast(allocation, py::return_value_policy::reference),
-                       py::cast(program, py::return_value_policy::reference)};
+    pending_[index] = {tag, FindObject(allocation), FindObject(program)};
     waiters_.WakeThreads();
   }
 
@@ -191,9 +191,31 @@ class PythonChannel {
   std::vector<size_t> free_indexes_;
 };
 
+void StartCall(AsyncChannel& async_channel, py::object future, const Allocation& allocation,
+               const Program& program, const py::object& arguments, std::string payload,
+               bool idempotent, bool trace) {
+  std::vector<Word> words;
+  AppendArguments(program, arguments, words);
+  auto submit = [&allocation, &program, words = std::move(words), payload = std::move(payload),
+                 idempotent, trace](Channel& channel, uint64_t tag) {
+    return CheckAccepted(channel.Submit(
+        allocation, program, {words, payload, tag, idempotent, /*expect_reply=*/true, trace}));
+  };
+  const auto parse = [](Completion completion) {
+    ThrowIfError(ToStatus(completion));
+    completion.tag = 0;
+    return MakeReply(completion);
+  };
+  async_channel.Start(std::move(future),
+                      py::make_tuple(FindObject(allocation), FindObject(program)),
+                      MakeAsyncOperation(std::move(submit), parse));
+}
+
 }  // namespace
 
 void BindChannel(py::module_& module) {
+  module.def("_start_call", StartCall, "channel"_a, "future"_a, "allocation"_a, "program"_a,
+             "arguments"_a, "payload"_a, "idempotent"_a, "trace"_a);
   py::class_<PythonChannel>(module, "Channel", "Sends capsules. Calls from threads take turns.")
       .def(py::init<double, uint32_t, double>(), py::kw_only(), "timeout"_a = 1.0,
            "max_batch"_a = ChannelOptions().max_batch, "max_fill_delay"_a = 0.0)

@@ -18,7 +18,8 @@ py::object MakeInfo(const AllocationInfo& info) {
                    info.version, has_switch ? py::cast(info.switch_id) : py::none(),
                    has_switch ? py::cast(info.switch_address.ToString()) : py::none(),
                    MakeTables(info.spec.tables), info.spec.endpoints,
-                   info.is_rate_unknown ? NAN : info.packets_per_s);
+                   info.is_rate_unknown ? NAN : info.packets_per_s, py::bytes(info.spec.metadata),
+                   info.spec.metadata_version);
 }
 
 py::object MakeNotice(const std::optional<Notice>& notice) {
@@ -46,7 +47,8 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
                   const Strings& endpoints, const std::vector<uint32_t>& allowed_racks,
                   const std::string& affinity_group, const std::string& anti_affinity_group,
                   uint32_t expected_packets_per_s, uint32_t ttl_s, const std::string& tenant,
-                  double queue_timeout, const std::string& request_id) {
+                  double queue_timeout, const std::string& request_id,
+                  const std::string& metadata) {
   const AllocationSpec spec{name,
                             ConvertTables(tables),
                             endpoints,
@@ -54,7 +56,8 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
                             affinity_group,
                             anti_affinity_group,
                             expected_packets_per_s,
-                            ttl_s};
+                            ttl_s,
+                            metadata};
   const CallOptions options{tenant, request_id,
                             ConvertToMilliseconds(queue_timeout, "queue_timeout")};
   return GetOrThrow(
@@ -108,6 +111,12 @@ py::object Update(ClosableClient& self, const Allocation& allocation,
 py::object SetEndpoints(ClosableClient& self, const Allocation& allocation,
                         const Strings& endpoints) {
   return Update(self, allocation, {.endpoints = endpoints});
+}
+
+py::object SetMetadata(ClosableClient& self, const Allocation& allocation,
+                       const std::string& metadata, std::optional<uint64_t> expected_version) {
+  return Update(self, allocation,
+                {.metadata = metadata, .expected_metadata_version = expected_version});
 }
 
 py::object RotateToken(ClosableClient& self, const Allocation& allocation, double ttl) {
@@ -203,7 +212,7 @@ void BindClient(py::module_& module) {
            "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
-           "Returns once a switch serves the zeroed memory.")
+           "metadata"_a = py::bytes(), "Returns once a switch serves the zeroed memory.")
       .def("fetch_request_id", FetchRequestId, "A new ID with which a change can be repeated.")
       .def("open_allocation", Open, KeepClientAlive(), "allocation_id"_a)
       .def("find_allocation", Find, KeepClientAlive(), "reference"_a, "tenant"_a = "",
@@ -213,6 +222,9 @@ void BindClient(py::module_& module) {
            "queue_timeout"_a = 0.0, "request_id"_a = "", "Takes one row count for each table.")
       .def("move_allocation", Move, "allocation"_a, "switch_id"_a = py::none())
       .def("set_endpoints", SetEndpoints, "allocation"_a, "endpoints"_a)
+      .def("set_metadata", SetMetadata, "allocation"_a, "metadata"_a, py::kw_only(),
+           "expected_version"_a = py::none(),
+           "Fails with the code \"aborted\" unless `expected_version` is the `metadata_version`.")
       .def("rotate_token", RotateToken, "allocation"_a, "previous_token_ttl"_a = 5.0)
       .def("delete_allocation", Delete, "allocation"_a)
       .def("take_snapshot", TakeSnapshot, "allocation"_a, py::kw_only(), "clear"_a = false,

@@ -48,16 +48,18 @@ void AppendNamedArguments(const Program& program, const py::dict& source,
 
 }  // namespace
 
+py::object MakeException(const absl::Status& status) {
+  return py::module_::import("capsule.errors")
+      .attr("make_error")(absl::AsciiStrToLower(absl::StatusCodeToString(status.code())),
+                          py::bytes(GetMessage(status)).attr("decode")("utf-8", "replace"));
+}
+
 void RegisterErrorTranslator() {
   py::register_local_exception_translator([](std::exception_ptr exception) {
     try {
       std::rethrow_exception(std::move(exception));
     } catch (const StatusError& error) {
-      const py::object instance =
-          py::module_::import("capsule.errors")
-              .attr("make_error")(
-                  absl::AsciiStrToLower(absl::StatusCodeToString(error.status.code())),
-                  py::bytes(GetMessage(error.status)).attr("decode")("utf-8", "replace"));
+      const py::object instance = MakeException(error.status);
       PyErr_SetObject(py::type::handle_of(instance).ptr(), instance.ptr());
     }
   });

@@ -25,6 +25,7 @@ struct StatusError {
   absl::Status status;
 };
 
+py::object MakeException(const absl::Status& status);
 void RegisterErrorTranslator();
 
 // These two do not need the GIL.
@@ -35,6 +36,12 @@ template <typename Value>
 Value GetOrThrow(absl::StatusOr<Value> result) {
   ThrowIfError(result.status());
   return *std::move(result);
+}
+
+// The Python object that holds `value`.
+template <typename Value>
+py::object FindObject(const Value& value) {
+  return py::cast(value, py::return_value_policy::reference);
 }
 
 // A named tuple class of capsule.records. Meant for a static variable.

@@ -1,5 +1,6 @@
 // HeavyHitters and HeavyHitterReport.
 #include "capsule/services/heavy_hitters.h"
+#include "native/async_channel.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -33,11 +34,7 @@ class PythonHeavyHitters {
     channel_.RunBatch(
         keys.size(),
         [&](Channel& channel, size_t index) {
-          if (const auto* key = std::get_if<std::string>(&keys[index])) {
-            return counter_.SubmitAdd(channel, *key, weights[index], index);
-          }
-          return CheckAccepted(
-              counter_.SubmitAdd(channel, std::get<Word>(keys[index]), weights[index], index));
+          return SubmitAdd(channel, keys[index], weights[index], index);
         },
         [&estimate](const Completion& completion) -> absl::Status {
           CAPSULE_ASSIGN_OR_RETURN(const auto count, HeavyHitters::ParseReply(completion));
@@ -47,11 +44,28 @@ class PythonHeavyHitters {
     return estimate;
   }
 
+  void StartAdd(AsyncChannel& async_channel, py::object future, const Key& key, uint32_t weight) {
+    const auto submit = [this, key, weight](Channel& channel, uint64_t tag) {
+      return SubmitAdd(channel, key, weight, tag);
+    };
+    const auto parse = [](const Completion& completion) {
+      return py::int_(GetOrThrow(HeavyHitters::ParseReply(completion)).estimate);
+    };
+    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+  }
+
   HeavyHitterReport Read(ClosableClient& closable, bool reset) const {
     return GetOrThrow(closable.Run([&](Client& client) { return counter_.Read(client, reset); }));
   }
 
  private:
+  absl::Status SubmitAdd(Channel& channel, const Key& key, uint32_t weight, uint64_t tag) const {
+    if (const auto* text = std::get_if<std::string>(&key)) {
+      return counter_.SubmitAdd(channel, *text, weight, tag);
+    }
+    return CheckAccepted(counter_.SubmitAdd(channel, std::get<Word>(key), weight, tag));
+  }
+
   const HeavyHitters counter_;
   BlockingChannel channel_;
 };
@@ -123,6 +137,13 @@ void BindHeavyHitters(py::module_& module) {
             return self.Add({ConvertKey(key)}, {weight});
           },
           "key"_a, "weight"_a = 1, "Returns the new estimate of `key`. Weight 0 only reads it.")
+      .def(
+          "_start_add",
+          [](Self& self, AsyncChannel& channel, py::object future, py::handle key,
+             uint32_t weight) {
+            self.StartAdd(channel, std::move(future), ConvertKey(key), weight);
+          },
+          "channel"_a, "future"_a, "key"_a, "weight"_a)
       .def("add_many", AddMany, "keys"_a, "weight"_a = 1,
            "`weight` is one number, or one for each key. After a timeout some keys may be counted.")
       .def("read", &Self::Read, "client"_a, py::kw_only(), "reset"_a = false,

@@ -1,5 +1,6 @@
 // LoadBalancer.
 #include "capsule/services/load_balancer.h"
+#include "native/async_channel.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -72,6 +73,18 @@ class PythonLoadBalancer {
     return list;
   }
 
+  void StartRoute(AsyncChannel& async_channel, py::object future, uint64_t flow,
+                  const std::string& payload) {
+    const auto submit = [this, flow, payload](Channel& channel, uint64_t tag) {
+      return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, tag));
+    };
+    const auto parse = [](const Completion& completion) {
+      const RoutedPacket packet = GetOrThrow(LoadBalancer::ParseReply(completion));
+      return MakePacket(packet, packet.payload);
+    };
+    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+  }
+
  private:
   const LoadBalancer balancer_;
   BlockingChannel channel_;
@@ -109,6 +122,7 @@ void BindLoadBalancer(py::module_& module) {
             return py::object(self.RouteMany({{flow, payload}})[0]);
           },
           "flow"_a, "payload"_a = py::bytes(), "Returns the reply of the backend.")
+      .def("_start_route", &Self::StartRoute, "channel"_a, "future"_a, "flow"_a, "payload"_a)
       .def("route_many", &Self::RouteMany, "packets"_a, "Takes (flow, payload) pairs.")
       .def_static(
           "parse_forward",

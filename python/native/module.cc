@@ -10,6 +10,7 @@ PYBIND11_MODULE(_native, module) {
   python::BindPrograms(module);
   python::BindClient(module);
   python::BindTenantCalls(module);
+  python::BindAsyncChannel(module);
   python::BindChannel(module);
   python::BindEndpoint(module);
   python::BindCache(module);
