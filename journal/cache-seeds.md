@@ -34,7 +34,13 @@ Hits in reads 20,000 to 40,000, uniform keys, 3,442 rows, in `cache_simulation_t
 | 3,442 | 60.4% | 84.9% |
 | 10,000 | 26.8% | 28.7% |
 
-ZIPF
+Share of all reads that hit in `cache-size-study` (Zipf 0.99, realistic sizes), seeds 1, 2 and 3. The earlier figures are from [cache-admission.md](cache-admission.md):
+
+| Words | Fixed rows | Seeds | Optimum |
+|---|---|---|---|
+| 1,245,312 | 0.737, 0.753, 0.708 | 0.762, 0.777, 0.733 | 0.821, 0.835, 0.791 |
+| 622,720 | 0.699, 0.711, 0.669 | 0.724, 0.739, 0.695 | 0.768, 0.782, 0.738 |
+| 262,144 | 0.640, 0.659, 0.614 | 0.672, 0.686, 0.641 | 0.702, 0.716, 0.673 |
 
 ## Cost
 

@@ -58,7 +58,8 @@ class CacheSimulation {
     return true;
   }
 
-  void Read(const std::string& key, Admission admission, std::function<void()> next = [] {}) {
+  void Read(
+      const std::string& key, Admission admission, const std::function<void()>& next = [] {}) {
     const CacheKey encoded = programs_.EncodeKey(key, 1);
     const auto steps = std::make_shared<ReadSteps>(programs_, key, encoded, admission,
                                                    std::exchange(previous_key_hash_, encoded.hash));

@@ -141,7 +141,7 @@ std::optional<StoreResult> SimulatedOrigin::CallStore(const StoreCall& call) {
     });
   };
   if (world_.Draw(store_.fault_probability)) {
-    const StoreResult refusal = StoreResult::MakeRefusal(OverloadPolicy::MakeOverdueError());
+    StoreResult refusal = StoreResult::MakeRefusal(OverloadPolicy::MakeOverdueError());
     if (world_.Draw(0.5)) return refusal;
     finish(refusal);
   } else if (world_.Draw(store_.fault_probability)) {

@@ -177,7 +177,7 @@ class CacheServer {
                      const CacheOriginOptions& options = {});
   // Serve with a thread for each of up to 1,024 `stores`, which are connections to the same data.
   absl::Status ServeConcurrently(const Allocation& allocation,
-                                 std::vector<std::shared_ptr<CacheStore>> stores,
+                                 const std::vector<std::shared_ptr<CacheStore>>& stores,
                                  const CacheOriginOptions& options = {});
 
   Address GetAddress() const;

@@ -109,7 +109,7 @@ capsule_error* capsule_cache_server_serve(capsule_cache_server* server,
   std::vector<std::shared_ptr<services::CacheStore>> stores(
       store->thread_count == 0 ? kDefaultStoreThreadCount : store->thread_count);
   std::ranges::generate(stores, [&] { return std::make_shared<CallbackStore>(functions); });
-  return ToError(server->server->ServeConcurrently(allocation->allocation, std::move(stores)));
+  return ToError(server->server->ServeConcurrently(allocation->allocation, stores));
 }
 }
 

@@ -35,8 +35,9 @@ class CacheServer::Impl {
         }) {}
 
   // With `shares_thread`, `stores` has one entry.
-  absl::Status Serve(const Allocation& allocation, std::vector<std::shared_ptr<CacheStore>> stores,
-                     bool shares_thread, const CacheOriginOptions& options) {
+  absl::Status Serve(const Allocation& allocation,
+                     const std::vector<std::shared_ptr<CacheStore>>& stores, bool shares_thread,
+                     const CacheOriginOptions& options) {
     CAPSULE_RETURN_IF_ERROR(CheckServeCall(stores));
     CAPSULE_ASSIGN_OR_RETURN(const CacheLayout layout,
                              ValidateOriginArguments(allocation, 0, options));
@@ -274,9 +275,9 @@ absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<Ca
 }
 
 absl::Status CacheServer::ServeConcurrently(const Allocation& allocation,
-                                            std::vector<std::shared_ptr<CacheStore>> stores,
+                                            const std::vector<std::shared_ptr<CacheStore>>& stores,
                                             const CacheOriginOptions& options) {
-  return impl_->Serve(allocation, std::move(stores), /*shares_thread=*/false, options);
+  return impl_->Serve(allocation, stores, /*shares_thread=*/false, options);
 }
 
 Address CacheServer::GetAddress() const { return impl_->address(); }
