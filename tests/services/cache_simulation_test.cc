@@ -131,6 +131,7 @@ class CacheSimulation {
   SimulatedStore store;
   SimulatedOrigin* origin = nullptr;
   double write_probability = 0.1;
+  double bypass_probability = 0;
   uint64_t hit_count = 0;
   uint64_t miss_count = 0;
   uint64_t write_count = 0;
@@ -146,7 +147,8 @@ class CacheSimulation {
   }
 
   void Send(CacheCapsule capsule, CacheWorld::CompletionFunction handle_completion) {
-    if (capsule.bypass != Bypass::kNever && world.Draw(0.1)) capsule.bypass = Bypass::kAlways;
+    if (capsule.bypass != Bypass::kNever && world.Draw(bypass_probability))
+      capsule.bypass = Bypass::kAlways;
     // Some clients have not heard of the latest origin.
     const size_t socket = world.Draw(0.2) ? world.DrawIndex(origins_.size()) : socket_;
     world.SendCapsule(world.record.epoch, *capsule.program, capsule.MakeRequest(0), socket,
@@ -219,6 +221,7 @@ TEST(CacheSimulationTest, HistoriesAreLinearizable) {
     world.loss_probability = world.Draw(0.3) ? 0 : 0.01;
     simulation.store.fault_probability = std::array{0.0, 0.0, 0.002, 0.02}[world.DrawIndex(4)];
     simulation.store.stall_probability = world.Draw(0.3) ? 0 : 0.3;
+    simulation.bypass_probability = 0.1;
     simulation.store.can_fence = world.Draw(0.3);
     simulation.write_probability = std::array{0.003, 0.02, 0.2}[world.DrawIndex(3)];
     for (int client = 0; client < 12; ++client) simulation.RunClient();
