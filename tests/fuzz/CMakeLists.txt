@@ -3,7 +3,7 @@
 #   CC=clang-19 CXX=clang++-19 cmake -B build-fuzz -DCAPSULE_SANITIZERS=address,undefined,fuzzer-no-link
 #   cmake --build build-fuzz --target wire_fuzzer
 #   mkdir corpus && build-fuzz/bin/wire_fuzzer corpus
-foreach(name assembler wire)
+foreach(name assembler lane wire)
   capsule_add_test(${name}_fuzz_test SOURCES ${name}_fuzzer.cc mutation_test.cc
                    DEPENDS capsule_pipeline)
   if(CAPSULE_SANITIZERS MATCHES fuzzer)

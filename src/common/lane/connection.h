@@ -19,10 +19,8 @@ struct Ticket {
   uint32_t tenant_id = 0;
   Role role = Role::kChannel;
   std::array<uint8_t, 3> reserved = {};
-  // On the switch's monotonic clock.
-  int64_t expiry_time_ns = 0;
-  // Covers the fields above.
-  uint64_t signature = 0;
+  // Random. The switch accepts it once.
+  std::array<uint64_t, 2> secret = {};
 };
 
 // A datagram without records, with these fields in its padding. A program that has no lanes

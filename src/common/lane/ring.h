@@ -27,6 +27,11 @@ struct RingMemory {
 // call serves any number of rings.
 inline void FenceRings() { std::atomic_thread_fence(std::memory_order_seq_cst); }
 
+// Makes a frame visible to the reader, once the frames before it are.
+inline void StoreHeader(Word* frame, Word header) {
+  std::atomic_ref(*frame).store(header, std::memory_order_release);
+}
+
 // Not thread-safe.
 class RingWriter {
  public:
@@ -57,6 +62,10 @@ class RingWriter {
   // `word_count` includes the header. Requires HasRoom().
   void Publish(FrameHeader header, uint32_t word_count) {
     Word* const frame = GetFrame();
+    StoreHeader(frame, Advance(header, word_count));
+  }
+  // The first half of Publish. Returns the word for StoreHeader.
+  Word Advance(FrameHeader header, uint32_t word_count) {
     const uint8_t stamp = FrameHeader::GetStamp(write_count_++);
     line_ += CountLines(word_count);
     if (line_ % kChunkLines > kChunkLines - CountLines(kMaxFrameWords) || line_ % kChunkLines == 0)
@@ -69,9 +78,7 @@ class RingWriter {
         static_cast<uint8_t>(stamp + 2)) [[unlikely]] {
       next_header.store(0, std::memory_order_relaxed);
     }
-    std::atomic_ref(*frame).store(
-        header.word() | stamp | Word{line_} << FrameHeader::kNextLineShift,
-        std::memory_order_release);
+    return header.word() | stamp | Word{line_} << FrameHeader::kNextLineShift;
   }
 
   // True if frames have been published since the last TakeDoorbellRequest.

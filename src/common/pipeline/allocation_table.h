@@ -15,13 +15,21 @@ namespace capsule::pipeline {
 // Every block may belong to another allocation, and moved allocations hold none.
 inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
 
+struct SwitchLane;
+
 struct alignas(64) AllocationEntry {
   CapsuleCounts counters;
   // Shared by the allocations of the tenant.
   TenantLimiter* rate_limiter = nullptr;
   // Of the youngest group that got a capsule of the allocation.
   uint64_t last_group_number = 0;
+  // `endpoint_lanes` is current, and each endpoint has a lane with room.
+  bool are_endpoints_ready = false;
   PublishedBounds bounds;
+  // By endpoint index. Set by LaneTable::UpdateEndpointLanes.
+  std::array<SwitchLane*, kMaxEndpoints> endpoint_lanes = {};
+  // When its endpoints may next be offered lanes.
+  TimePoint next_offer_time;
 };
 
 // A hash table of fixed capacity, so that it never allocates or rehashes on the packet thread.

@@ -7,8 +7,8 @@
 #include <cstdint>
 #include <functional>
 
-#include "pipeline/lanes.h"
 #include "pipeline/operations.h"
+#include "pipeline/vector_lanes.h"
 
 namespace capsule::pipeline {
 

@@ -8,9 +8,9 @@
 
 #include "base/words.h"
 #include "isa/encoding.h"
-#include "pipeline/lanes.h"
 #include "pipeline/program_summary.h"
 #include "pipeline/published_bounds.h"
+#include "pipeline/vector_lanes.h"
 
 namespace capsule::pipeline {
 

@@ -1,24 +1,8 @@
 // The deparser: turns a finished group into replies and forwards, each kind in arrival order.
 #include "pipeline/pipeline.h"
+#include "pipeline/reply_record.h"
 
 namespace capsule::pipeline {
-namespace {
-
-using ReplyWords = std::array<Word, sizeof(wire::ReplyHeader) / sizeof(Word)>;
-
-// A bit cast would store each field and load the words, which waits until the stores have retired.
-ReplyWords PackReplyHeader(const wire::ReplyHeader& header) {
-  return {static_cast<Word>(header.type) | Word{header.flags} << 8 |
-              Word{header.result_count} << 16 | static_cast<Word>(header.status) << 24 |
-              Word{header.payload_size} << 32 | Word{header.instruction_index} << 48,
-          header.request_id, header.epoch | Word{header.version} << 32};
-}
-
-void StoreWords(Word* destination, std::same_as<Word> auto... words) {
-  (std::memcpy(destination++, &words, sizeof(Word)), ...);
-}
-
-}  // namespace
 
 // `flatten` keeps the loops over the lanes free of calls.
 [[gnu::flatten]] void Pipeline::Emit(const InFlightGroup& group) {
@@ -79,31 +63,26 @@ bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsu
     return false;
   }
   Count(request.entry, &CapsuleCounts::forwarded);
-  const auto& [header, entry, client, origin] = request;
-  // Requests are at least kMinRequestBytes apart, so this is unique in the datagram.
-  const size_t position = (reinterpret_cast<const std::byte*>(header) -
-                           reinterpret_cast<const std::byte*>(origin.sender)) /
-                          sizeof(wire::RequestHeader);
-  static_assert(wire::kMaxReassembledBytes / sizeof(wire::RequestHeader) <
-                1 << wire::kForwardPositionBits);
-  const StoredForward stored{
-      .header = {.type = wire::RecordType::kForward,
-                 .result_count = instruction.immediate,
-                 .request_id = header->request_id,
-                 .epoch = bounds.epoch,
-                 .version = bounds.version},
-      .allocation_id = bounds.allocation_id,
-      .endpoint = wire::PackAddress(bounds.endpoints[index]),
-      .number = origin.sender->sequence << wire::kForwardPositionBits | position,
-      .execution_time_ns = GetClockNs()};
-  const std::span results(AddForward(stored, *header, origin, bounds, client),
+  const wire::RequestHeader* const header = request.header;
+  if (request.origin.lane != nullptr && EmitLaneForward(request, capsules, lane, index))
+    return true;
+  const auto [origin, number] = NumberForward(request);
+  const StoredForward stored{.header = {.type = wire::RecordType::kForward,
+                                        .result_count = instruction.immediate,
+                                        .request_id = header->request_id,
+                                        .epoch = bounds.epoch,
+                                        .version = bounds.version},
+                             .allocation_id = bounds.allocation_id,
+                             .endpoint = wire::PackAddress(bounds.endpoints[index]),
+                             .number = number,
+                             .execution_time_ns = GetClockNs()};
+  const std::span results(AddForward(stored, *header, origin, bounds, request.client),
                           instruction.immediate);
   capsules.CopyResults(lane, results);
   constexpr size_t kHeaderWords = sizeof(stored) / sizeof(Word);
   if (Word* copy = senders_.cache().TryExtendAnswer(origin.answer, kHeaderWords + results.size())) {
-    const ReplyWords header_words = PackReplyHeader(stored.header);
-    StoreWords(copy, header_words[0], header_words[1], header_words[2], stored.allocation_id,
-               stored.endpoint, stored.number, stored.execution_time_ns);
+    StoreWords(StoreReplyHeader(stored.header, copy), stored.allocation_id, stored.endpoint,
+               stored.number, stored.execution_time_ns);
     static_assert(kHeaderWords == 7);
     capsules.CopyResults(lane, {copy + kHeaderWords, results.size()});
     return true;
@@ -111,6 +90,52 @@ bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsu
   senders_.cache().AppendAnswer(origin.answer, wire::GetRecordWords(StoredForward(stored), 0));
   senders_.cache().AppendAnswer(origin.answer, results);
   return true;
+}
+
+template <typename Capsules>
+bool Pipeline::EmitLaneForward(const AdmittedRequest& request, const Capsules& capsules,
+                               size_t lane, size_t endpoint_index) {
+  const wire::RequestHeader& header = *request.header;
+  SwitchLane* const endpoint = request.entry->endpoint_lanes[endpoint_index];
+  // Any other capsule was admitted only because every endpoint had a lane with room.
+  if (header.is_one_way != 0 &&
+      (endpoint == nullptr || !endpoint->writer.HasRoom(LaneTable::kMinRoom))) [[unlikely]] {
+    return false;
+  }
+  const PublishedBounds& bounds = *capsules.bounds[lane];
+  const uint8_t result_count = capsules.GetLastInstruction(lane).immediate;
+  Word* const frame = endpoint->writer.GetFrame();
+  Word* const arguments =
+      StoreWords(frame + 1, header.request_id, bounds.epoch | Word{bounds.version} << 32,
+                 request.origin.lane->client);
+  Word* const results = CopyWords(wire::GetArguments(header), arguments);
+  capsules.CopyResults(lane, {results, result_count});
+  const Word* const end = lane::CopyPayload(wire::GetPayload(header), results + result_count);
+  lanes_.Stage(*endpoint,
+               lane::FrameHeader(lane::FrameType::kForward, /*flags=*/0, header.argument_count,
+                                 result_count, header.payload_size),
+               end - frame);
+  if (!endpoint->writer.HasRoom(LaneTable::kMinForwardRoom)) [[unlikely]] {
+    request.entry->are_endpoints_ready = false;
+  }
+  return true;
+}
+
+std::pair<Pipeline::Origin, uint64_t> Pipeline::NumberForward(const AdmittedRequest& request) {
+  const Origin& origin = request.origin;
+  if (SwitchLane* const lane = origin.lane) [[unlikely]] {
+    static constexpr wire::SenderRecord kAcknowledgedAtOnce;
+    if (lane->stream_id == 0) lane->stream_id = senders_.OpenStream();
+    return {{nullptr, &kAcknowledgedAtOnce, lane->stream_id, {}},
+            ++lane->udp_forward_count << wire::kForwardPositionBits};
+  }
+  // Requests are at least kMinRequestBytes apart, so this is unique in the datagram.
+  const size_t position = (reinterpret_cast<const std::byte*>(request.header) -
+                           reinterpret_cast<const std::byte*>(origin.sender)) /
+                          sizeof(wire::RequestHeader);
+  static_assert(wire::kMaxReassembledBytes / sizeof(wire::RequestHeader) <
+                1 << wire::kForwardPositionBits);
+  return {origin, origin.sender->sequence << wire::kForwardPositionBits | position};
 }
 
 Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeader& request,
@@ -142,6 +167,33 @@ Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeade
   return CopyWords(arguments, words);
 }
 
+template <typename Function>
+const Word* Pipeline::AddReply(SwitchLane* lane, Word client, uint32_t tenant_id,
+                               const wire::ReplyHeader& header, std::span<const std::byte> payload,
+                               Function write_results) {
+  const auto add_to_outbox = [&] {
+    return outbox_->AddRecord<wire::ReplyHeader>(client, header.result_count, payload, tenant_id);
+  };
+  Word* const record =
+      lane != nullptr ? lane->writer.GetFrame() + 1 : add_to_outbox().words - kReplyHeaderWords;
+  Word* const results = StoreReplyHeader(header, record);
+  write_results(results);
+  if (lane != nullptr) {
+    const Word* const end = lane::CopyPayload(payload, results + header.result_count);
+    lanes_.Stage(*lane, lane::FrameHeader(lane::FrameType::kReply), 1 + (end - record));
+  }
+  return record;
+}
+
+void Pipeline::SendReply(wire::ReplyHeader reply, std::span<const Word> results,
+                         const AllocationEntry* entry, Address client,
+                         std::span<const std::byte> payload) {
+  reply.result_count = results.size();
+  reply.payload_size = payload.size();
+  AddReply(origin_.lane, wire::PackAddress(client), entry == nullptr ? 0 : entry->bounds.tenant_id,
+           reply, payload, [&](Word* words) { CopyWords(results, words); });
+}
+
 template <typename Capsules>
 void Pipeline::EmitReply(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
                          ReplyStatus status, std::span<const TraceStep> trace) {
@@ -150,29 +202,26 @@ void Pipeline::EmitReply(const AdmittedRequest& request, const Capsules& capsule
   const bool has_results = status == ReplyStatus::kOk || status == ReplyStatus::kForwarded;
   const isa::Instruction& instruction = capsules.GetLastInstruction(lane);
   const uint8_t result_count = has_results ? instruction.immediate : 0;
-  const auto [reply, words] = outbox_->AddRecord<wire::ReplyHeader>(
-      client, result_count, std::as_bytes(trace), bounds.tenant_id);
-  const ReplyWords header_words = PackReplyHeader(
-      {.flags = static_cast<uint8_t>(header->flags & (wire::kTraceFlag | wire::kResentFlag)),
-       .result_count = result_count,
-       .status = status,
-       .payload_size = static_cast<uint16_t>(trace.size_bytes()),
-       .instruction_index = static_cast<uint16_t>(&instruction - capsules.program->instructions()),
-       .request_id = header->request_id,
-       .epoch = bounds.epoch,
-       .version = bounds.version});
-  const auto write_record = [&](Word* record) {
-    StoreWords(record, header_words[0], header_words[1], header_words[2]);
-    capsules.CopyResults(lane, {record + header_words.size(), result_count});
-  };
-  write_record(reinterpret_cast<Word*>(&reply));
-  const size_t word_count = header_words.size() + result_count;
+  const wire::ReplyHeader reply{
+      .flags = static_cast<uint8_t>(header->flags & (wire::kTraceFlag | wire::kResentFlag)),
+      .result_count = result_count,
+      .status = status,
+      .payload_size = static_cast<uint16_t>(trace.size_bytes()),
+      .instruction_index = static_cast<uint16_t>(&instruction - capsules.program->instructions()),
+      .request_id = header->request_id,
+      .epoch = bounds.epoch,
+      .version = bounds.version};
+  const Word* const record =
+      AddReply(origin.lane, client, bounds.tenant_id, reply, std::as_bytes(trace),
+               [&](Word* results) { capsules.CopyResults(lane, {results, result_count}); });
+  if (origin.lane != nullptr) return;
+  const size_t word_count = kReplyHeaderWords + result_count;
   if (Word* copy =
           trace.empty() ? senders_.cache().TryExtendAnswer(origin.answer, word_count) : nullptr) {
-    return write_record(copy);
+    return capsules.CopyResults(lane, {StoreReplyHeader(reply, copy), result_count});
   }
-  senders_.cache().AppendAnswer(
-      origin.answer, wire::GetRecordWords(reply, result_count + trace.size_bytes() / sizeof(Word)));
+  senders_.cache().AppendAnswer(origin.answer,
+                                {record, word_count + trace.size_bytes() / sizeof(Word)});
 }
 
 }  // namespace capsule::pipeline

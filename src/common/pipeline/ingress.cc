@@ -1,8 +1,10 @@
-// The parser and the checks that a request must pass before it has any effect.
+// The parsers of datagrams and frames, and the checks that a request must pass before it has any
+// effect.
 #include <algorithm>
 #include <bit>
 
 #include "pipeline/pipeline.h"
+#include "pipeline/reply_record.h"
 
 namespace capsule::pipeline {
 namespace {
@@ -71,23 +73,15 @@ bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
       ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
       AllocationEntry* entry = HandleRequest(*request, program, datagram.peer);
       if (entry == nullptr) continue;
-      const bool is_traced = (request->header->flags & wire::kTraceFlag) != 0;
-      if (!is_traced && entry->last_group_number < completed_count_ &&
-          !reader.HasRepeats(*request->header, min_group_size_ - 1)) {
-        AdmitLoneCapsule(*request, *program, *entry, datagram.peer);
-        continue;
-      }
-      InFlightGroup& group = SelectGroup(*program, *entry, is_traced);
-      group.Add(*request->header, request->arguments, *entry, datagram.peer, origin_, time_us_);
-      ++open_capsule_count_;
-      if (!is_traced) AdmitRepeats(reader, group, datagram.peer);
+      InFlightGroup* group = StartCapsule(*request, *program, *entry, datagram.peer,
+                                          reader.HasRepeats(*request->header, min_group_size_ - 1));
+      if (group != nullptr && !group->is_traced) AdmitRepeats(reader, *group, datagram.peer);
       continue;
     }
     if (program_count == programs_.size()) break;
     const isa::ProgramHeader* program = reader.ReadProgram();
     if (program == nullptr) break;
-    programs_[program_count].header = program;
-    programs_[program_count++].is_summarized = false;
+    programs_[program_count++] = {program, nullptr};
   }
   if (!reader.IsComplete()) ++counters_.malformed;
 }
@@ -98,11 +92,11 @@ void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
   has_answered_unknown_sender_ = false;
   const std::optional<SenderTable::Admission> admission = senders_.AdmitDatagram(sender, now_);
   if (!admission) [[unlikely]] {
-    origin_ = {&sender, 0, {}};
+    origin_ = {nullptr, &sender, 0, {}};
     datagram_status_ = ReplyStatus::kUnknownSender;
     return;
   }
-  origin_ = {&sender, admission->stream_id, admission->handle};
+  origin_ = {nullptr, &sender, admission->stream_id, admission->handle};
   if (admission->verdict == Verdict::kNew) [[likely]] {
     datagram_status_ = ReplyStatus::kOk;
   } else if (admission->verdict == Verdict::kTooOld) {
@@ -136,9 +130,84 @@ void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
   }
 }
 
-AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
-                                         Address client) {
-  const wire::RequestHeader& header = *request.header;
+wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::CapsuleView& view) {
+  Word* const record = &frame_copies_.words[frame_copies_.word_count];
+  const Word flags = header.flags() & ~(lane::kOneWayFlag | lane::kBackgroundFlag);
+  const Word is_background = (header.flags() & lane::kBackgroundFlag) != 0 ? 1 : 0;
+  const Word is_one_way = (header.flags() & lane::kOneWayFlag) != 0 ? 1 : 0;
+  StoreWords(record, static_cast<Word>(wire::RecordType::kCapsule) | flags << 8 |
+                         Word{header.argument_count()} << 16 | Word{header.payload_size()} << 32 |
+                         is_background << 48 | is_one_way << 56);
+  // The rest of a frame has the layout of a record. The first line is always there.
+  const size_t word_count = lane::kFrameWords<lane::CapsuleFrame> + view.arguments.size() +
+                            lane::CountWords(view.payload.size());
+  const auto* const frame = reinterpret_cast<const Word*>(view.frame);
+  std::memcpy(record + 1, frame + 1, (lane::kLineWords - 1) * sizeof(Word));
+  if (word_count > lane::kLineWords) {
+    CopyWords({frame + lane::kLineWords, frame + word_count}, record + lane::kLineWords);
+  }
+  // Keeps the compiler from loading a word of the frame again in place of its copy.
+  asm("" : : "r"(record) : "memory");
+  frame_copies_.word_count += word_count;
+  ++frame_copies_.count;
+  const auto& request = *reinterpret_cast<const wire::RequestHeader*>(record);
+  const Word* const arguments = record + lane::kFrameWords<lane::CapsuleFrame>;
+  return {
+      &request,
+      &request.target(),
+      {arguments, view.arguments.size()},
+      {reinterpret_cast<const std::byte*>(arguments + view.arguments.size()), view.payload.size()}};
+}
+
+[[gnu::flatten]] FrameResult Pipeline::ParseCapsuleFrame(SwitchLane& lane,
+                                                         lane::FrameHeader header) {
+  const auto view = lane::ParseCapsule(header, lane.reader.frame(), lane.memory.programs.data());
+  if (!view) [[unlikely]] {
+    return FrameResult::kMalformed;
+  }
+  const Word program_header = __atomic_load_n(view->program, __ATOMIC_RELAXED);
+  const ValidationCache::Entry* known = validation_cache_.Find(program_header, view->program);
+  // Capsules in flight run the cache's entries.
+  if (known == nullptr || frame_copies_.count == LaneTable::kMaxInFlight) [[unlikely]] {
+    Drain();
+    if (known == nullptr) known = &validation_cache_.Insert(program_header, view->program);
+    if (!LaneTable::CanRead(lane)) return FrameResult::kBlocked;
+  }
+  const wire::RequestView request = CopyFrame(header, *view);
+  if (request.target->tenant_id != lane.tenant_id) [[unlikely]] {
+    return FrameResult::kMalformed;
+  }
+  origin_ = {&lane, nullptr, 0, {}};
+  if (AllocationEntry* entry = Authenticate(request, lane.peer())) [[likely]] {
+    ReplyStatus status = CheckServing(*request.target, entry->bounds);
+    if (status == ReplyStatus::kOk && known->summary.has_forward && !entry->are_endpoints_ready)
+        [[unlikely]] {
+      const auto verdict = CheckEndpoints(*entry, (header.flags() & lane::kOneWayFlag) != 0);
+      if (!verdict) return FrameResult::kBlocked;
+      status = *verdict;
+    }
+    ParsedProgram program{&known->program(), &known->summary};
+    if (status == ReplyStatus::kOk) status = CheckCapsule(*request.header, &program, *entry);
+    if (status == ReplyStatus::kOk) [[likely]] {
+      StartCapsule(request, program, *entry, lane.peer(), /*has_repeats=*/false);
+    } else {
+      AnswerUnexecuted(*request.header, status, *entry, lane.peer());
+    }
+  }
+  lane.reader.Consume(header);
+  return FrameResult::kConsumed;
+}
+
+[[gnu::noinline]] std::optional<ReplyStatus> Pipeline::CheckEndpoints(AllocationEntry& entry,
+                                                                      bool is_one_way) {
+  const LaneTable::EndpointState state = lanes_.UpdateEndpointLanes(entry, now_);
+  if (state == LaneTable::EndpointState::kFull) return std::nullopt;
+  if (state == LaneTable::EndpointState::kReady) return ReplyStatus::kOk;
+  OfferEndpointLanes(entry);
+  return is_one_way ? ReplyStatus::kOk : ReplyStatus::kNeedsUdp;
+}
+
+AllocationEntry* Pipeline::Authenticate(const wire::RequestView& request, Address client) {
   AllocationEntry* entry = allocations_.Find(request.target->allocation_id);
   if (entry == nullptr) [[unlikely]] {
     // An endpoint can read a forward long after the allocation has moved away.
@@ -151,9 +220,19 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
     Count(entry, &CapsuleCounts::rejected);
     return nullptr;
   }
-  if (!HasCredentials(header, *request.target, entry->bounds, now_)) [[unlikely]] {
+  if (!HasCredentials(*request.header, *request.target, entry->bounds, now_)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(request, ReplyStatus::kAccessDenied, client);
+    return nullptr;
+  }
+  return entry;
+}
+
+AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
+                                         Address client) {
+  const wire::RequestHeader& header = *request.header;
+  AllocationEntry* entry = Authenticate(request, client);
+  if (entry == nullptr) [[unlikely]] {
     return nullptr;
   }
   if (header.IsFromEndpoint()) [[unlikely]] {
@@ -165,13 +244,34 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
     AnswerUnadmitted(request, entry, client);
     return nullptr;
   }
-  const ReplyStatus status = CheckRequest(request, program, *entry);
-  if (status != ReplyStatus::kOk || header.type == wire::RecordType::kProbe) [[unlikely]] {
+  const bool is_probe = header.type == wire::RecordType::kProbe;
+  if (is_probe && (header.flags & wire::kLaneRequestFlag) != 0) [[unlikely]] {
+    HandleLaneRequest(header, *entry, client);
+    return nullptr;
+  }
+  ReplyStatus status = CheckServing(*request.target, entry->bounds);
+  if (status == ReplyStatus::kOk && !is_probe) status = CheckCapsule(header, program, *entry);
+  if (status != ReplyStatus::kOk || is_probe) [[unlikely]] {
     AnswerUnexecuted(header, status, *entry, client);
     return nullptr;
   }
-  Count(entry, &CapsuleCounts::executed);
   return entry;
+}
+
+Pipeline::InFlightGroup* Pipeline::StartCapsule(const wire::RequestView& request,
+                                                const ParsedProgram& program,
+                                                AllocationEntry& entry, Address client,
+                                                bool has_repeats) {
+  Count(&entry, &CapsuleCounts::executed);
+  const bool is_traced = (request.header->flags & wire::kTraceFlag) != 0;
+  if (!is_traced && entry.last_group_number < completed_count_ && !has_repeats) {
+    AdmitLoneCapsule(request, program, entry, client);
+    return nullptr;
+  }
+  InFlightGroup& group = SelectGroup(program, entry, is_traced);
+  group.Add(*request.header, request.arguments, entry, client, origin_, time_us_);
+  ++open_capsule_count_;
+  return &group;
 }
 
 void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
@@ -186,7 +286,7 @@ void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedPr
   capsule.nonce_base = interpreter_.ReserveNonces(program.header->instruction_count);
   lone.register_count += LoneCapsule::CountFrameWords(*program.header);
   lone.row_count =
-      RunIngress(capsule, program.summary, request.arguments, &lone.rows[lone.row_count]) -
+      RunIngress(capsule, *program.summary, request.arguments, &lone.rows[lone.row_count]) -
       lone.rows.data();
   if (lone.size == LoneCapsules::kCapacity) CompleteLoneCapsules();
 }
@@ -219,47 +319,49 @@ void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedPr
   open_capsule_count_ += group.capsules.size - first_lane;
 }
 
-ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
-                                   AllocationEntry& entry) {
-  const PublishedBounds& bounds = entry.bounds;
+ReplyStatus Pipeline::CheckServing(const wire::Target& target,
+                                   const PublishedBounds& bounds) const {
   if (!holds_lease_) return ReplyStatus::kNoLease;
-  if (request.target->epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
+  if (target.epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
   if (bounds.state != ServingState::kServing) [[unlikely]] {
     if (bounds.state == ServingState::kMoved) return ReplyStatus::kMoved;
     if (bounds.activation == nullptr || !*bounds.activation) return ReplyStatus::kBusy;
   }
-  if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
-  if (!TryAcquireRate(*request.header, entry, now_)) return ReplyStatus::kThrottled;
+  return ReplyStatus::kOk;
+}
 
+ReplyStatus Pipeline::CheckCapsule(const wire::RequestHeader& header, ParsedProgram* program,
+                                   AllocationEntry& entry) {
+  if (!TryAcquireRate(header, entry, now_)) return ReplyStatus::kThrottled;
   if (program == nullptr) return ReplyStatus::kInvalidProgram;
-  if (!program->is_summarized) Summarize(*program);
-  if (request.header->payload_size > program->max_payload_bytes ||
-      request.header->argument_count != program->header->argument_count ||
-      (request.header->flags & ~wire::kCapsuleFlags) != 0) [[unlikely]] {
+  if (program->summary == nullptr) Summarize(*program);
+  const isa::Validation& validation = program->summary->validation;
+  if (validation.violation != isa::Violation::kNone || header.payload_size > kMaxPayloadBytes ||
+      header.argument_count != program->header->argument_count ||
+      (header.flags & ~wire::kCapsuleFlags) != 0) [[unlikely]] {
     return ReplyStatus::kInvalidProgram;
   }
-  if (program->summary.validation.required_array_count > bounds.array_count) [[unlikely]] {
+  if (validation.required_array_count > entry.bounds.array_count) [[unlikely]] {
     return ReplyStatus::kUnknownArray;
   }
   return ReplyStatus::kOk;
 }
 
 [[gnu::noinline]] void Pipeline::Summarize(ParsedProgram& program) {
-  const isa::ProgramHeader& header = *program.header;
-  program.is_summarized = true;
-  program.summary = validation_cache_.Summarize(header);
-  program.max_payload_bytes =
-      program.summary.validation.violation == isa::Violation::kNone ? int{kMaxPayloadBytes} : -1;
+  const auto* words = reinterpret_cast<const Word*>(program.header);
+  const ValidationCache::Entry* known = validation_cache_.Find(words[0], words);
+  if (known == nullptr) known = &validation_cache_.Insert(words[0], words);
+  program.summary = &(summaries_[&program - programs_.data()] = known->summary);
 }
 
 Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
                                                const AllocationEntry& entry, bool is_traced) {
   uint64_t& number =
-      youngest_group_numbers_[program.summary.identity % youngest_group_numbers_.size()];
+      youngest_group_numbers_[program.summary->identity % youngest_group_numbers_.size()];
   if (!is_traced && number >= std::max(closed_count_, entry.last_group_number) &&
       number < admitted_count_) {
     InFlightGroup& group = GetInFlight(number);
-    if (group.capsules.summary.identity == program.summary.identity &&
+    if (group.capsules.summary.identity == program.summary->identity &&
         group.capsules.size < kLaneCount && !group.is_traced) {
       return group;
     }

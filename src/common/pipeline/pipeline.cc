@@ -23,6 +23,7 @@ constexpr size_t kMinLongBatchDatagramCount = 12;
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
       min_group_size_(options.min_group_size),
+      offer_lane_(options.offer_lane),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
       senders_(options.sender_limits),
@@ -43,6 +44,7 @@ void Pipeline::Drain() {
   RotateGroups();
   CompleteLoneCapsules();
   CompleteGroupsBefore(admitted_count_);
+  frame_copies_.count = frame_copies_.word_count = 0;
 }
 
 void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
@@ -50,11 +52,14 @@ void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
   Flush();
 }
 
-void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox) {
+void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox,
+                           absl::FunctionRef<void()> submit_frames) {
   outbox_ = &outbox;
   is_long_batch_ = datagrams.size() >= kMinLongBatchDatagramCount;
   if (datagrams.size() > 1) PrefetchState(datagrams);
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
+  if (!datagrams.empty()) Drain();
+  submit_frames();
   Drain();
   outbox_ = &own_outbox_;
 }
@@ -77,7 +82,9 @@ void Pipeline::Publish(const Bounds& bounds) {
     if (entry.rate_limiter != nullptr) tenant_limiters_.Release(entry.bounds.tenant_id);
     entry.rate_limiter = &tenant_limiters_.Acquire(bounds.tenant_id);
   }
+  if (entry.bounds.epoch != bounds.epoch) lanes_.CloseHeldLanes(entry.bounds.tenant_id);
   entry.bounds = PublishedBounds(bounds);
+  lanes_.RetainEndpoints(bounds.allocation_id, entry.bounds.endpoints);
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {
@@ -85,6 +92,8 @@ void Pipeline::Remove(AllocationId allocation_id) {
   if (bounds == nullptr) return;
   tenant_limiters_.Release(bounds->tenant_id);
   Drain();
+  lanes_.CloseHeldLanes(bounds->tenant_id);
+  lanes_.RetainEndpoints(allocation_id, {});
   allocations_.Erase(allocation_id);
 }
 
@@ -110,7 +119,7 @@ Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool 
   in_flight_[group.number % kMaxInFlight] = &group;
   group.trace_size = 0;
   group.is_traced = is_traced;
-  group.capsules.Reset(*program.header, program.summary);
+  group.capsules.Reset(*program.header, *program.summary);
   return group;
 }
 

@@ -1,5 +1,6 @@
 // The emulated switch: parser, match table, kStageCount stages and deparser. It does no I/O and
-// reads no clock. Datagrams come in through Submit and leave through a DatagramSink.
+// reads no clock. Datagrams come in through Submit and leave through a DatagramSink. The frames of
+// lanes come in through SubmitFrame, and their output goes straight into the lanes' rings.
 //
 // Invariants:
 // 1. A capsule uses one version of its bounds in every stage, because Publish and Remove first
@@ -12,13 +13,19 @@
 //    of serial execution in arrival order.
 // 3. A datagram's capsules execute only if the sender table admits it, which it does at most once.
 //    Their output is stored there, and another copy of the datagram gets the same output.
-// 4. Nothing is allocated after construction.
+// 4. A frame's capsule executes as it is consumed, which happens once. The pipeline works on its
+// own
+//    copy of the request and of the program.
+// 5. Nothing is allocated after construction, except for a new lane.
 //
 // Not thread-safe: other threads act on it through a Job.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -29,6 +36,7 @@
 #include "pipeline/allocation_table.h"
 #include "pipeline/bounds.h"
 #include "pipeline/interpreter.h"
+#include "pipeline/lane_table.h"
 #include "pipeline/lone_capsule.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
@@ -51,6 +59,8 @@ struct PipelineOptions {
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
   wire::ReplayCache::Limits sender_limits{};
+  // Takes an offer that has its secrets and the addressee's part of its ticket. Null: no lanes.
+  std::function<void(const lane::Offer&)> offer_lane = nullptr;
 };
 
 class Pipeline {
@@ -65,6 +75,9 @@ class Pipeline {
   // minimum.
   static constexpr uint32_t kMinOverheadPerS = 10'000;
   static constexpr uint32_t kMaxNewSendersPerS = 10'000;
+  static constexpr uint32_t kMaxLaneOffersPerS = 1000;
+  // For the endpoints of one allocation.
+  static constexpr Duration kMinOfferInterval = std::chrono::milliseconds(5);
 
   // `sink` must outlive the pipeline.
   explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
@@ -87,14 +100,27 @@ class Pipeline {
     if (datagram.bytes.size() <= kMaxDatagramBytes) return ParseDatagram(datagram);
     HandleUnreadableDatagram(datagram);
   }
+  // Handles the next frame of `lane`, whose header is `header`. No datagram's capsule may be in
+  // flight. Its output is visible after Drain and LaneTable::Commit.
+  FrameResult SubmitFrame(SwitchLane& lane, lane::FrameHeader header) {
+    if (!LaneTable::CanRead(lane)) [[unlikely]] {
+      return FrameResult::kBlocked;
+    }
+    return lane.role == lane::Role::kChannel ? ParseCapsuleFrame(lane, header)
+                                             : lanes_.RelayReply(lane, header);
+  }
   // Completes every capsule in flight.
   void Drain();
   // Sends the replies and forwards of completed capsules to the sink.
   void Flush() { own_outbox_.Flush(); }
   // Submits `datagrams`, drains and flushes.
   void Process(std::span<const wire::Datagram> datagrams);
-  // Submits `datagrams` and drains, with the output going to `outbox`, which the caller flushes.
-  void ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox);
+  // Submits `datagrams`, calls `submit_frames` and drains. Datagrams that result go to `outbox`,
+  // which the caller flushes.
+  void ProcessInto(
+      std::span<const wire::Datagram> datagrams, wire::Outbox& outbox,
+      absl::FunctionRef<void()> submit_frames = [] {});
+  LaneTable& lanes() { return lanes_; }
 
   // Control. Both changes first complete the capsules in flight.
 
@@ -121,18 +147,17 @@ class Pipeline {
   std::span<const AllocationEntry> allocations() const { return allocations_.entries(); }
 
  private:
-  // A program record of the datagram being parsed.
+  // The program of a request.
   struct ParsedProgram {
     const isa::ProgramHeader* header;
-    // The rest is computed when the first authenticated capsule uses the program.
-    bool is_summarized;
-    // -1 for an invalid program.
-    int max_payload_bytes;
-    ProgramSummary summary;
+    // Null until the first authenticated capsule uses the program.
+    const ProgramSummary* summary;
   };
 
-  // The datagram that a request arrived in.
+  // The datagram or the lane that a request arrived in.
   struct Origin {
+    // Null for a datagram. The other fields are empty for a lane.
+    SwitchLane* lane;
     const wire::SenderRecord* sender;
     uint64_t stream_id;
     // Where its output is stored: reply records, and a StoredForward for each forward.
@@ -195,19 +220,43 @@ class Pipeline {
     std::array<LoneCapsule::Register, kCapacity * isa::kMaxFrameWords + 1> registers;
   };
 
+  // The private copies of the frames in flight, as capsule records.
+  struct FrameCopies {
+    static constexpr size_t kMaxRecordWords =
+        wire::GetRecordBytes<wire::RequestHeader>(wire::kTargetWords + kMaxArgumentWords,
+                                                  kMaxPayloadBytes) /
+        sizeof(Word);
+
+    uint32_t count = 0;
+    uint32_t word_count = 0;
+    std::array<Word, LaneTable::kMaxInFlight * kMaxRecordWords> words;
+  };
+
   void PrefetchState(std::span<const wire::Datagram> datagrams) const;
   void ParseDatagram(const wire::Datagram& datagram);
   // Sets origin_ and datagram_status_.
   void AdmitDatagram(const wire::SenderRecord& sender);
   // For a fragment, a handover, another version or garbage.
   void HandleUnreadableDatagram(const wire::Datagram& datagram);
+  FrameResult ParseCapsuleFrame(SwitchLane& lane, lane::FrameHeader header);
+  wire::RequestView CopyFrame(lane::FrameHeader header, const lane::CapsuleView& view);
+  // Returns kOk or kNeedsUdp, or nothing if the frame must wait.
+  std::optional<ReplyStatus> CheckEndpoints(AllocationEntry& entry, bool is_one_way);
   // `program` is null if the request names none. Returns the entry if the request is a capsule
   // that the caller must execute.
   AllocationEntry* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
                                  Address client);
-  // Returns kOk if the authenticated request may proceed.
-  ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
+
+  // The steps of admission on every transport, in this order. The first refuses by itself, and the
+  // next two return kOk if the request may proceed.
+  AllocationEntry* Authenticate(const wire::RequestView& request, Address client);
+  ReplyStatus CheckServing(const wire::Target& target, const PublishedBounds& bounds) const;
+  ReplyStatus CheckCapsule(const wire::RequestHeader& header, ParsedProgram* program,
                            AllocationEntry& entry);
+  // Returns the capsule's group, or null if it is lone.
+  InFlightGroup* StartCapsule(const wire::RequestView& request, const ParsedProgram& program,
+                              AllocationEntry& entry, Address client, bool has_repeats);
+  // Requires an element of `programs_`.
   void Summarize(ParsedProgram& program);
 
   // In these, `entry` is null for a request that is not authenticated.
@@ -223,10 +272,14 @@ class Pipeline {
   // `entry` is null if the switch no longer has the allocation. Returns false unless `request` is a
   // clock query for a stream that this switch has issued.
   bool AnswerClockQuery(const wire::RequestView& request, AllocationEntry* entry, Address endpoint);
+  void HandleLaneRequest(const wire::RequestHeader& probe, AllocationEntry& entry, Address client);
+  void OfferEndpointLanes(AllocationEntry& entry);
+  void OfferLane(AllocationEntry& entry, lane::Role role, Address peer,
+                 std::array<uint64_t, 2> secrets);
   void RefuseVersion1(const wire::Datagram& datagram);
   // Takes a token for an answer that the tenant's packet rate does not count.
   bool TryAcquireOverhead(AllocationEntry* entry);
-  void SendReply(const wire::ReplyHeader& reply, std::span<const Word> results,
+  void SendReply(wire::ReplyHeader reply, std::span<const Word> results,
                  const AllocationEntry* entry, Address client,
                  std::span<const std::byte> payload = {});
   void StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results);
@@ -258,9 +311,21 @@ class Pipeline {
   // Returns false if the endpoint is not registered.
   template <typename Capsules>
   bool EmitForward(const AdmittedRequest& request, const Capsules& capsules, size_t lane);
+  // Returns false if the forward must go by UDP.
+  template <typename Capsules>
+  bool EmitLaneForward(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
+                       size_t endpoint_index);
   template <typename Capsules>
   void EmitReply(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
                  ReplyStatus status, std::span<const TraceStep> trace);
+  // Adds a reply record to the output for `lane`, or for `client` if that is null, and returns it.
+  // `write_results` takes the address of the results.
+  template <typename Function>
+  const Word* AddReply(SwitchLane* lane, Word client, uint32_t tenant_id,
+                       const wire::ReplyHeader& header, std::span<const std::byte> payload,
+                       Function write_results);
+  // Returns the stream and the number of a forward that goes by UDP.
+  std::pair<Origin, uint64_t> NumberForward(const AdmittedRequest& request);
   // Returns where the caller writes the results.
   // A `replaced_secret` of 0 stands for the result of ChooseReplacedSecret.
   Word* AddForward(const StoredForward& stored, const wire::RequestHeader& request,
@@ -281,6 +346,8 @@ class Pipeline {
   const uint32_t min_group_size_;
   Memory memory_;
   AllocationTable allocations_;
+  LaneTable lanes_{allocations_};
+  const std::function<void(const lane::Offer&)> offer_lane_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
   wire::Outbox own_outbox_;
   wire::Outbox* outbox_ = &own_outbox_;
@@ -290,7 +357,7 @@ class Pipeline {
   RateLimiter error_limiter_;
   SenderTable senders_;
   wire::Reassembler reassembler_;
-  // Of the current datagram. The status is kOk if its capsules may execute.
+  // Of the current datagram or frame. The status is kOk if its capsules may execute.
   Origin origin_ = {};
   ReplyStatus datagram_status_ = ReplyStatus::kOk;
   // One such answer covers the whole datagram.
@@ -304,6 +371,8 @@ class Pipeline {
   bool holds_lease_ = true;
   bool is_long_batch_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
+  // By element of `programs_`, because the cache may replace its entries meanwhile.
+  std::array<ProgramSummary, wire::kMaxProgramsPerDatagram> summaries_;
   std::vector<InFlightGroup> groups_;
   // A stack, so that the groups in use are those in the processor's caches.
   std::vector<InFlightGroup*> free_groups_;
@@ -318,6 +387,7 @@ class Pipeline {
   // The number of the youngest group for each program identity, modulo the size.
   std::array<uint64_t, 32> youngest_group_numbers_ = {};
   LoneCapsules lone_capsules_;
+  FrameCopies frame_copies_;
 };
 
 }  // namespace capsule::pipeline

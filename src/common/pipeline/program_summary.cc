@@ -1,6 +1,7 @@
 #include "pipeline/program_summary.h"
 
 #include <algorithm>
+#include <span>
 
 namespace capsule::pipeline {
 namespace {
@@ -24,6 +25,9 @@ uint32_t FindIndexedArrays(const isa::ProgramHeader& program, uint32_t row_instr
 ProgramSummary SummarizeProgram(const isa::ProgramHeader& program) {
   ProgramSummary summary{isa::ValidateProgram(program)};
   if (summary.validation.violation != isa::Violation::kNone) return summary;
+  summary.has_forward =
+      std::ranges::count(std::span(program.instructions(), program.instruction_count),
+                         isa::Opcode::kForward, &isa::Instruction::opcode) > 0;
   for (uint32_t index = 0;
        index < std::min<uint32_t>(program.instruction_count, summary.indexed_arrays.size());
        ++index) {

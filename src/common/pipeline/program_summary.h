@@ -17,6 +17,7 @@ struct ProgramSummary {
   }
 
   isa::Validation validation;
+  bool has_forward = false;
   // Set by ValidationCache. Valid programs with the same identity have the same bytes.
   uint64_t identity = 0;
   std::array<uint32_t, isa::kMaxAluInstructionsPerStage> indexed_arrays = {};

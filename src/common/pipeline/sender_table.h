@@ -55,6 +55,8 @@ class SenderTable {
     cache_.PrefetchEntries(sender_id % kIndexCount);
   }
 
+  // For forwards that are never repeated, and so need no sender.
+  uint64_t OpenStream() { return next_stream_id_++; }
   bool HasIssuedStream(uint64_t stream_id) const {
     return stream_id >= first_stream_id_ && stream_id < next_stream_id_;
   }

@@ -19,6 +19,7 @@ struct TenantLimiter {
   // Counts the answers to repeated requests, and the requests of endpoints.
   RateLimiter overhead;
   RateLimiter senders;
+  RateLimiter lane_offers;
 };
 
 // A limiter outlives its tenant's last allocation, so that moving away and back, or deleting and
@@ -48,7 +49,7 @@ class TenantLimiters {
 
  private:
   // A tree node, and room for the pool's geometric growth. Pages are touched as they are used.
-  static constexpr size_t kBytesPerTenant = 448;
+  static constexpr size_t kBytesPerTenant = 640;
 
   struct Tenant {
     TenantLimiter limiter;

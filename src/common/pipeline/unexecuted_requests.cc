@@ -12,6 +12,7 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   switch (status) {
     case ReplyStatus::kBusy:
     case ReplyStatus::kMoved:
+    case ReplyStatus::kNeedsUdp:
       return &CapsuleCounts::deferred;
     case ReplyStatus::kThrottled:
       return &CapsuleCounts::throttled;
@@ -42,13 +43,6 @@ bool Pipeline::TryAcquireOverhead(AllocationEntry* entry) {
          entry->rate_limiter->overhead.TryAcquire(now_, std::max(rate_per_s, kMinOverheadPerS));
 }
 
-void Pipeline::SendReply(const wire::ReplyHeader& reply, std::span<const Word> results,
-                         const AllocationEntry* entry, Address client,
-                         std::span<const std::byte> payload) {
-  outbox_->AddReply(client, reply, results, payload,
-                    entry == nullptr ? 0 : entry->bounds.tenant_id);
-}
-
 void Pipeline::StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results) {
   reply.result_count = results.size();
   senders_.cache().AppendAnswer(origin_.answer, wire::GetRecordWords(reply, 0));
@@ -58,6 +52,8 @@ void Pipeline::StoreRefusal(wire::ReplyHeader reply, std::span<const Word> resul
 void Pipeline::AnswerUnauthenticated(const wire::RequestView& request, ReplyStatus status,
                                      Address client) {
   const wire::ReplyHeader reply = MakeReplyHeader(*request.header, status);
+  // Nobody repeats a frame, and its sender has shown that it receives the answer.
+  if (origin_.lane != nullptr) return SendReply(reply, {}, nullptr, client);
   if (request.header->IsCapsule()) {
     // A refusal says that no copy was executed, which only the first copy can establish.
     if (datagram_status_ != ReplyStatus::kOk && origin_.sender->sender_id != 0) {
@@ -83,7 +79,7 @@ void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus s
   const Word moved_to = wire::PackAddress(entry.bounds.moved_to);
   const std::span results(&moved_to, status == ReplyStatus::kMoved ? 1U : 0U);
   if (header.IsCapsule()) StoreRefusal(reply, results);
-  if (status == ReplyStatus::kThrottled) {
+  if (status == ReplyStatus::kThrottled && origin_.lane == nullptr) {
     if (!answers_throttled_.has_value()) {
       answers_throttled_ = entry.rate_limiter->refusals.TryAcquire(now_, kMaxRefusedDatagramsPerS);
     }
@@ -189,6 +185,44 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   reply.epoch = request.target->epoch;
   reply.version = arguments[1];
   SendReply(reply, arguments.subspan(wire::kRelayPrefixWords), &entry, client, request.payload);
+}
+
+void Pipeline::HandleLaneRequest(const wire::RequestHeader& probe, AllocationEntry& entry,
+                                 Address client) {
+  // The endpoints come first, so that their lanes are ready for the channel's first frame.
+  if (lanes_.UpdateEndpointLanes(entry, now_) == LaneTable::EndpointState::kUnavailable) {
+    OfferEndpointLanes(entry);
+  }
+  OfferLane(entry, lane::Role::kChannel, client, {probe.request_id, probe.request_id});
+}
+
+void Pipeline::OfferEndpointLanes(AllocationEntry& entry) {
+  const PublishedBounds& bounds = entry.bounds;
+  if (now_ < entry.next_offer_time || bounds.state == ServingState::kMoved) return;
+  entry.next_offer_time = now_ + kMinOfferInterval;
+  const size_t count = std::min<size_t>(bounds.access->endpoints.size(), kMaxEndpoints);
+  for (size_t index = 0; index < count; ++index) {
+    const Address address = bounds.endpoints[index];
+    if (address == Address{} || entry.endpoint_lanes[index] != nullptr ||
+        std::ranges::count(std::span(bounds.endpoints).first(index), address) > 0) {
+      continue;
+    }
+    OfferLane(entry, lane::Role::kEndpoint, address,
+              {bounds.forward_secret, bounds.ChooseReplacedSecret(now_, /*is_resent=*/true)});
+  }
+}
+
+void Pipeline::OfferLane(AllocationEntry& entry, lane::Role role, Address peer,
+                         std::array<uint64_t, 2> secrets) {
+  if (offer_lane_ == nullptr ||
+      !entry.rate_limiter->lane_offers.TryAcquire(now_, kMaxLaneOffersPerS)) {
+    return;
+  }
+  offer_lane_({.secrets = secrets,
+               .ticket = {.peer = wire::PackAddress(peer),
+                          .allocation_id = entry.bounds.allocation_id,
+                          .tenant_id = entry.bounds.tenant_id,
+                          .role = role}});
 }
 
 void Pipeline::RefuseVersion1(const wire::Datagram& datagram) {

@@ -1,8 +1,10 @@
 // Remembers the summaries of recently seen programs, by their bytes. It stores no translated code:
-// a capsule always runs the program that it carries.
+// a capsule always runs the bytes that it carries.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <vector>
 
@@ -12,37 +14,57 @@
 namespace capsule::pipeline {
 
 // A miss costs one validation and one copy, so a tenant that evicts entries slows others by at most
-// that much per datagram. Not thread-safe.
+// that much per datagram or frame. Not thread-safe.
 class ValidationCache {
  public:
-  ValidationCache() { entries_.reserve(2 * kSetCount); }
+  using ProgramWords = std::array<Word, 1 + isa::kMaxInstructions + isa::kMaxConstants>;
 
-  // Returns SummarizeProgram(program) with its `identity` set, and has the same precondition.
-  // The result is valid until the next call.
-  const ProgramSummary& Summarize(const isa::ProgramHeader& program) {
-    const size_t size = program.GetProgramBytes();
-    if (size > sizeof(ProgramWords)) return oversized_summary_ = SummarizeProgram(program);
-    const auto* words = reinterpret_cast<const Word*>(&program);
-    // Variants of one program tend to differ in their last constant or instruction.
-    const Word hash = (words[0] ^ words[size / sizeof(Word) - 1]) * 0x9e3779b97f4a7c15;
-    std::array<uint8_t, 2>& numbers = entry_numbers_[(hash >> 32) * kSetCount >> 32];
-    for (const uint8_t number : numbers) {
+  struct alignas(64) Entry {
+    const isa::ProgramHeader& program() const {
+      return *reinterpret_cast<const isa::ProgramHeader*>(words.data());
+    }
+
+    // Has its `identity` set.
+    ProgramSummary summary;
+    // Only the header, if the program is too long.
+    ProgramWords words;
+  };
+
+  ValidationCache() { entries_.reserve(kWayCount * kSetCount); }
+
+  // In both, `header` is the first of `words`, which another process may be changing. As many words
+  // must be readable as it implies, unless those exceed ProgramWords.
+
+  // Returns the entry whose words equal the program's, or null.
+  const Entry* Find(Word header, const Word* words) const {
+    const size_t count = CountStoredWords(header);
+    for (const uint8_t number : entry_numbers_[GetSetIndex(header, words[count - 1])]) {
+      if (number == 0) break;
       // Equal headers imply equal sizes, so the comparison reads only words that were stored.
-      if (number != 0 && entries_[number - 1].words[0] == words[0] &&
-          std::memcmp(entries_[number - 1].words.data(), words, size) == 0) [[likely]] {
-        return entries_[number - 1].summary;
+      const Entry& entry = entries_[number - 1];
+      if (entry.words[0] == header &&
+          std::memcmp(&entry.words[1], &words[1], (count - 1) * sizeof(Word)) == 0) [[likely]] {
+        return &entry;
       }
     }
-    std::swap(numbers[0], numbers[1]);
+    return nullptr;
+  }
+  // Copies the program, and validates the copy. It may overwrite another entry.
+  [[gnu::noinline]] const Entry& Insert(Word header, const Word* words) {
+    const size_t count = CountStoredWords(header);
+    std::array<uint8_t, kWayCount>& numbers = entry_numbers_[GetSetIndex(header, words[count - 1])];
+    std::ranges::rotate(numbers, numbers.end() - 1);
     if (numbers[0] == 0) {
       entries_.emplace_back();
       numbers[0] = entries_.size();
     }
     Entry& entry = entries_[numbers[0] - 1];
-    entry.summary = SummarizeProgram(program);
-    std::memcpy(entry.words.data(), words, size);
+    std::memcpy(entry.words.data(), words, count * sizeof(Word));
+    entry.words[0] = header;
+    entry.summary = count == CountWords(header) ? SummarizeProgram(entry.program())
+                                                : ProgramSummary{{isa::Violation::kHeader}};
     entry.summary.identity = ++last_identity_;
-    return entry.summary;
+    return entry;
   }
 
   // Does nothing if there are too many.
@@ -55,21 +77,25 @@ class ValidationCache {
   }
 
  private:
-  static constexpr size_t kSetCount = 127;
+  static constexpr size_t kSetCount = 63;
+  static constexpr size_t kWayCount = 4;
 
-  using ProgramWords = std::array<Word, 1 + isa::kMaxInstructions + isa::kMaxConstants>;
+  static size_t CountWords(Word header) {
+    return std::bit_cast<isa::ProgramHeader>(header).GetProgramBytes() / sizeof(Word);
+  }
+  static size_t CountStoredWords(Word header) {
+    return CountWords(header) <= ProgramWords().size() ? CountWords(header) : 1;
+  }
+  // Variants of one program tend to differ in their last constant or instruction.
+  static size_t GetSetIndex(Word header, Word last_word) {
+    return ((header ^ last_word) * 0x9e3779b97f4a7c15 >> 32) * kSetCount >> 32;
+  }
 
-  struct alignas(64) Entry {
-    ProgramSummary summary;
-    ProgramWords words;
-  };
-
-  // By hash, the newer first: an entry's index plus one, or 0. The entries in use are thus on few
+  // By hash, the newest first: an entry's index plus one, or 0. The entries in use are thus on few
   // pages.
-  std::array<std::array<uint8_t, 2>, kSetCount> entry_numbers_ = {};
+  std::array<std::array<uint8_t, kWayCount>, kSetCount> entry_numbers_ = {};
   uint64_t last_identity_ = 0;
   std::vector<Entry> entries_;
-  ProgramSummary oversized_summary_;
 };
 
 }  // namespace capsule::pipeline

@@ -127,7 +127,8 @@ struct RequestHeader {
   uint16_t payload_size = 0;
   // See Request::is_background. It is no flag, because release 0.2.0 refuses unknown flags.
   uint8_t is_background = 0;
-  uint8_t reserved = 0;
+  // Only in a switch's copy of a lane's frame. A datagram's is ignored.
+  uint8_t is_one_way = 0;
   uint64_t request_id = 0;
 
   constexpr bool IsCapsule() const {

@@ -1,0 +1,188 @@
+#include "pipeline/lane_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "pipeline/reply_record.h"
+
+namespace capsule::pipeline {
+
+using lane::FrameType;
+using State = SwitchLane::State;
+
+SwitchLane::SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory)
+    : reader({memory.to_switch.data(), &memory.to_switch_control}),
+      memory(memory),
+      client(ticket.peer),
+      tenant_id(ticket.tenant_id),
+      role(ticket.role),
+      writer({memory.to_tenant.data(), &memory.to_tenant_control}),
+      allocation_id(ticket.allocation_id) {}
+
+void LaneTable::Add(SwitchLane& lane) {
+  const size_t index = std::ranges::find(lanes_, nullptr) - lanes_.begin();
+  CAPSULE_CHECK(index < kMaxLaneCount, "the switch has {} lanes", index);
+  if (index == lanes_.size()) lanes_.emplace_back();
+  lanes_[index] = &lane;
+  lane.client = lane::MakeClientWord(lane.peer(), index);
+  for (auto* list : {&written_lanes_, &held_lanes_, &closing_lanes_}) {
+    list->reserve(lanes_.capacity());
+  }
+  if (lane.role != lane::Role::kEndpoint) return;
+  EndpointLanes& siblings = endpoint_lanes_[lane.allocation_id];
+  siblings.push_back(&lane);
+  SwitchLane* const first = *std::ranges::find(siblings, lane.peer(), &SwitchLane::peer);
+  if (first != &lane) StartClosing(*first);
+  // The allocation may have changed since the offer.
+  const AllocationEntry* entry = allocations_.Find(lane.allocation_id);
+  if (entry == nullptr || std::ranges::count(entry->bounds.endpoints, lane.peer()) == 0) {
+    StartClosing(lane);
+  }
+}
+
+void LaneTable::StartClosing(SwitchLane& lane) {
+  if (lane.state != State::kOpen) return;
+  lane.state = State::kClosing;
+  lane.memory.to_switch_control.is_closing = 1;
+  lane::FenceRings();
+  closing_lanes_.push_back(&lane);
+  if (lane.role != lane::Role::kEndpoint) return;
+  EndpointLanes& siblings = endpoint_lanes_.at(lane.allocation_id);
+  siblings.erase(std::ranges::find(siblings, &lane));
+  if (siblings.empty()) endpoint_lanes_.erase(lane.allocation_id);
+  ForgetEndpointLanes(lane.allocation_id);
+}
+
+void LaneTable::Close(SwitchLane& lane) {
+  StartClosing(lane);
+  if (std::exchange(lane.state, State::kClosed) == State::kClosed) return;
+  if (lane.is_held) {
+    std::erase(held_lanes_, &lane);
+    return;
+  }
+  lane::WriteClose(lane.writer, lane.reader.GetPosition());
+  RecordWrite(lane);
+}
+
+void LaneTable::Remove(SwitchLane& lane) {
+  lanes_[lane.client >> lane::kClientLaneShift] = nullptr;
+}
+
+void LaneTable::Commit(bool holds_lease) {
+  for (SwitchLane* lane : written_lanes_) {
+    if (lane->staged_frame == nullptr || lane->is_held) continue;
+    if (holds_lease) [[likely]] {
+      lane::StoreHeader(std::exchange(lane->staged_frame, nullptr), lane->staged_header);
+    } else {
+      lane->is_held = true;
+      held_lanes_.push_back(lane);
+    }
+  }
+}
+
+void LaneTable::ReleaseHeldLanes() {
+  for (SwitchLane* lane : held_lanes_) {
+    lane->is_held = false;
+    lane::StoreHeader(std::exchange(lane->staged_frame, nullptr), lane->staged_header);
+    RecordWrite(*lane);
+  }
+  held_lanes_.clear();
+}
+
+void LaneTable::ClearWrittenLanes() {
+  for (SwitchLane* lane : written_lanes_) lane->is_written = false;
+  written_lanes_.clear();
+}
+
+void LaneTable::CloseHeldLanes(uint32_t tenant_id) {
+  for (size_t index = held_lanes_.size(); index-- > 0;) {
+    if (held_lanes_[index]->tenant_id == tenant_id) Close(*held_lanes_[index]);
+  }
+}
+
+void LaneTable::RetainEndpoints(AllocationId allocation_id, std::span<const Address> endpoints) {
+  ForgetEndpointLanes(allocation_id);
+  const auto found = endpoint_lanes_.find(allocation_id);
+  if (found == endpoint_lanes_.end()) return;
+  // Backward, because StartClosing removes the element, and with the last one the list.
+  SwitchLane* const* lanes = found->second.data();
+  for (size_t index = found->second.size(); index-- > 0;) {
+    if (std::ranges::count(endpoints, lanes[index]->peer()) == 0) StartClosing(*lanes[index]);
+  }
+}
+
+void LaneTable::ForgetEndpointLanes(AllocationId allocation_id) {
+  if (AllocationEntry* entry = allocations_.Find(allocation_id)) entry->are_endpoints_ready = false;
+}
+
+LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint now) {
+  if (lane.writer.HasRoom(kMinForwardRoom)) {
+    lane.full_time.reset();
+    return EndpointState::kReady;
+  }
+  const uint32_t released_count = lane.writer.GetReleasedCount();
+  if (std::exchange(lane.full_released_count, released_count) != released_count ||
+      !lane.full_time) {
+    lane.full_time = now;
+  }
+  return now - *lane.full_time < kEndpointStallTimeout ? EndpointState::kFull
+                                                       : EndpointState::kUnavailable;
+}
+
+LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, TimePoint now) {
+  const auto found = endpoint_lanes_.find(entry.bounds.allocation_id);
+  const std::span<SwitchLane* const> lanes =
+      found == endpoint_lanes_.end() ? std::span<SwitchLane* const>() : found->second;
+  const size_t count = std::min<size_t>(entry.bounds.access->endpoints.size(), kMaxEndpoints);
+  EndpointState worst = EndpointState::kReady;
+  for (size_t index = 0; index < count; ++index) {
+    const Address address = entry.bounds.endpoints[index];
+    const auto lane = std::ranges::find(lanes, address, &SwitchLane::peer);
+    const bool is_attached = lane != lanes.end() && (*lane)->IsAttached();
+    entry.endpoint_lanes[index] = is_attached ? *lane : nullptr;
+    if (address == Address{}) continue;
+    worst =
+        std::max(worst, is_attached ? GetEndpointState(**lane, now) : EndpointState::kUnavailable);
+  }
+  entry.are_endpoints_ready = worst == EndpointState::kReady;
+  return worst;
+}
+
+[[gnu::flatten]] FrameResult LaneTable::RelayReply(SwitchLane& source, lane::FrameHeader header) {
+  const auto view =
+      lane::ParseEndpointFrame(FrameType::kEndpointReply, header, source.reader.frame());
+  if (!view) [[unlikely]] {
+    return FrameResult::kMalformed;
+  }
+  const Word client = __atomic_load_n(&view->frame->client, __ATOMIC_RELAXED);
+  const size_t index = client >> lane::kClientLaneShift;
+  SwitchLane* const channel = index < lanes_.size() ? lanes_[index] : nullptr;
+  const bool is_open = channel != nullptr && channel->client == client &&
+                       channel->tenant_id == source.tenant_id &&
+                       channel->role == lane::Role::kChannel && channel->state != State::kClosed;
+  const uint8_t flags = header.flags() & ~(wire::kTraceFlag | lane::kRetryFlag);
+  if (is_open && channel->writer.HasRoom(kMinRoom)) [[likely]] {
+    Word* const frame = channel->writer.GetFrame();
+    Word* const results =
+        StoreReplyHeader({.flags = static_cast<uint8_t>(flags | wire::kEndpointFlag),
+                          .result_count = header.result_count(),
+                          .payload_size = static_cast<uint16_t>(header.payload_size()),
+                          .request_id = view->frame->request_id,
+                          .epoch = view->frame->epoch,
+                          .version = view->frame->version},
+                         frame + 1);
+    const Word* const end = lane::CopyPayload(view->payload, CopyWords(view->results, results));
+    channel->writer.Publish(lane::FrameHeader(FrameType::kReply), end - frame);
+    RecordWrite(*channel);
+  } else {
+    lane::WriteEndpointReply(source.writer, FrameType::kReturnedReply,
+                             flags | (is_open ? lane::kRetryFlag : 0), *view->frame, view->results,
+                             view->payload);
+    RecordWrite(source);
+    ForgetEndpointLanes(source.allocation_id);
+  }
+  source.reader.Consume(header);
+  return FrameResult::kConsumed;
+}
+
+}  // namespace capsule::pipeline

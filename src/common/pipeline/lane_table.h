@@ -1,0 +1,164 @@
+// The lanes of a switch, as the pipeline sees them: which exist, which endpoints they lead to, and
+// the output that waits for the lease check. It does no I/O. docs/lanes.md has the protocol.
+//
+// Invariants:
+// 1. A frame is read only while every ring that it may write to has room for the output of all the
+//    capsules in flight, of which there are at most kMaxInFlight. So no output is ever dropped.
+// 2. The output of a batch is visible to no tenant before Commit.
+// 3. Lanes are added, closed and removed only while no capsule is in flight.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <vector>
+
+#include "base/timing.h"
+#include "lane/connection.h"
+#include "lane/frames.h"
+#include "pipeline/allocation_table.h"
+
+namespace capsule::pipeline {
+
+// The switch's private state of one lane. The fields that each frame needs fill two cache lines.
+struct alignas(lane::kLineBytes) SwitchLane {
+  enum class State : uint8_t {
+    kOpen,
+    // It gets no new forwards, and its owner reads the remaining frames.
+    kClosing,
+    // Nothing is read or written any more.
+    kClosed,
+  };
+
+  // `memory` must outlive the lane.
+  SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory);
+
+  Address peer() const { return wire::UnpackAddress(client); }
+  // Stays true, whatever the tenant writes.
+  bool IsAttached() { return was_attached |= memory.to_tenant_control.is_attached != 0; }
+
+  lane::RingReader reader;
+  lane::LaneMemory& memory;
+  // A result of lane::MakeClientWord.
+  Word client;
+  const uint32_t tenant_id;
+  const lane::Role role;
+  State state = State::kOpen;
+  // In LaneTable::written_lanes().
+  bool is_written = false;
+  // It has staged output of a batch whose lease has ended.
+  bool is_held = false;
+  bool was_attached = false;
+
+  alignas(lane::kLineBytes) lane::RingWriter writer;
+  // The first frame that waits for Commit, or null. It hides all later ones from the tenant.
+  Word* staged_frame = nullptr;
+  Word staged_header = 0;
+
+  // Of an endpoint's lane.
+  const AllocationId allocation_id;
+  // Of an endpoint's lane: the released count when its ring was last found full, and since when it
+  // has had that value.
+  uint32_t full_released_count = 0;
+  std::optional<TimePoint> full_time;
+  // Of a channel's lane, for the forwards that it sends by UDP. 0 before the first.
+  uint64_t stream_id = 0;
+  uint64_t udp_forward_count = 0;
+};
+
+enum class FrameResult : uint8_t {
+  kConsumed,
+  // The frame stays in its ring, because its output might not fit.
+  kBlocked,
+  // The frame stays in its ring, and the owner must close the lane.
+  kMalformed,
+};
+
+// Allocates only for a new lane. Not thread-safe.
+class LaneTable {
+ public:
+  static constexpr uint32_t kMaxLaneCount = 4096;
+  static constexpr uint32_t kMaxInFlight = 32;
+  // In frames. One is the close frame.
+  static constexpr uint32_t kMinRoom = kMaxInFlight + 2;
+  // More, so that the forwards of a busy endpoint do not keep its replies from being read.
+  static constexpr uint32_t kMinForwardRoom = kMinRoom + kMaxInFlight / 2;
+  // Capsules wait for an endpoint with a full ring only while it reads at least this often.
+  static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(20);
+
+  // `allocations` must outlive the table.
+  explicit LaneTable(AllocationTable& allocations) : allocations_(allocations) {}
+
+  // ---- For the owner of the lanes ----
+
+  // Sets the lane's index. An endpoint's lane replaces an earlier one for the same allocation and
+  // address. Requires fewer than kMaxLaneCount others.
+  void Add(SwitchLane& lane);
+  // Enters State::kClosing, unless the lane has left State::kOpen.
+  void StartClosing(SwitchLane& lane);
+  // Enters State::kClosed. It tells the tenant which frames are unread, unless the lane is held,
+  // which leaves the outcome of all its capsules unknown.
+  void Close(SwitchLane& lane);
+  // Requires State::kClosed, and that neither list below has the lane.
+  void Remove(SwitchLane& lane);
+
+  // Ends a batch. `holds_lease` is false if the lease under which the batch ran has ended. Its
+  // output then waits for ReleaseHeldLanes.
+  void Commit(bool holds_lease);
+  bool HasHeldLanes() const { return !held_lanes_.empty(); }
+  // Requires a lease.
+  void ReleaseHeldLanes();
+
+  // The lanes with new frames. After Commit the owner signals the doorbells of those that are not
+  // held.
+  std::span<SwitchLane* const> written_lanes() const { return written_lanes_; }
+  void ClearWrittenLanes();
+  // The lanes that have left State::kOpen. The owner clears the list.
+  std::vector<SwitchLane*>& closing_lanes() { return closing_lanes_; }
+
+  // ---- For the pipeline ----
+
+  // Whether the next frame of `lane` may be read.
+  static bool CanRead(SwitchLane& lane) { return !lane.is_held && lane.writer.HasRoom(kMinRoom); }
+  // As RingWriter::Publish, but the frame is visible only after Commit.
+  void Stage(SwitchLane& lane, lane::FrameHeader header, uint32_t word_count) {
+    Word* const frame = lane.writer.GetFrame();
+    const Word header_word = lane.writer.Advance(header, word_count);
+    if (lane.staged_frame != nullptr) return lane::StoreHeader(frame, header_word);
+    lane.staged_frame = frame;
+    lane.staged_header = header_word;
+    RecordWrite(lane);
+  }
+
+  enum class EndpointState : uint8_t { kReady, kFull, kUnavailable };
+  // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints.
+  EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
+  // Passes an endpoint's reply to its channel, or returns it. Requires CanRead(source).
+  FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
+
+  // Closes the allocation's lanes that do not lead to one of `endpoints`.
+  void RetainEndpoints(AllocationId allocation_id, std::span<const Address> endpoints);
+  // An epoch of the tenant has ended on this switch, so its held output must never be seen.
+  void CloseHeldLanes(uint32_t tenant_id);
+
+ private:
+  using EndpointLanes = absl::InlinedVector<SwitchLane*, 2>;
+
+  void RecordWrite(SwitchLane& lane) {
+    if (!std::exchange(lane.is_written, true)) written_lanes_.push_back(&lane);
+  }
+  static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);
+  void ForgetEndpointLanes(AllocationId allocation_id);
+
+  AllocationTable& allocations_;
+  // By index. Null for a free one.
+  std::vector<SwitchLane*> lanes_;
+  std::vector<SwitchLane*> written_lanes_;
+  std::vector<SwitchLane*> held_lanes_;
+  std::vector<SwitchLane*> closing_lanes_;
+  // Those in State::kOpen.
+  absl::flat_hash_map<AllocationId, EndpointLanes> endpoint_lanes_;
+};
+
+}  // namespace capsule::pipeline
