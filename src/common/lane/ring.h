@@ -167,7 +167,10 @@ class RingReader {
   }
   // Lets the writer reuse the chunks whose frames have all been consumed.
   void Release() {
-    if (!has_left_chunk_) return;
+    if (has_left_chunk_) ReleaseAll();
+  }
+  // Also tells the writer of the frames in the present chunk, which costs it a cache miss.
+  void ReleaseAll() {
     has_left_chunk_ = false;
     memory_.control->released_count.store(read_count_, std::memory_order_release);
   }

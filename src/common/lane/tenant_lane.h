@@ -22,7 +22,7 @@ class TenantLane {
   // Call it when the connection is readable, until the result is not kPending.
   AttachResult Attach();
   // Ends the lane even if a forked process holds its descriptors. The switch still reads the
-  // published frames.
+  // published frames, and may then zero the memory.
   void Disconnect() const;
 
   // Watch it for EPOLLIN. After kAttached that means that the switch has closed the lane or ended.

@@ -1,0 +1,31 @@
+# Lanes: the format and the switch's side
+
+**Problem.** A capsule cost the switch 2,230 instructions, of which the interpreter had 640. The rest treated a shared-memory ring as a
+lossy network: a copy into a receive buffer, a datagram parser, a replay window, a stored answer, an outbox and a copy into the ring.
+A prototype without those needed 1,290. It had no set-up, refusals, moves, UDP or faults, which is what this design adds.
+
+## Decisions
+
+The alternatives in this table were rejected by reasoning, not built.
+
+| Question | Choice | Alternatives |
+|---|---|---|
+| How does an endpoint's reply reach its channel? | Through the switch. Every lane ends at a switch | A ring for each pair of endpoint and channel, as before and in the prototype. It saves the switch a copy, but tenants poll twice as many rings, need a rendezvous of their own, and can lose a reply while that ring is being set up. A container would need a socket for each peer |
+| What if the channel's ring is full? | The switch returns the reply to the endpoint | Dropping it loses an answer that nobody retransmits. Waiting lets one stopped channel block an endpoint. Rings large enough for every pending capsule let a tenant make the switch touch 2 GB |
+| What does an endpoint's lane cover? | One allocation, authenticated once by its offer | One tenant, with secrets in each forward. An endpoint that has missed a token rotation, or has yet to call `Accept`, then drops a forward. On UDP a retransmission repairs that |
+| A capsule that may forward to an endpoint without a lane | Refused before execution with `needs_udp` | Executing it needs a stored forward and a retransmission, which is the cost that lanes remove |
+| The lease ends between execution and output | The first frame of each ring's output is published last. Without a lease it stays unpublished, and hides the rest | Dropping the output, as on UDP, loses answers that no retransmission recovers. A check for each capsule costs a clock reading |
+| Who connects? | The tenant, to a Unix socket of the switch, with a ticket that came by UDP | The switch sending to the tenant's socket, as before, cannot reach another network namespace. A well-known name can be taken by any local user |
+| How does a reader recognize a frame? | A stamp of 7 bits. The writer clears the next line if it happens to hold the next stamp | The prototype's 44 random bits match old payload bytes once in 2^44 frames, which is weeks at 30 M/s. A stamp of 64 bits leaves a line room for only one argument |
+| Doorbells | The reader stores the number of the frame that needs one, as virtio does. One fence for each batch | An atomic exchange for each frame, as before, makes `Submit` wait for the line. A flag needs clearing, and a counter loses a wake-up after a spurious one |
+| Variable frame sizes | A chunk always has room for the largest frame at its cursor | Skip frames use the memory better, but add a case to every reader |
+
+A frame is copied into an ordinary capsule record, so authentication, admission, traces and replies have one implementation.
+
+`spec/lanes.pml` checks the change between a lane and UDP: 7.5 million states, and each of six safeguards is needed.
+
+## For tenants on other hosts
+
+Not built. A lane to the host agent would carry the same frames. A capsule would have a flag and, after its target, the three words
+of a sender record, so that its channel can repeat it by UDP. The offer's socket name can also name a file in a mounted directory: the tenant
+connects, and nothing else in the set-up depends on the network namespace but the switch's check that an address is local.
