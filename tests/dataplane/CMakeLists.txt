@@ -1,5 +1,5 @@
 capsule_add_test(packet_thread_test LABEL threads
-  SOURCES allocation_counter.cc packet_thread_test.cc
+  SOURCES allocation_counter.cc lane_port_test.cc packet_thread_test.cc
   DEPENDS capsule_dataplane)
 # It replaces operator new, which must not be inlined.
 set_source_files_properties(allocation_counter.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -29,7 +29,9 @@ TEST_F(FragmentTest, QueuedBacklogDoesNotFillTheReassembler) {
   const auto socket = wire::UdpSocket::Bind({kLoopbackIp, 0}).value();
   const auto pipeline = std::make_unique<pipeline::Pipeline>(*socket);
   const std::atomic<TimePoint> lease_deadline = TimePoint::max();
-  TrafficServer server(*pipeline, *socket, lease_deadline, /*device=*/nullptr);
+  Notifier notifier;
+  LaneServer lane_server(*socket, notifier);
+  TrafficServer server(*pipeline, *socket, lane_server, lease_deadline, /*device=*/nullptr);
   pipeline->Publish(bounds_);
   buffer_.numbering().sender_id = pipeline->OpenSender(bounds_.tenant_id);
   constexpr size_t kCapsuleCount = 4 * wire::Reassembler::kCapacity;

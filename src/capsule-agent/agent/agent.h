@@ -9,9 +9,9 @@
 
 #include "agent/merge_policy.h"
 #include "agent/overflow_queues.h"
+#include "agent/ring_port.h"
 #include "agent/socket_registry.h"
 #include "dataplane/polling_policy.h"
-#include "dataplane/ring_port.h"
 #include "port/tunnel.h"
 
 namespace capsule::agent {
@@ -56,7 +56,7 @@ class Agent {
   MergePolicy merge_policy_;
   dataplane::PollingPolicy polling_policy_;
   dataplane::FairScheduler scheduler_;
-  dataplane::RingPort rings_{*socket_, scheduler_, port::Role::kAgent, /*tunnel_routes=*/nullptr};
+  RingPort rings_{*socket_, scheduler_};
   SocketRegistry sockets_{rings_.links()};
   OverflowQueues overflow_queues_{rings_.links(), sockets_};
   port::Tunnel tunnel_{*socket_, port::Tunnel::Side::kAgent};

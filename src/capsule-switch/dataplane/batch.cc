@@ -41,17 +41,18 @@ void Batch::PrefetchInput() const {
   }
 }
 
-void Batch::Execute(pipeline::Pipeline& pipeline) {
+TimePoint Batch::Execute(pipeline::Pipeline& pipeline, absl::FunctionRef<void()> submit_frames) {
   const TimePoint now = Clock::now();
   const bool holds_lease = gate_.HoldsLease(now);
   // The gate treats all of the outbox alike, so answers and refusals must not meet in it.
   if (holds_lease != gate_.batch_holds_lease()) SendOutput();
   gate_.set_batch_holds_lease(holds_lease);
   pipeline.set_holds_lease(holds_lease);
-  pipeline.SetTime(now, now.time_since_epoch() / std::chrono::microseconds(1));
+  pipeline.SetTime(now);
   const uint64_t previous_count = pipeline.counters().throttled;
-  pipeline.ProcessInto(input_.datagrams(), outbox_);
+  pipeline.ProcessInto(input_.datagrams(), outbox_, submit_frames);
   throttled_count_ = pipeline.counters().throttled - previous_count;
+  return now;
 }
 
 void Batch::SendPartOfOutput() { outbox_.FlushNext(kSendsPerPart); }

@@ -119,7 +119,7 @@ class PacketThread::Loop {
   void UpdatePollingPolicy(TimePoint now) {
     const uint64_t executed_count = pipeline_.counters().executed;
     polling_policy_.RecordTurn(now, executed_count - std::exchange(executed_count_, executed_count),
-                               traffic_.GetPolledRingCount());
+                               traffic_.lanes().polled_count());
     if (has_polling_time_slice_ == polling_policy_.is_enabled()) return;
     has_polling_time_slice_ = polling_policy_.is_enabled();
     SetTimeSlice(has_polling_time_slice_ ? kPollingTimeSlice : kDefaultTimeSlice);
@@ -191,12 +191,19 @@ class PacketThread::Loop {
   void WaitForWork(TimePoint now) {
     using enum PollingPolicy::IdleAction;
     const PollingPolicy::IdleAction action = polling_policy_.SelectIdleAction(now);
-    pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}};
-    if (action == kTimedSleep) return wakeup_.Wait(requests, kTimedSleepDuration);
-    if (action == kSpin || !traffic_.PrepareToSleep()) return;
-    is_sleeping_.store(true, std::memory_order_relaxed);
-    wakeup_.Wait(requests);
+    LanePort& lanes = traffic_.lanes();
+    if (action == kSpin || (action == kSleepUntilWoken && !lanes.PrepareToSleep())) return;
+    std::optional<Duration> timeout;
+    if (action == kTimedSleep) {
+      timeout = kTimedSleepDuration;
+    } else if (const std::optional<TimePoint> wake_time = lanes.GetWakeTime()) {
+      timeout = *wake_time - now;
+    }
+    pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}, {lanes.descriptor(), POLLIN, 0}};
+    is_sleeping_.store(action == kSleepUntilWoken, std::memory_order_relaxed);
+    wakeup_.Wait(requests, timeout);
     is_sleeping_.store(false, std::memory_order_relaxed);
+    lanes.RecordWakeup(/*is_readable=*/requests[2].revents != 0);
   }
 
   // Shared by the threads.
@@ -215,10 +222,14 @@ class PacketThread::Loop {
   FloodQueues flood_queues_{*socket_};
   IoThreads overflow_threads_;
   IoThreads flood_threads_;
+  LaneServer lane_server_{*socket_, wakeup_};
 
   // The packet thread's.
-  pipeline::Pipeline pipeline_{*socket_, {.nonce_seed = GenerateNonceSeed()}};
-  TrafficServer traffic_{pipeline_, *socket_, lease_deadline_, device_};
+  pipeline::Pipeline pipeline_{
+      *socket_, {.nonce_seed = GenerateNonceSeed(), .offer_lane = [this](const lane::Offer& offer) {
+                   lane_server_.SendOffer(offer);
+                 }}};
+  TrafficServer traffic_{pipeline_, *socket_, lane_server_, lease_deadline_, device_};
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
   FairJobList running_jobs_{FairScheduler::kReservedTenantCount};
@@ -285,7 +296,7 @@ uint64_t PacketThread::GetReceiveDropCount() const {
          (loop_->device_ == nullptr ? 0 : loop_->device_->GetDropCount());
 }
 
-uint32_t PacketThread::GetLinkCount() const { return loop_->traffic_.link_count(); }
+uint32_t PacketThread::GetLaneCount() const { return loop_->traffic_.lane_count(); }
 
 port::ResidenceHistogram::Counts PacketThread::GetResidenceHistogram() const {
   return loop_->traffic_.residence_histogram().GetCounts();

@@ -77,8 +77,8 @@ class PacketThread {
   // What was dropped because the shared receive queue, or the pool of the tenants' queues, was
   // full.
   uint64_t GetReceiveDropCount() const;
-  // The shared-memory links to clients and endpoints.
-  uint32_t GetLinkCount() const;
+  // Of channels and endpoints.
+  uint32_t GetLaneCount() const;
   port::ResidenceHistogram::Counts GetResidenceHistogram() const;
 
  private:

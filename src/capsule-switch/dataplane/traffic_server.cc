@@ -15,11 +15,13 @@ constexpr uint32_t kUnauthenticatedTenantId = 0;
 }  // namespace
 
 TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
-                             const std::atomic<TimePoint>& lease_deadline, DevicePort* device)
+                             LaneServer& lane_server, const std::atomic<TimePoint>& lease_deadline,
+                             DevicePort* device)
     : pipeline_(pipeline),
       socket_(socket),
       device_(device),
       agents_(socket, lease_deadline),
+      lanes_(pipeline, lane_server, scheduler_, lease_deadline, residence_histogram_),
       shared_batch_(lease_deadline, sink_),
       slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),
       fanout_batch_(lease_deadline, sink_, /*max_message_count=*/1,
@@ -38,9 +40,10 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   FilterSocketInput(input);
   const size_t socket_datagram_count = input.datagrams().size();
   SplitBundles(&input);
-  rings_.ReceiveSharedBatch(input);
   const Duration shared_cost =
-      input.datagrams().empty() ? Duration::zero() : MeasureExecution(shared_batch_);
+      lanes_.Scan() || !input.datagrams().empty()
+          ? MeasureExecution(shared_batch_, [this] { lanes_.SubmitSharedBatch(); })
+          : Duration::zero();
   if (IsUnbatched(input)) {
     shared_batch_.SendOutputInterleaved(interleaved_function);
   } else if (input.datagrams().size() > socket_datagram_count || device_ != nullptr) {
@@ -70,13 +73,13 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   }
 
   agents_.SendDueOutput(now);
-  rings_.links().CheckLinks(now);
+  lanes_.CheckLanes(now);
   if (now >= next_account_removal_time_) {
     next_account_removal_time_ = now + kAccountRemovalInterval;
     scheduler_.RemoveIdleAccounts();
   }
   drop_count_.store(scheduler_.drop_count(), std::memory_order_relaxed);
-  link_count_.store(rings_.links().link_count(), std::memory_order_relaxed);
+  lane_count_.store(lanes_.lane_count(), std::memory_order_relaxed);
   return now;
 }
 
@@ -86,15 +89,15 @@ TimePoint TrafficServer::ServeSlice() {
   wire::ReceiveBuffer& input = batch.input();
   input.Clear();
   const size_t queued_bytes = scheduler_.DequeueDatagrams(slice, input);
-  const size_t ring_bytes = rings_.ReceiveSlice(slice, input);
-  const Duration earlier_send_time = rings_.charged_send_time();
-  const Duration cost = MeasureExecution(batch);
-  if (ring_bytes > 0 || device_ != nullptr || agents_.HasAgents()) batch.SendOutput();
+  size_t lane_bytes = 0;
+  const Duration earlier_send_time = GetChargedSendTime();
+  const Duration cost = MeasureExecution(batch, [&] { lane_bytes = lanes_.SubmitSlice(slice); });
+  if (device_ != nullptr || agents_.HasAgents()) batch.SendOutput();
   // Limits the tenant's next slice to about kDestinationsPerSlice.
   const Duration min_cost = kQuantum * std::ssize(batch.open_buffers()) / kDestinationsPerSlice;
   scheduler_.ChargeTenant(slice.tenant_id, cost);
-  scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
-                      std::max(cost + rings_.charged_send_time() - earlier_send_time, min_cost));
+  scheduler_.EndSlice(slice, queued_bytes + lane_bytes,
+                      std::max(cost + GetChargedSendTime() - earlier_send_time, min_cost));
   const TimePoint now = Clock::now();
   residence_histogram_.Record(input.datagrams(), now);
   return now;
@@ -119,10 +122,10 @@ void TrafficServer::ExecuteBatch(Batch& batch) {
   residence_histogram_.Record(batch.input().datagrams(), Clock::now());
 }
 
-Duration TrafficServer::MeasureExecution(Batch& batch) {
-  const Duration earlier_send_time = rings_.charged_send_time();
-  batch.Execute(pipeline_);
-  return Clock::now() - pipeline_.now() - (rings_.charged_send_time() - earlier_send_time);
+Duration TrafficServer::MeasureExecution(Batch& batch, absl::FunctionRef<void()> submit_frames) {
+  const Duration earlier_send_time = GetChargedSendTime();
+  const TimePoint start = batch.Execute(pipeline_, submit_frames);
+  return Clock::now() - start - (GetChargedSendTime() - earlier_send_time);
 }
 
 void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
@@ -131,27 +134,23 @@ void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
   const Admission admission = !has_device_input && HasMostlySingleDatagrams(input)
                                   ? Admission::kAlwaysIfOneRequest
                                   : Admission::kByScheduler;
-  const TimePoint now = Clock::now();
   input.RemoveDatagrams([&](const wire::Datagram& datagram) {
     if (port::IsBundle(datagram.bytes)) {
       bundles_.push_back(datagram);
       return false;
     }
-    const std::optional<port::LinkMessage> message = port::ParseLinkMessage(datagram.bytes);
-    if (message) rings_.links().HandleMessage(datagram.peer, *message, now);
-    return message || !AdmitDatagram(datagram, admission, now);
+    return !AdmitDatagram(datagram, admission);
   });
 }
 
 void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
   if (bundles_.empty()) return;
-  const TimePoint now = Clock::now();
   for (const wire::Datagram& bundle : bundles_) {
     const uint64_t earlier_count = authentic_count_;
     agents_.SplitBundle(bundle, [&](const wire::Datagram& datagram) {
       if (input == nullptr || !input->CanAddCopy()) {
-        AdmitDatagram(datagram, Admission::kNever, now);
-      } else if (AdmitDatagram(datagram, Admission::kByScheduler, now)) {
+        AdmitDatagram(datagram, Admission::kNever);
+      } else if (AdmitDatagram(datagram, Admission::kByScheduler)) {
         input->AddCopy(datagram);
       }
     });
@@ -162,8 +161,7 @@ void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
 
 // The tenant that got the sender ID pays for a datagram, or else that of its first request. So the
 // datagrams of a channel with several tenants keep their order.
-bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admission,
-                                  TimePoint now) {
+bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admission) {
   // A handover, or else the pipeline counts it as malformed.
   if (datagram.bytes.size() > kMaxDatagramBytes) return true;
   wire::RecordReader reader(datagram.bytes);
@@ -179,7 +177,6 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
     ++authentic_count_;
     tenant_id = header->target().tenant_id;
     if (header->type == wire::RecordType::kCapsule) {
-      rings_.links().RecordUdpRequest(datagram, tenant_id, now);
       tenant_id = pipeline_.senders().FindTenantId(reader.sender().sender_id).value_or(tenant_id);
     }
   }

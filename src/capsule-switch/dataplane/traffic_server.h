@@ -1,5 +1,5 @@
-// The capsule traffic of the packet thread: takes datagrams from the ports in the order that the
-// FairScheduler sets, executes them and sends the output.
+// The capsule traffic of the packet thread: takes datagrams and frames from the ports in the order
+// that the FairScheduler sets, executes them and sends the output.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -8,7 +8,8 @@
 #include "dataplane/batch.h"
 #include "dataplane/device_port.h"
 #include "dataplane/fair_scheduler.h"
-#include "dataplane/ring_port.h"
+#include "dataplane/lane_port.h"
+#include "dataplane/udp_port.h"
 #include "port/residence_histogram.h"
 
 namespace capsule::dataplane {
@@ -17,7 +18,7 @@ namespace capsule::dataplane {
 class TrafficServer {
  public:
   // The arguments must outlive the server. `device` may be null.
-  TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
+  TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket, LaneServer& lane_server,
                 const std::atomic<TimePoint>& lease_deadline, DevicePort* device);
 
   // Starts a turn with a receive from the data socket and the device.
@@ -34,15 +35,13 @@ class TrafficServer {
   bool HasOutput() const {
     return shared_batch_.HasOutput() || slice_batch_.HasOutput() || fanout_batch_.HasOutput();
   }
-  // Asks the rings' writers to wake the data socket. Returns false if a ring has input.
-  bool PrepareToSleep() { return rings_.links().RequestDoorbells(); }
-  size_t GetPolledRingCount() { return rings_.links().polled_links().size(); }
 
+  LanePort& lanes() { return lanes_; }
   FairScheduler& scheduler() { return scheduler_; }
   // These are thread-safe.
   const port::ResidenceHistogram& residence_histogram() const { return residence_histogram_; }
   uint64_t drop_count() const { return drop_count_; }
-  uint32_t link_count() const { return link_count_; }
+  uint32_t lane_count() const { return lane_count_; }
 
  private:
   enum class Admission : uint8_t { kByScheduler, kAlwaysIfOneRequest, kNever };
@@ -52,16 +51,19 @@ class TrafficServer {
     uint32_t tenant_id = 0;
   };
 
-  // Removes link messages and bundles from `input`, and the datagrams that must wait for their
+  // Lists the bundles of `input`, and removes the datagrams that must wait for their
   // tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
   // Adds the bundles' datagrams to `input`, or queues them for slices. With null it queues all.
   void SplitBundles(wire::ReceiveBuffer* input);
   // These return false if the datagram has been queued for a slice.
-  bool AdmitDatagram(const wire::Datagram& datagram, Admission admission, TimePoint now);
+  bool AdmitDatagram(const wire::Datagram& datagram, Admission admission);
   bool AdmitSecondFragment(const wire::Datagram& fragment);
-  // Returns the time without that of the sends, which the port charges.
-  Duration MeasureExecution(Batch& batch);
+  // Returns the time without that of the sends, which the ports charge.
+  Duration MeasureExecution(Batch& batch, absl::FunctionRef<void()> submit_frames);
+  Duration GetChargedSendTime() const {
+    return udp_.charged_send_time() + lanes_.charged_send_time();
+  }
   // Returns the current time.
   TimePoint ServeSlice();
   void RecordPendingSends(const Batch& batch);
@@ -71,10 +73,12 @@ class TrafficServer {
   DevicePort* const device_;
   FairScheduler scheduler_;
   AgentPort agents_;
-  RingPort rings_{socket_, scheduler_, port::Role::kSwitch, &agents_};
+  UdpPort udp_{socket_, agents_, scheduler_};
+  port::ResidenceHistogram residence_histogram_;
+  LanePort lanes_;
   // What FilterSocketInput has set aside for SplitBundles.
   std::vector<wire::Datagram> bundles_;
-  DeviceSink sink_{device_, rings_};
+  DeviceSink sink_{device_, udp_};
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
   Batch slice_batch_;
@@ -86,9 +90,8 @@ class TrafficServer {
   uint64_t authentic_count_ = 0;
   TimePoint slice_time_;
   TimePoint next_account_removal_time_;
-  port::ResidenceHistogram residence_histogram_;
   std::atomic<uint64_t> drop_count_ = 0;
-  std::atomic<uint32_t> link_count_ = 0;
+  std::atomic<uint32_t> lane_count_ = 0;
 };
 
 }  // namespace capsule::dataplane

@@ -158,6 +158,24 @@ inline constexpr Duration kLowPriorityTimeSlice = std::chrono::microseconds(100)
 inline constexpr Duration kMinRound = std::chrono::microseconds(30);
 inline constexpr Duration kMaxJobRound = std::chrono::microseconds(100);
 
+// ---- Lanes ----
+
+inline constexpr Duration kLaneOfferLifetime = std::chrono::seconds(10);
+inline constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(10);
+// A polling switch notices the doorbell of an idle lane, and the end of a tenant, within this time.
+inline constexpr Duration kLaneEventInterval = std::chrono::microseconds(50);
+// A channel learns within this time that its frame was read.
+inline constexpr Duration kLaneReleaseInterval = std::chrono::milliseconds(4);
+// A lane without a frame from one check to the next is no longer polled.
+inline constexpr Duration kLaneIdleCheckInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kLaneIdleTimeout = std::chrono::seconds(10);
+// For a lane whose next frame waits for room.
+inline constexpr Duration kMinLaneRetryInterval = std::chrono::microseconds(50);
+inline constexpr Duration kMaxLaneRetryInterval = std::chrono::milliseconds(4);
+// A closing lane has this long for its remaining frames.
+inline constexpr Duration kLaneClosingTimeout = std::chrono::seconds(1);
+inline constexpr Duration kLaneClosingCheckInterval = std::chrono::milliseconds(1);
+
 // ---- Packet thread ----
 
 // Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling

@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/file_size_limit.h"
 
 namespace capsule::lane {
@@ -44,6 +46,15 @@ void Mapping::Prefault() const {
     for (uint32_t chunk = 0; chunk < 3; ++chunk) touch(&(*ring)[chunk * kChunkLines * kLineWords]);
   }
 }
+
+size_t Mapping::CountResidentBytes() const {
+  std::array<unsigned char, kFileBytes / kPageBytes> pages = {};
+  mincore(start_.get(), kFileBytes, pages.data());
+  return kPageBytes *
+         std::ranges::count_if(pages, [](unsigned char page) { return page % 2 != 0; });
+}
+
+void Mapping::DiscardPages() const { madvise(start_.get(), kFileBytes, MADV_REMOVE); }
 
 void Mapping::Unmapper::operator()(std::byte* start) const { munmap(start, kFileBytes); }
 

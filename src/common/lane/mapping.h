@@ -30,6 +30,10 @@ class Mapping {
 
   // Maps the pages that a lane without a backlog uses.
   void Prefault() const;
+  // Of the file, whoever has touched the pages.
+  size_t CountResidentBytes() const;
+  // Frees the file's pages, even if the peer keeps its mapping. They then read as zeros.
+  void DiscardPages() const;
 
  private:
   struct Unmapper {

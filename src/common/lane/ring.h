@@ -32,6 +32,16 @@ inline void StoreHeader(Word* frame, Word header) {
   std::atomic_ref(*frame).store(header, std::memory_order_release);
 }
 
+inline FrameHeader LoadHeader(const Word* frame) {
+  return FrameHeader(__atomic_load_n(frame, __ATOMIC_ACQUIRE));
+}
+// Prefetches the rest of `frame`, and the header of the frame after it.
+inline void PrefetchFrames(const Word* frame, const Word* next) {
+  Prefetch(next);
+  if (static_cast<size_t>(next - frame) > kMaxFrameWords + kLineWords) return;
+  for (const Word* line = frame + kLineWords; line < next; line += kLineWords) Prefetch(line);
+}
+
 // Not thread-safe.
 class RingWriter {
  public:
@@ -142,7 +152,7 @@ class RingReader {
         memory_(memory) {}
 
   // The header is that of a frame only if IsFrame returns true for it.
-  FrameHeader LoadHeader() const { return FrameHeader(__atomic_load_n(frame_, __ATOMIC_ACQUIRE)); }
+  FrameHeader LoadHeader() const { return lane::LoadHeader(frame_); }
   bool IsFrame(FrameHeader header) const { return header.stamp() == stamp_; }
   bool HasFrame() const { return IsFrame(LoadHeader()); }
   // The writer can change these words at any time. Those that any header implies are readable.
@@ -150,13 +160,7 @@ class RingReader {
   const Word* GetNextFrame(FrameHeader header) const {
     return memory_.words + header.next_line() * kLineWords;
   }
-  // Prefetches the rest of the frame and the header of the next.
-  void PrefetchFrame(FrameHeader header) const {
-    const Word* const next = GetNextFrame(header);
-    Prefetch(next);
-    if (static_cast<size_t>(next - frame_) > kMaxFrameWords + kLineWords) return;
-    for (const Word* line = frame_ + kLineWords; line < next; line += kLineWords) Prefetch(line);
-  }
+  void PrefetchFrame(FrameHeader header) const { PrefetchFrames(frame_, GetNextFrame(header)); }
 
   // Moves to the next frame. The consumed one stays intact until Release.
   void Consume(FrameHeader header) {
@@ -187,6 +191,8 @@ class RingReader {
   RingPosition GetPosition() const {
     return {read_count_, static_cast<uint32_t>((frame_ - memory_.words) / kLineWords)};
   }
+  // Of the next frame.
+  uint8_t stamp() const { return stamp_; }
   uint32_t read_count() const { return read_count_; }
 
  private:

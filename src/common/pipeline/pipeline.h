@@ -86,12 +86,16 @@ class Pipeline {
 
   // Sets the clocks for the capsules submitted next: `now` for rate limits, and `time_us` for
   // the `time` instruction, which adds Bounds::time_offset_us and never decreases. `now` must have
-  // been read after their datagrams were received.
+  // been read after their datagrams were received or their frames seen.
   void SetTime(TimePoint now, uint64_t time_us);
+  void SetTime(TimePoint now) {
+    SetTime(now, now.time_since_epoch() / std::chrono::microseconds(1));
+  }
   // Of the latest SetTime.
   TimePoint now() const { return now_; }
   // Without a lease, requests are answered with kNoLease. A new pipeline holds one.
   void set_holds_lease(bool holds_lease) { holds_lease_ = holds_lease; }
+  bool holds_lease() const { return holds_lease_; }
 
   // Returns a new sender ID, for a client in the same process. Others get one in a reply.
   uint64_t OpenSender(uint32_t tenant_id) { return senders_.OpenSender(tenant_id, now_); }

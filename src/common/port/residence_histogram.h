@@ -1,5 +1,5 @@
-// How long request datagrams stay in a switch: from their arrival at a port to the first send after
-// their execution.
+// How long request datagrams and frames stay in a switch: from their arrival at a port to the first
+// send after their execution.
 #pragma once
 
 #include <algorithm>
@@ -34,9 +34,13 @@ class ResidenceHistogram {
   void Record(std::span<const wire::Datagram> datagrams, TimePoint now) {
     for (const wire::Datagram& datagram : datagrams) {
       const auto age_ns = static_cast<int32_t>(wire::TruncateTime(now) - datagram.arrival_time_ns);
-      std::atomic<uint64_t>& count = counts_[GetBucketIndex(std::max(age_ns, 0))];
-      count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+      Record(std::chrono::nanoseconds(age_ns), 1);
     }
+  }
+  void Record(std::chrono::nanoseconds residence, uint32_t request_count) {
+    std::atomic<uint64_t>& count =
+        counts_[GetBucketIndex(std::clamp<int64_t>(residence.count(), 0, INT32_MAX))];
+    count.store(count.load(std::memory_order_relaxed) + request_count, std::memory_order_relaxed);
   }
 
   // Since the switch started.

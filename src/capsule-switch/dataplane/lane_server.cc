@@ -1,0 +1,213 @@
+#include "dataplane/lane_server.h"
+
+#include <pthread.h>
+#include <sodium/randombytes.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include "base/host_addresses.h"
+#include "lane/doorbell.h"
+#include "switch_limits/limits.h"
+
+namespace capsule::dataplane {
+namespace {
+
+constexpr size_t kOfferQueueSize = 256;
+constexpr size_t kMaxIssuedOfferCount = 65536;
+// These bound the descriptors of peers without a lane.
+constexpr size_t kMaxPendingConnectionCount = 32;
+constexpr size_t kMaxGarbageConnectionCount = 64;
+// The switch is charged for the pages that it has touched first, as long as anyone maps them.
+constexpr size_t kMaxAbandonedBytes = 128 << 10;
+
+template <typename Value>
+Value GenerateRandomValue() {
+  Value value;
+  randombytes_buf(&value, sizeof(value));
+  return value;
+}
+
+uint32_t GetMaxLaneCount() {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<uint64_t>(limit.rlim_cur / 4, pipeline::LaneTable::kMaxLaneCount);
+}
+
+bool IsDisconnected(const Lane& lane) {
+  pollfd request{lane.resources.connection.get(), 0, 0};
+  return poll(&request, 1, /*timeout=*/0) > 0;
+}
+
+}  // namespace
+
+LaneServer::LaneServer(wire::UdpSocket& socket, Notifier& packet_thread)
+    : socket_(socket),
+      packet_thread_(packet_thread),
+      max_lane_count_(GetMaxLaneCount()),
+      socket_name_(GenerateRandomValue<uint64_t>()),
+      listener_(lane::Listen(socket_name_)),
+      offers_(kOfferQueueSize),
+      new_lanes_(max_lane_count_),
+      closed_lanes_(max_lane_count_),
+      setup_thread_([this] { RunSetup(); }) {}
+
+LaneServer::~LaneServer() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeup_.Notify();
+  setup_thread_.join();
+  has_garbage_.notify_one();
+  if (release_thread_.joinable()) release_thread_.join();
+}
+
+void LaneServer::SendOffer(lane::Offer offer) {
+  if (offers_.TryPush(offer)) wakeup_.Notify();
+}
+
+void LaneServer::ReleaseLane(std::unique_ptr<Lane> lane) {
+  CAPSULE_CHECK(closed_lanes_.TryPush(lane), "more than {} lanes are closed", max_lane_count_);
+  wakeup_.Notify();
+}
+
+void LaneServer::RunSetup() {
+  pthread_setname_np(pthread_self(), "lane-setup");
+  std::vector<pollfd> requests;
+  while (!is_stopping_) {
+    requests = {{}, {listener_.get(), POLLIN, 0}};
+    for (const FileDescriptor& connection : pending_connections_) {
+      requests.push_back({connection.get(), POLLIN, 0});
+    }
+    for (const auto& lane : lingering_lanes_) {
+      requests.push_back({lane->resources.connection.get(), 0, 0});
+    }
+    wakeup_.Wait(requests);
+
+    const pollfd* request = &requests[2];
+    std::erase_if(pending_connections_, [&](FileDescriptor& connection) {
+      if (request++->revents == 0) return false;
+      HandleTicket(std::move(connection));
+      return true;
+    });
+    std::erase_if(lingering_lanes_, [&](std::unique_ptr<Lane>& lane) {
+      if (request++->revents == 0) return false;
+      Discard({std::move(lane)});
+      return true;
+    });
+    while (const std::optional<lane::Offer> offer = offers_.TryPop()) IssueOffer(*offer);
+    if (requests[1].revents != 0) AcceptConnections();
+    while (std::unique_ptr<Lane> lane = closed_lanes_.TryPop().value_or(nullptr)) {
+      // The tenant of a held lane got no close frame, and learns of the end by the connection.
+      if (!lane->is_held && lane->resources.mapping.CountResidentBytes() > kMaxAbandonedBytes) {
+        lingering_lanes_.push_back(std::move(lane));
+      } else {
+        Discard({std::move(lane)});
+      }
+    }
+  }
+}
+
+void LaneServer::IssueOffer(lane::Offer offer) {
+  const Address peer = wire::UnpackAddress(offer.ticket.peer);
+  if (!listener_.is_open() || !HasRoom(offer.ticket.tenant_id) || !IsLocalIp(peer.ip)) return;
+  const TimePoint now = Clock::now();
+  while (!offer_expiries_.empty() &&
+         (now >= offer_expiries_.front().first || offer_expiries_.size() >= kMaxIssuedOfferCount)) {
+    issued_offers_.erase(offer_expiries_.front().second);
+    offer_expiries_.pop_front();
+  }
+  offer.socket_name = socket_name_;
+  offer.proof = GenerateRandomValue<uint64_t>();
+  offer.ticket.secret = GenerateRandomValue<std::array<uint64_t, 2>>();
+  issued_offers_[offer.ticket.secret] = {offer.ticket, offer.proof};
+  offer_expiries_.emplace_back(now + kLaneOfferLifetime, offer.ticket.secret);
+  socket_.SendDatagram({peer, std::as_bytes(std::span(&offer, 1))});
+}
+
+void LaneServer::AcceptConnections() {
+  // Few enough that the next poll sees the ticket of each before a later one displaces it.
+  for (size_t count = 0; count < kMaxPendingConnectionCount / 4; ++count) {
+    std::unique_lock lock(mutex_);
+    const bool has_room = garbage_.size() < lane_count_ + kMaxGarbageConnectionCount;
+    lock.unlock();
+    FileDescriptor connection(
+        has_room ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1);
+    if (!connection.is_open()) {
+      if (!has_room || errno != EAGAIN) std::this_thread::sleep_for(kAcceptRetryInterval);
+      return;
+    }
+    if (pending_connections_.size() == kMaxPendingConnectionCount) {
+      Discard({.connection = std::move(pending_connections_.front())});
+      pending_connections_.erase(pending_connections_.begin());
+    }
+    pending_connections_.push_back(std::move(connection));
+  }
+}
+
+void LaneServer::HandleTicket(FileDescriptor connection) {
+  const std::optional<lane::Ticket> ticket = lane::PeekTicket(connection);
+  const auto offer = issued_offers_.extract(ticket.value_or(lane::Ticket()).secret);
+  std::unique_ptr<Lane> lane = offer.empty() ? nullptr : GrantLane(offer.mapped(), connection);
+  if (lane == nullptr) return Discard({.connection = std::move(connection)});
+  {
+    const std::scoped_lock lock(mutex_);
+    ++lane_counts_[lane->tenant_id];
+    ++lane_count_;
+  }
+  CAPSULE_CHECK(new_lanes_.TryPush(lane), "more than {} lanes are new", max_lane_count_);
+  packet_thread_.Notify();
+}
+
+std::unique_ptr<Lane> LaneServer::GrantLane(const IssuedOffer& offer, FileDescriptor& connection) {
+  if (!HasRoom(offer.ticket.tenant_id)) return nullptr;
+  const lane::Grant grant{offer.proof, grant_count_++ % lane::Mapping::kOffsetCount};
+  const FileDescriptor file = lane::CreateLaneFile();
+  FileDescriptor doorbell = lane::CreateDoorbell();
+  lane::Mapping mapping(file, grant.offset_index);
+  if (!mapping.is_mapped()) return nullptr;
+  mapping.Prefault();
+  if (!lane::SendGrant(connection, grant, file, doorbell)) return nullptr;
+  return std::make_unique<Lane>(
+      offer.ticket, LaneResources{std::move(connection), std::move(doorbell), std::move(mapping)});
+}
+
+bool LaneServer::HasRoom(uint32_t tenant_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto count = lane_counts_.find(tenant_id);
+  return lane_count_ < max_lane_count_ &&
+         (count == lane_counts_.end() || count->second < kMaxLanesPerTenant);
+}
+
+void LaneServer::Discard(Garbage garbage) {
+  if (!release_thread_.joinable()) release_thread_ = std::thread([this] { RunRelease(); });
+  {
+    const std::scoped_lock lock(mutex_);
+    garbage_.push_back(std::move(garbage));
+  }
+  has_garbage_.notify_one();
+}
+
+void LaneServer::RunRelease() {
+  pthread_setname_np(pthread_self(), "lane-release");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_garbage_.wait(lock, [this] { return is_stopping_ || !garbage_.empty(); });
+    if (is_stopping_) return;
+    Garbage garbage = std::move(garbage_.front());
+    garbage_.pop_front();
+    lock.unlock();
+    std::optional<uint32_t> tenant_id;
+    if (garbage.lane != nullptr) {
+      tenant_id = garbage.lane->tenant_id;
+      if (IsDisconnected(*garbage.lane)) garbage.lane->resources.mapping.DiscardPages();
+    }
+    garbage = {};
+    lock.lock();
+    if (!tenant_id) continue;
+    --lane_count_;
+    if (--lane_counts_[*tenant_id] == 0) lane_counts_.erase(*tenant_id);
+  }
+}
+
+}  // namespace capsule::dataplane

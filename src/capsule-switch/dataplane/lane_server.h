@@ -1,0 +1,96 @@
+// Sets up and releases the lanes of a switch, on threads of its own. The packet thread only passes
+// offers and finished lanes in, and takes new lanes out, and none of that can block.
+//
+// The thread `lane-setup` sends offers and grants lanes. The thread `lane-release` closes files,
+// which can wait for a tenant. If that happens, the limits are reached and new peers use UDP.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "dataplane/lane.h"
+#include "dataplane/notifier.h"
+#include "dataplane/spsc_queue.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::dataplane {
+
+class LaneServer {
+ public:
+  static constexpr uint32_t kMaxLanesPerTenant = 256;
+
+  // The arguments must outlive the server. `packet_thread` is notified of each new lane.
+  LaneServer(wire::UdpSocket& socket, Notifier& packet_thread);
+  ~LaneServer();
+
+  // These are for the packet thread.
+
+  // Takes what PipelineOptions::offer_lane does. It drops the offer if the thread is behind.
+  void SendOffer(lane::Offer offer);
+  // Returns null if there is none.
+  std::unique_ptr<Lane> TakeNewLane() { return new_lanes_.TryPop().value_or(nullptr); }
+  // Requires State::kClosed.
+  void ReleaseLane(std::unique_ptr<Lane> lane);
+
+ private:
+  struct IssuedOffer {
+    lane::Ticket ticket;
+    uint64_t proof;
+  };
+  // A lane, or the connection of a peer that got none.
+  struct Garbage {
+    std::unique_ptr<Lane> lane{};
+    FileDescriptor connection{};
+  };
+
+  void RunSetup();
+  void IssueOffer(lane::Offer offer);
+  void AcceptConnections();
+  void HandleTicket(FileDescriptor connection);
+  // Leaves `connection` alone on failure.
+  std::unique_ptr<Lane> GrantLane(const IssuedOffer& offer, FileDescriptor& connection);
+  bool HasRoom(uint32_t tenant_id);
+  void Discard(Garbage garbage);
+  void RunRelease();
+
+  wire::UdpSocket& socket_;
+  Notifier& packet_thread_;
+  // Each lane has two descriptors, which may take half of the process's limit.
+  const uint32_t max_lane_count_;
+  const uint64_t socket_name_;
+  const FileDescriptor listener_;
+  SpscQueue<lane::Offer> offers_;
+  SpscQueue<std::unique_ptr<Lane>> new_lanes_;
+  SpscQueue<std::unique_ptr<Lane>> closed_lanes_;
+  Notifier wakeup_;
+  std::atomic<bool> is_stopping_ = false;
+
+  // The set-up thread's.
+  // By the ticket's secret.
+  absl::flat_hash_map<std::array<uint64_t, 2>, IssuedOffer> issued_offers_;
+  // Their expiry times and secrets, oldest first.
+  std::deque<std::pair<TimePoint, std::array<uint64_t, 2>>> offer_expiries_;
+  // Those that have sent nothing yet, oldest first.
+  std::vector<FileDescriptor> pending_connections_;
+  // Closed, but with many pages and a tenant that is still connected.
+  std::vector<std::unique_ptr<Lane>> lingering_lanes_;
+  uint64_t grant_count_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable has_garbage_;
+  // `mutex_` guards these. A lane counts from its grant until its files are closed.
+  std::deque<Garbage> garbage_;
+  absl::flat_hash_map<uint32_t, uint32_t> lane_counts_;
+  uint32_t lane_count_ = 0;
+
+  // Started by the first Discard.
+  std::thread release_thread_;
+  std::thread setup_thread_;
+};
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,243 @@
+// The lanes of a running packet thread, from a tenant that speaks the format itself.
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <thread>
+
+#include "base/process.h"
+#include "dataplane/allocation_counter.h"
+#include "dataplane/lane_server.h"
+#include "dataplane/packet_thread_fixture.h"
+#include "lane/tenant_lane.h"
+#include "pipeline/test_lane.h"
+#include "support/test_helpers.h"
+#include "switch_limits/limits.h"
+
+namespace capsule::dataplane {
+namespace {
+
+using lane::FrameType;
+using pipeline::ReceivedFrame;
+using testing::ElementsAre;
+
+bool WaitUntilReadable(int descriptor) {
+  pollfd request{descriptor, POLLIN, 0};
+  return poll(&request, 1, kTimeout / std::chrono::milliseconds(1)) == 1;
+}
+
+class RawLane {
+ public:
+  explicit RawLane(const lane::Offer& offer) : lane_(lane::TenantLane::Connect(offer)) {
+    WaitUntilReadable(lane_->connection_descriptor());
+    if (lane_->Attach() != lane::TenantLane::AttachResult::kAttached) return;
+    writer_ = lane::RingWriter(lane_->to_switch());
+    reader_.emplace(lane_->to_tenant());
+    epoll_event event{lane::kTenantDoorbellEvents, {}};
+    epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, lane_->doorbell_descriptor(), &event);
+  }
+
+  bool is_attached() const { return reader_.has_value(); }
+  lane::RingWriter& writer() { return writer_; }
+  lane::TenantLane& lane() { return *lane_; }
+
+  void Flush() {
+    lane::FenceRings();
+    if (writer_.TakeDoorbellRequest()) lane_->WakeSwitch();
+  }
+  // Returns false if the ring is full.
+  bool SendCapsule(const wire::Target& target, const Program& program, uint8_t flags = 0) {
+    if (!writer_.HasRoom()) return false;
+    lane::WriteCapsule(writer_, flags, writer_.write_count(), target, lane::kInlineProgram, {}, {},
+                       program.bytes());
+    Flush();
+    return true;
+  }
+  // Sleeps until there are frames. Returns none after a timeout.
+  std::vector<ReceivedFrame> Receive() {
+    for (epoll_event event;;) {
+      reader_->RequestDoorbell();
+      lane::FenceRings();
+      if (reader_->HasFrame()) return pipeline::ReceiveFrames(*reader_);
+      if (epoll_wait(epoll_.get(), &event, 1, kTimeout / std::chrono::milliseconds(1)) == 0)
+        return {};
+    }
+  }
+
+ private:
+  const std::unique_ptr<lane::TenantLane> lane_;
+  const FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  lane::RingWriter writer_;
+  std::optional<lane::RingReader> reader_;
+};
+
+class LanePortTest : public PacketThreadTest {
+ protected:
+  LanePortTest() { thread_->SetLeaseDeadline(TimePoint::max()); }
+
+  lane::Offer RequestOffer(lane::Role role = lane::Role::kChannel) {
+    wire::SendBuffer buffer(thread_->local_address());
+    buffer.AppendControlRequest({.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag},
+                                target_, {});
+    client_->Send(buffer);
+    while (client_->WaitUntilReadable(kTimeout)) {
+      for (const wire::Datagram& datagram : client_->Receive(receive_buffer_)) {
+        const std::optional<lane::Offer> offer = lane::ParseOffer(datagram.bytes);
+        if (offer && offer->ticket.role == role) return *offer;
+      }
+    }
+    return {};
+  }
+  std::vector<Word> RunIncrement(RawLane& channel) {
+    channel.SendCapsule(target_, increment_);
+    return channel.Receive().at(0).results;
+  }
+  bool WaitForLaneCount(uint32_t count) {
+    return WaitUntil([&] { return thread_->GetLaneCount() == count; });
+  }
+};
+
+TEST_F(LanePortTest, DoorbellsWakeBothSides) {
+  RawLane channel(RequestOffer());
+  for (Word count = 1; count <= 2000; ++count) {
+    // The lane leaves the scan.
+    if (count % 1000 == 0) std::this_thread::sleep_for(3 * kLaneIdleCheckInterval);
+    ASSERT_THAT(RunIncrement(channel), ElementsAre(count, count));
+  }
+  EXPECT_TRUE(WaitUntil([&] { return channel.writer().GetReleasedCount() == 2000; }));
+}
+
+TEST_F(LanePortTest, RefusesWithoutALease) {
+  RawLane channel(RequestOffer());
+  thread_->SetLeaseDeadline(Clock::now());
+  channel.SendCapsule(target_, increment_);
+  EXPECT_EQ(channel.Receive().at(0).reply.status, ReplyStatus::kNoLease);
+  thread_->SetLeaseDeadline(TimePoint::max());
+  EXPECT_THAT(RunIncrement(channel), ElementsAre(1, 1));
+}
+
+TEST_F(LanePortTest, LosesNoAnswerWhileTheLeaseEndsAndReturns) {
+  RawLane channel(RequestOffer());
+  const std::jthread renewer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      thread_->SetLeaseDeadline(Clock::now() + std::chrono::microseconds(20));
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    }
+  });
+  Word executed_count = 0;
+  for (uint32_t answer_count = 0; answer_count < 20000;) {
+    while (channel.writer().write_count() < answer_count + 100)
+      channel.SendCapsule(target_, increment_);
+    const std::vector<ReceivedFrame> frames = channel.Receive();
+    ASSERT_FALSE(frames.empty());
+    for (const ReceivedFrame& frame : frames) {
+      ++answer_count;
+      if (frame.reply.status == ReplyStatus::kNoLease) continue;
+      ASSERT_EQ(frame.results.at(0), ++executed_count);
+    }
+  }
+}
+
+TEST_F(LanePortTest, ATicketWorksOnce) {
+  lane::Offer offer = RequestOffer();
+  EXPECT_TRUE(RawLane(offer).is_attached());
+  EXPECT_FALSE(RawLane(offer).is_attached());
+  ++offer.ticket.secret[1];
+  EXPECT_FALSE(RawLane(offer).is_attached());
+}
+
+TEST_F(LanePortTest, RelaysBetweenAnEndpointAndAChannel) {
+  RawLane endpoint(RequestOffer(lane::Role::kEndpoint));
+  RawLane channel(RequestOffer());
+  ASSERT_TRUE(WaitForLaneCount(2));
+  const Program forward = pipeline::AssembleOrAbort("forward 0");
+  channel.SendCapsule(target_, forward);
+  lane::WriteEndpointReply(endpoint.writer(), FrameType::kEndpointReply, 0,
+                           endpoint.Receive().at(0).fields, {{7}}, {});
+  endpoint.Flush();
+  EXPECT_THAT(channel.Receive().at(0).results, ElementsAre(7));
+
+  endpoint.lane().Disconnect();
+  ASSERT_TRUE(WaitForLaneCount(1));
+  channel.SendCapsule(target_, forward);
+  EXPECT_EQ(channel.Receive().at(0).reply.status, ReplyStatus::kNeedsUdp);
+}
+
+TEST_F(LanePortTest, ExecutesTheFramesOfATenantThatHasEnded) {
+  const Program add = pipeline::AssembleOrAbort(".array a\n.local x\nadd_fetch x, a[0], 1\ndrop");
+  {
+    RawLane channel(RequestOffer());
+    ASSERT_TRUE(WaitForLaneCount(1));
+    for (int count = 0; count < 1000; ++count)
+      ASSERT_TRUE(channel.SendCapsule(target_, add, lane::kOneWayFlag));
+  }
+  ASSERT_TRUE(WaitForLaneCount(0));
+  RawLane channel(RequestOffer());
+  EXPECT_THAT(RunIncrement(channel), ElementsAre(1001, 1));
+}
+
+TEST_F(LanePortTest, ALaneThatIsNotReadBlocksNoOtherAndLosesNothing) {
+  RawLane stopped(RequestOffer());
+  RawLane other(RequestOffer());
+  const Program reply = pipeline::AssembleOrAbort("reply");
+  // More than the ring to the tenant holds.
+  constexpr size_t kCapsuleCount = 4000;
+  for (size_t count = 0; count < kCapsuleCount; ++count) {
+    while (!stopped.SendCapsule(target_, reply)) std::this_thread::yield();
+  }
+  EXPECT_THAT(RunIncrement(other), ElementsAre(1, 1));
+  for (size_t count = 0; count < kCapsuleCount;) {
+    const std::vector<ReceivedFrame> frames = stopped.Receive();
+    ASSERT_FALSE(frames.empty());
+    for (const ReceivedFrame& frame : frames) ASSERT_EQ(frame.reply.request_id, count++);
+  }
+}
+
+TEST_F(LanePortTest, AMalformedFrameClosesItsLane) {
+  RawLane channel(RequestOffer());
+  RunIncrement(channel);
+  channel.writer().Publish(lane::FrameHeader(FrameType::kReply), 1);
+  channel.SendCapsule(target_, increment_);
+  const ReceivedFrame frame = channel.Receive().at(0);
+  EXPECT_EQ(frame.type, FrameType::kClose);
+  EXPECT_EQ(frame.first_unread.frame_number, 1);
+  EXPECT_TRUE(WaitForLaneCount(0));
+}
+
+TEST_F(LanePortTest, AStoppingSwitchSaysWhatItHasRead) {
+  RawLane channel(RequestOffer());
+  RunIncrement(channel);
+  thread_.reset();
+  EXPECT_EQ(channel.Receive().at(0).first_unread.frame_number, 1);
+}
+
+TEST_F(LanePortTest, ATenantGetsALimitedNumberOfLanes) {
+  ReserveFileDescriptors();
+  thread_ = *PacketThread::Start({.address = kLoopback});
+  RunOnPacketThread([&](Pipeline& pipeline) {
+    bounds_.access = std::make_shared<pipeline::Access>(pipeline::Access{
+        .token = target_.token, .replaced_tokens = {}, .endpoints = {}, .allowed_networks = {{}}});
+    pipeline.Publish(bounds_);
+  });
+  std::vector<lane::Offer> offers;
+  for (uint32_t count = 0; count <= LaneServer::kMaxLanesPerTenant; ++count) {
+    offers.push_back(RequestOffer());
+    std::this_thread::sleep_for(Duration(std::chrono::seconds(1)) / Pipeline::kMaxLaneOffersPerS);
+  }
+  std::deque<RawLane> lanes;
+  for (const lane::Offer& offer : offers) lanes.emplace_back(offer);
+  EXPECT_EQ(std::ranges::count(lanes, true, &RawLane::is_attached), LaneServer::kMaxLanesPerTenant);
+}
+
+TEST_F(LanePortTest, AllocatesNothingForAFrame) {
+  RawLane channel(RequestOffer());
+  RunIncrement(channel);
+  uint64_t earlier_count = 0;
+  uint64_t count = 0;
+  RunOnPacketThread([&](Pipeline& /*pipeline*/) { earlier_count = GetThreadAllocationCount(); });
+  for (int round = 0; round < 200; ++round) RunIncrement(channel);
+  RunOnPacketThread([&](Pipeline& /*pipeline*/) { count = GetThreadAllocationCount(); });
+  EXPECT_EQ(count, earlier_count);
+}
+
+}  // namespace
+}  // namespace capsule::dataplane
