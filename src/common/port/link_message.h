@@ -1,4 +1,4 @@
-// The UDP messages that set up a link and wake its reader. docs/rings.md has the handshake.
+// The UDP messages that set up a link and wake its reader. docs/agent.md has the handshake.
 //
 // Each is a datagram without records, with the fields in its padding. A program that has no rings
 // therefore ignores it.

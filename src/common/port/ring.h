@@ -5,7 +5,6 @@
 //
 // A ring consists of chunks. A frame lies in one chunk and names the offset of the next frame. The
 // writer always continues in the lowest free chunk, so a ring without a backlog touches one page.
-// docs/rings.md has the layout.
 #pragma once
 
 #include <algorithm>

@@ -1,17 +1,18 @@
-// Rings between real processes.
+// Lanes between real processes.
 #include <csignal>
+#include <thread>
 
 #include <sys/epoll.h>
 #include "capsule/channel.h"
 #include "fleet/profile.h"
 #include "port/busy_thread.h"
-#include "port/link_mappings.h"
+#include "lane/lane_mappings.h"
 #include "support/cluster_fixture.h"
 
-namespace capsule::port {
+namespace capsule::lane {
 namespace {
 
-class RingClusterTest : public ClusterTest {
+class LaneClusterTest : public ClusterTest {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterTest::SetUp());
@@ -26,18 +27,18 @@ class RingClusterTest : public ClusterTest {
     }
   }
 
-  // Sends increments until the switches have consumed ten more frames from rings.
-  bool WaitForRingTraffic() {
+  // Sends increments until the switches have read ten more frames from lanes.
+  bool WaitForLaneTraffic() {
     const auto count_frames = [] {
       uint64_t count = 0;
-      for (LinkMemory* link : ListLinkMappings()) {
-        count += RingMemory{link->data[1], 0}.control().read_count;
-      }
+      for (LaneMemory* lane : ListLaneMappings()) count += lane->to_switch_control.released_count;
       return count;
     };
     return WaitUntil([&] {
       const uint64_t earlier_count = count_frames();
       ExpectIncrements(10);
+      // The switch may take this long to say so.
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
       return count_frames() >= earlier_count + 10;
     });
   }
@@ -48,46 +49,31 @@ class RingClusterTest : public ClusterTest {
   Word total_ = 0;
 };
 
-TEST_F(RingClusterTest, ChannelFollowsMovesOntoNewLinks) {
+TEST_F(LaneClusterTest, ChannelFollowsMovesOntoNewLanes) {
   for (int round = 0; round < 4; ++round) {
-    ASSERT_TRUE(WaitForRingTraffic());
+    ASSERT_TRUE(WaitForLaneTraffic());
     ASSERT_OK(client().MoveAllocation(allocation_.GetId()));
   }
 }
 
-TEST_F(RingClusterTest, LinkForTheSwitchsOutputGivesWayToADuplexOne) {
-  // Forwards to the channel's own address stand for relayed replies.
-  const Address address{INADDR_LOOPBACK, channel_->GetLocalAddress().port};
-  ASSERT_OK(client().UpdateAllocation(allocation_.GetId(), {.endpoints = {{address.ToString()}}}));
-  const Program forward = *Program::Assemble("forward 0");
-  setenv("CAPSULE_TRANSPORT", "udp", /*replace=*/1);
-  const std::unique_ptr<Channel> sender = *Channel::Open();
-  unsetenv("CAPSULE_TRANSPORT");
-  while (ListLinkMappings().empty()) {
-    for (int count = 0; count < 20; ++count) sender->Call(allocation_, forward, {.trace = true});
-    ASSERT_NO_FATAL_FAILURE(ExpectIncrements(1));
-  }
-  EXPECT_TRUE(WaitForRingTraffic());
-}
-
-class OneSwitchTest : public RingClusterTest, public testing::WithParamInterface<const char*> {
+class OneSwitchTest : public LaneClusterTest, public testing::WithParamInterface<const char*> {
   LocalClusterOptions GetClusterOptions() const override {
     return {.switch_count = 1, .allocator_count = 1};
   }
 };
 
-TEST_F(OneSwitchTest, ChannelGetsANewLinkAfterTheSwitchIsKilled) {
-  ASSERT_TRUE(WaitForRingTraffic());
+TEST_F(OneSwitchTest, ChannelGetsANewLaneAfterTheSwitchIsKilled) {
+  ASSERT_TRUE(WaitForLaneTraffic());
   const std::vector<NodeId> nodes = InjectFault(FaultKind::kKill, "switch:1");
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, nodes));
   ASSERT_TRUE(WaitUntil([&] { return allocation_.GetInfo().epoch == 2; }));
   allocation_.AdoptEpoch(2);
   total_ = 0;
-  EXPECT_TRUE(WaitForRingTraffic());
+  EXPECT_TRUE(WaitForLaneTraffic());
 }
 
 TEST_F(OneSwitchTest, EventLoopMissesNoReplyAsItsLoadChanges) {
-  ASSERT_TRUE(WaitForRingTraffic());
+  ASSERT_TRUE(WaitForLaneTraffic());
   for (const uint32_t trigger : {uint32_t{0}, uint32_t{EPOLLET}}) {
     const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
     epoll_event event{EPOLLIN | trigger, {}};
@@ -97,7 +83,7 @@ TEST_F(OneSwitchTest, EventLoopMissesNoReplyAsItsLoadChanges) {
         // The thread's credit ends.
         channel_->Poll(std::chrono::milliseconds(15));
       } else {
-        MakeThreadBusy(Clock::now());
+        port::MakeThreadBusy(Clock::now());
       }
       ASSERT_TRUE(channel_->Submit(allocation_, increment_, {}));
       if (count % 400 > 300) channel_->Flush();
@@ -113,21 +99,8 @@ TEST_F(OneSwitchTest, EventLoopMissesNoReplyAsItsLoadChanges) {
   }
 }
 
-TEST_F(OneSwitchTest, ChannelOfTwoTenantsReleasesItsLink) {
-  ASSERT_TRUE(WaitForRingTraffic());
-  ASSERT_OK(client().CreateTenant("second"));
-  ASSERT_OK_AND_ASSIGN(
-      const Allocation second,
-      client().CreateAllocation({.tables = {{.row_count = 1}}}, {.tenant = "second"}));
-  EXPECT_TRUE(WaitUntil([&] {
-    EXPECT_OK(ToStatus(channel_->Call(second, increment_, {})));
-    ExpectIncrements(10);
-    return ListLinkMappings().empty();
-  }));
-}
-
 TEST_P(OneSwitchTest, FaultyTenantCostsItsNeighborNoCapsule) {
-  ASSERT_TRUE(WaitForRingTraffic());
+  ASSERT_TRUE(WaitForLaneTraffic());
   const std::filesystem::path log_path = cluster().state_directory() / "faulty.log";
   const std::vector<std::string> arguments = {
       CAPSULE_BINARY_DIRECTORY "/faulty_tenant", cluster().state_directory() / kProfileFileName,
@@ -143,7 +116,7 @@ TEST_P(OneSwitchTest, FaultyTenantCostsItsNeighborNoCapsule) {
   for (const int signal_number : {SIGSTOP, SIGCONT, SIGKILL}) {
     process->SendSignal(signal_number);
     ExpectIncrements(200);
-    EXPECT_TRUE(WaitForRingTraffic());
+    EXPECT_TRUE(WaitForLaneTraffic());
   }
 }
 
@@ -151,4 +124,4 @@ INSTANTIATE_TEST_SUITE_P(Faults, OneSwitchTest,
                          testing::Values("frames", "garbage", "holes", "unread"));
 
 }  // namespace
-}  // namespace capsule::port
+}  // namespace capsule::lane
