@@ -187,8 +187,11 @@ class Channel {
   // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
-  // For a thread that polls many channels in turn. Call PrefetchPoll for all of them, then
-  // NeedsPoll for all, then Poll for those that need it. Their cache misses then overlap.
+  // For a thread that submits to many channels in turn: call it for several, and then their Submit.
+  // Their cache misses then overlap.
+  void PrefetchSubmit() const;
+  // The same for polling, which a Poller does faster: call PrefetchPoll for all channels, then
+  // NeedsPoll for all, then Poll for those that need it.
   void PrefetchPoll() const;
   // Returns false if Poll would do nothing at `now`, a recent reading of the clock.
   bool NeedsPoll(TimePoint now);
@@ -208,6 +211,7 @@ class Channel {
   Address GetLocalAddress() const;
 
  private:
+  friend class Poller;
   class Impl;
   explicit Channel(std::unique_ptr<Impl> impl);
 

@@ -102,6 +102,7 @@ class Endpoint {
   const EndpointCounters& GetCounters() const;
 
  private:
+  friend class Poller;
   class Impl;
   explicit Endpoint(std::unique_ptr<Impl> impl);
 

@@ -4,6 +4,11 @@ capsule_add_test(channel_test
   DEPENDS capsule_channel
   LABEL threads)
 
+capsule_add_test(client_lane_test
+  SOURCES lane_channel_test.cc lane_endpoint_test.cc
+  DEPENDS capsule_channel
+  LABEL threads)
+
 capsule_add_library(capsule_emulated_network
   SOURCES emulated_network.cc
   DEPENDS capsule_channel capsule_pipeline)

@@ -1,5 +1,5 @@
 // A UDP socket that stands in for a switch and answers capsules only as the test directs.
-// It issues sender IDs and answers clock queries by itself.
+// It issues sender IDs and answers clock queries by itself, and offers no lanes.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -18,12 +18,12 @@ namespace capsule {
 inline constexpr Address kLoopback{0x7f000001, 0};
 
 struct ReceivedRequest {
-  Address client;
-  wire::SenderRecord sender;
-  wire::RequestHeader header;
-  wire::Target target;
-  std::vector<Word> arguments;
-  std::string payload;
+  Address client{};
+  wire::SenderRecord sender{};
+  wire::RequestHeader header{};
+  wire::Target target{};
+  std::vector<Word> arguments{};
+  std::string payload{};
 };
 
 class ScriptedSwitch {
@@ -121,6 +121,8 @@ class ScriptedSwitch {
   bool reports_retransmissions = false;
   uint64_t forward_number = 1;
   uint64_t next_sender_id = 1;
+  // Of the last request for a lane.
+  uint64_t lane_secret = 0;
 
  private:
   // The clock is constant. With a real one, a late answer to a clock query would make a forward
@@ -128,6 +130,11 @@ class ScriptedSwitch {
   static constexpr uint64_t kClockNs = 1'000'000'000;
 
   void Parse(const wire::Datagram& datagram, std::vector<ReceivedRequest>& requests) {
+    const auto probe = wire::RecordReader(datagram.bytes).ReadRequest();
+    if (probe && probe->header->flags == wire::kLaneRequestFlag) {
+      lane_secret = probe->header->request_id;
+      return;
+    }
     ++datagram_count_;
     for (wire::RecordReader reader(datagram.bytes); !reader.IsComplete();) {
       if (reader.ReadProgram() != nullptr) {

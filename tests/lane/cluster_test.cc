@@ -5,8 +5,8 @@
 #include <sys/epoll.h>
 #include "capsule/channel.h"
 #include "fleet/profile.h"
-#include "port/busy_thread.h"
 #include "lane/lane_mappings.h"
+#include "port/busy_thread.h"
 #include "support/cluster_fixture.h"
 
 namespace capsule::lane {

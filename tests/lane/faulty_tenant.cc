@@ -1,6 +1,5 @@
-// A tenant that misuses its own lanes to a switch, for at most a minute. Under root it first becomes
-// the user nobody.
-// Usage: faulty_tenant PROFILE CREDENTIAL frames|garbage|holes|unread
+// A tenant that misuses its own lanes to a switch, for at most a minute. Under root it first
+// becomes the user nobody. Usage: faulty_tenant PROFILE CREDENTIAL frames|garbage|holes|unread
 #include <poll.h>
 #include <sys/mman.h>
 

@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include <algorithm>
 #include <array>
 
 #include "base/fork.h"
@@ -36,14 +35,12 @@ std::shared_ptr<const FileDescriptor> KernelWatch::GetThreadEpoll() {
 
 KernelWatch::KernelWatch() : event_count_(&event_counts[watch_count++ % event_counts.size()]) {}
 
-void KernelWatch::Start(std::span<const int> descriptors) {
+void KernelWatch::Start(int descriptor) {
   epoll_ = GetThreadEpoll();
   start_count_ = *event_count_;
-  is_started_ = std::ranges::all_of(descriptors, [&](int descriptor) {
-    epoll_event event{EPOLLIN | EPOLLONESHOT, {event_count_}};
-    return epoll_ctl(epoll_->get(), EPOLL_CTL_MOD, descriptor, &event) == 0 ||
-           epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
-  });
+  epoll_event event{EPOLLIN | EPOLLONESHOT, {event_count_}};
+  is_started_ = epoll_ctl(epoll_->get(), EPOLL_CTL_MOD, descriptor, &event) == 0 ||
+                epoll_ctl(epoll_->get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
   epoll_id_ = thread_state_.epoll_id;
 }
 

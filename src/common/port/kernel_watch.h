@@ -6,7 +6,6 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <span>
 
 #include "base/file.h"
 #include "base/timing.h"
@@ -19,10 +18,12 @@ class KernelWatch {
  public:
   KernelWatch();
 
-  // Watches until one of `descriptors` is readable. Does not start if the kernel refuses.
-  void Start(std::span<const int> descriptors);
+  // Watches until `descriptor` is readable. Does not start if the kernel refuses.
+  void Start(int descriptor);
 
-  // True from a Start until a descriptor may have become readable, or another thread asks.
+  void Stop() { is_started_ = false; }
+
+  // True from a Start until the descriptor may have become readable, or another thread asks.
   bool IsQuiet(TimePoint now) {
     is_started_ = is_started_ && epoll_id_ == thread_state_.epoll_id;
     if (is_started_ && now >= thread_state_.next_check_time) [[unlikely]] {

@@ -38,16 +38,11 @@ inline constexpr Duration kMinLinkLifetime = std::chrono::seconds(1);
 
 // ---- Socket ----
 
-// An offer whose peer is not confirmed within this time is discarded.
-inline constexpr Duration kOfferLifetime = std::chrono::seconds(10);
-
+// A switch that has not granted a lane by then is asked again.
+inline constexpr Duration kLaneSetUpTimeout = std::chrono::seconds(2);
 // A caller that does not wait reads the kernel's sockets in each Receive, until this time has
 // passed without a UDP datagram or a wait.
 inline constexpr Duration kSilenceBeforeWatch = std::chrono::microseconds(200);
-// Longer than the wake-up of a sleeping switch, so that a sequence of calls keeps both sides awake.
-inline constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
-// From then on the peer may be waiting for this core.
-inline constexpr Duration kSpinDurationBeforeYield = std::chrono::microseconds(4);
 
 // ---- Tunnel ----
 

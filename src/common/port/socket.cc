@@ -2,22 +2,18 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <cstdlib>
-#include <thread>
 
-#include "base/host_addresses.h"
 #include "base/status.h"
 #include "port/limits.h"
+#include "port/thread_wait.h"
 
 // The measurements behind the constants are in journal/shared-memory-rings.md.
 namespace capsule::port {
 namespace {
-
-constexpr uint32_t kMaxSpinBackoffCount = 64;
-// Enough to empty several full rings. A flooded ring then does not starve UDP.
-constexpr uint32_t kMaxUdpDeferralCount = 16;
 
 absl::StatusOr<bool> AreRingsEnabled() {
   const char* variable = std::getenv("CAPSULE_TRANSPORT");
@@ -26,10 +22,8 @@ absl::StatusOr<bool> AreRingsEnabled() {
   return MakeInvalidArgument("CAPSULE_TRANSPORT is {:?}; it must be auto or udp", transport);
 }
 
-enum EventSource : uint8_t { kUdpSource, kLocalSource, kDoorbellSource };
-
-bool WatchDescriptor(const FileDescriptor& epoll, int descriptor, EventSource source) {
-  epoll_event event{source == kDoorbellSource ? EPOLLOUT | EPOLLET : EPOLLIN, {.u32 = source}};
+bool WatchDescriptor(const FileDescriptor& epoll, int descriptor, uint32_t events = EPOLLIN) {
+  epoll_event event{events, {.fd = descriptor}};
   return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
@@ -39,118 +33,72 @@ absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role)
   CAPSULE_ASSIGN_OR_RETURN(const bool uses_rings, AreRingsEnabled());
   CAPSULE_ASSIGN_OR_RETURN(auto udp_socket, wire::UdpSocket::Bind(address));
   FileDescriptor epoll(uses_rings ? epoll_create1(EPOLL_CLOEXEC) : -1);
-  if (uses_rings &&
-      (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor(), kUdpSource))) {
+  if (uses_rings && (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor()))) {
     return MakeErrnoError("cannot create an epoll instance for {}", address.ToString());
   }
-  return std::unique_ptr<Socket>(
-      new Socket(std::move(udp_socket), uses_rings ? role : Role::kClient, std::move(epoll)));
+  return std::unique_ptr<Socket>(new Socket(std::move(udp_socket), role, std::move(epoll)));
 }
 
 Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll)
     : udp_socket_(std::move(udp_socket)),
-      links_(*udp_socket_, role, epoll.is_open() ? &agent_link_ : nullptr),
-      agent_link_(*udp_socket_, links_, role),
       epoll_(std::move(epoll)),
-      is_client_(role == Role::kClient) {}
-
-inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
-  const std::span<Link* const> links = links_.polled_links();
-  size_t index = first_link_index_;
-  for (size_t count = 0; count < links.size(); ++count, ++index) {
-    if (index >= links.size()) index = 0;
-    Link& link = *links[index];
-    while (link.reader.HasFrame() || (event_loop_.NeedsDoorbells() &&
-                                      !link.reader.RequestDoorbell() && link.reader.HasFrame())) {
-      if (!buffer.CanAddCopy()) {
-        first_link_index_ = index + 1;
-        if (event_loop_.is_enabled()) local_socket_.SendDoorbell(local_socket_.address());
-        return;
-      }
-      link.reader.PrefetchFrame();
-      if (link.peer.port == kAgentPort && agent_link_.IsAgent(link.peer)) {
-        has_remote_peer_ = true;
-        agent_link_.ReceiveMessage(link, buffer);
-      } else {
-        ReceiveFrame(link, link.reader.GetFrame(), buffer);
-      }
-    }
-  }
-}
+      links_(*udp_socket_, Role::kClient, epoll_.is_open() ? &agent_link_ : nullptr),
+      agent_link_(*udp_socket_, links_, role) {}
 
 std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, TimePoint now) {
   buffer.Clear();
-  if (!local_socket_.is_open()) {
+  lane_offers_.clear();
+  if (!UsesEpoll()) {
     is_udp_readable_ = true;
   } else if (!is_udp_readable_ && !is_local_readable_ &&
-             (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now))) {
-    CheckKernel(now);
+             (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now)) && !ReadEvents() &&
+             !event_loop_.NeedsEventRead() &&
+             now - std::max(sleep_end_time_, GetUdpActivityTime()) >= kSilenceBeforeWatch) {
+    kernel_watch_.Start(epoll_.get());
   }
-  const bool defers_udp = is_udp_readable_ && ShouldDeferUdp();
-  if (is_udp_readable_ && !defers_udp) ReceiveUdp(buffer, now);
-  const size_t udp_count = buffer.datagrams().size();
-  if (is_local_readable_) ReceiveLocal(now);
-  links_.CheckLinks(now);
-  ReceiveFrames(buffer);
-  if (udp_count > 0) buffer.RotateDatagrams(udp_count);
-  if (defers_udp) buffer.MarkFull();
+  if (is_udp_readable_) ReceiveUdp(buffer, now);
+  if (std::exchange(is_local_readable_, false))
+    local_socket_.Receive([&](const ReceivedLink& link) { AttachAgentLink(link, now); });
+  if (links_.link_count() > 0) {
+    links_.CheckLinks(now);
+    ReceiveAgentFrames(buffer);
+  }
+  needs_receive_ = links_.link_count() > 0 || !UsesEpoll();
   return buffer.datagrams();
 }
 
-bool Socket::ShouldDeferUdp() {
-  constexpr size_t kLimit = wire::ReceiveBuffer::kCopyBytes - kMaxDatagramBytes;
-  size_t byte_count = 0;
-  for (const Link* link : links_.polled_links()) {
-    if (byte_count < kLimit) byte_count += link->reader.CountUnreadBytes(kLimit - byte_count);
-  }
-  const bool defers = byte_count >= kLimit && udp_deferral_count_ < kMaxUdpDeferralCount;
-  udp_deferral_count_ = defers ? udp_deferral_count_ + 1 : 0;
-  return defers;
-}
-
 bool Socket::ReadEvents() {
-  std::array<epoll_event, 64> events;
-  bool has_event = false;
-  for (int count = events.size(); count == std::ssize(events); has_event |= count > 0) {
-    count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
-    for (int index = 0; index < count; ++index) {
-      is_udp_readable_ |= events[index].data.u32 == kUdpSource;
-      is_local_readable_ |= events[index].data.u32 == kLocalSource;
+  std::array<epoll_event, 2 * LaneSet::kMaxLaneCount + 12> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.fd == udp_socket_->descriptor()) {
+      needs_receive_ = is_udp_readable_ = true;
+    } else if (event.data.fd == local_socket_.descriptor()) {
+      needs_receive_ = is_local_readable_ = true;
+    } else if ((event.events & EPOLLOUT) == 0) {
+      lanes_.HandleEvent(event.data.fd);
     }
   }
-  return has_event;
-}
-
-void Socket::CheckKernel(TimePoint now) {
-  if (!ReadEvents() && !event_loop_.NeedsEventRead() &&
-      now - std::max(kernel_activity_time_, links_.udp_send_time()) >= kSilenceBeforeWatch) {
-    kernel_watch_.Start({{udp_socket_->descriptor(), local_socket_.descriptor()}});
-  }
+  return count > 0;
 }
 
 void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
-  if (!udp_socket_->Receive(buffer).empty()) kernel_activity_time_ = now;
+  if (!udp_socket_->Receive(buffer).empty()) udp_receive_time_ = now;
   is_udp_readable_ = false;
   buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
-    const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes);
-    if (message && epoll_.is_open()) HandleLinkMessage(datagram.peer, *message, now);
-    RecordPeerIp(datagram.peer.ip);
-    return message.has_value();
+    if (const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes)) {
+      if (epoll_.is_open()) HandleLinkMessage(datagram.peer, *message, now);
+      return true;
+    }
+    const std::optional<lane::Offer> offer = lane::ParseOffer(datagram.bytes);
+    if (offer) lane_offers_.push_back({datagram.peer, *offer});
+    return offer.has_value();
   });
-}
-
-void Socket::RecordPeerIp(uint32_t ip) {
-  if (has_remote_peer_ || ip == local_peer_ip_ || ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) return;
-  has_remote_peer_ = !IsLocalIp(ip);
-  if (!has_remote_peer_) local_peer_ip_ = ip;
 }
 
 void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {
   if (message.type == LinkMessage::Type::kOffer) {
-    if (!AcceptsLinkFrom(source)) return;
-    offers_[offer_count_++ % offers_.size()] = {source, message.cookie, now + kOfferLifetime};
-    has_pending_offer_ = true;
-    if (agent_link_.IsAgent(source)) AcceptOffers(source);
+    if (agent_link_.IsAgent(source)) AcceptAgentOffer(source, message.cookie);
   } else if (message.type == LinkMessage::Type::kSwitchRouteOffer ||
              message.type == LinkMessage::Type::kEndpointRouteOffer) {
     agent_link_.AcceptRoute(source, message, now);
@@ -159,94 +107,101 @@ void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimeP
   }
 }
 
-void Socket::ReceiveLocal(TimePoint now) {
-  is_local_readable_ = false;
-  local_socket_.Receive([&](const ReceivedLink& link) { AttachLink(link, now); });
-}
-
-void Socket::AddTenant(uint32_t tenant_id) {
-  has_several_tenants_ = std::exchange(tenant_id_, tenant_id) != 0;
-  // These are all the accepted links.
-  for (Link* link : links_.polled_links()) {
-    if (!AcceptsLinkFrom(link->peer)) links_.CloseLink(*link);
+void Socket::AcceptAgentOffer(Address agent, uint64_t cookie) {
+  if (!local_socket_.is_open()) {
+    LocalSocket socket = LocalSocket::OpenReceiver();
+    if (!WatchDescriptor(epoll_, socket.descriptor())) return;
+    local_socket_ = std::move(socket);
   }
+  offer_source_ = agent;
+  offer_cookie_ = cookie;
+  SendLinkMessage(*udp_socket_, agent,
+                  {.type = LinkMessage::Type::kAccept,
+                   .cookie = cookie,
+                   .local_address = local_socket_.address()});
 }
 
-void Socket::AcceptOffers(Address peer) {
-  has_pending_offer_ = false;
-  const TimePoint now = ReadPollingClock();
-  for (ReceivedOffer& offer : offers_) {
-    if (!offer.is_accepted && now >= offer.expiry_time) offer = {};
-    if (offer.cookie == 0 || offer.is_accepted) continue;
-    offer.is_accepted = offer.peer == peer;
-    has_pending_offer_ |= !offer.is_accepted;
-    if (!offer.is_accepted) continue;
-    if (!local_socket_.is_open()) {
-      LocalSocket socket = LocalSocket::OpenReceiver();
-      if (!WatchDescriptor(epoll_, socket.descriptor(), kLocalSource)) return;
-      local_socket_ = std::move(socket);
-    }
-    SendLinkMessage(*udp_socket_, peer,
-                    {.type = LinkMessage::Type::kAccept,
-                     .cookie = offer.cookie,
-                     .local_address = local_socket_.address()});
-  }
-}
-
-void Socket::AttachLink(const ReceivedLink& link, TimePoint now) {
+void Socket::AttachAgentLink(const ReceivedLink& link, TimePoint now) {
   const LinkDescription& description = link.description;
-  auto* offer = std::ranges::find_if(offers_, [&](const ReceivedOffer& candidate) {
-    return candidate.is_accepted && GetOfferId(candidate.cookie) == description.offer_id;
-  });
-  if (offer == offers_.end() || !AcceptsLinkFrom(offer->peer) ||
+  if (offer_cookie_ == 0 || GetOfferId(offer_cookie_) != description.offer_id ||
       !links_.HasRoom(description.tenant_id)) {
     return;
   }
   LinkMapping mapping = MapLinkMemory(link.memory);
-  if (mapping == nullptr ||
-      (link.doorbell.is_open() && !WatchDescriptor(epoll_, link.doorbell.get(), kDoorbellSource))) {
+  if (mapping == nullptr || (link.doorbell.is_open() &&
+                             !WatchDescriptor(epoll_, link.doorbell.get(), EPOLLOUT | EPOLLET))) {
     return;
   }
-  mapping->cookie = offer->cookie;
-  links_.AddLink(std::make_unique<Link>(Link::Side::kAcceptor, offer->peer, description,
+  mapping->cookie = std::exchange(offer_cookie_, 0);
+  links_.AddLink(std::make_unique<Link>(Link::Side::kAcceptor, offer_source_, description,
                                         std::move(mapping), now));
-  *offer = {};
 }
 
-bool Socket::SpinUntilReadable(TimePoint start, TimePoint deadline) {
-  if (!is_client_ || start - links_.ring_send_time() >= kMaxSpinDuration) return false;
-  if (skipped_spin_count_++ < spin_backoff_count_) return false;
-  bool has_frame = false;
-  TimePoint now = start;
-  for (; !has_frame && now < std::min(deadline, start + kMaxSpinDuration); now = Clock::now()) {
-    if (now >= start + kSpinDurationBeforeYield) std::this_thread::yield();
-    has_frame = links_.HasFrame();
+void Socket::ReceiveAgentFrames(wire::ReceiveBuffer& buffer) {
+  for (Link* link : links_.polled_links()) {
+    RingReader& reader = link->reader;
+    while (reader.HasFrame() ||
+           (event_loop_.NeedsDoorbells() && !reader.RequestDoorbell() && reader.HasFrame())) {
+      if (!buffer.CanAddCopy()) {
+        if (event_loop_.is_enabled()) local_socket_.SendDoorbell(local_socket_.address());
+        return;
+      }
+      reader.PrefetchFrame();
+      agent_link_.ReceiveMessage(*link, buffer);
+    }
   }
-  const bool was_slow = now >= start + kMaxSpinDuration;
-  spin_backoff_count_ = was_slow ? std::min(2 * spin_backoff_count_ + 1, kMaxSpinBackoffCount) : 0;
-  skipped_spin_count_ = 0;
-  return has_frame;
 }
 
 bool Socket::WaitUntilReadable(Duration timeout) {
-  if (!local_socket_.is_open()) return udp_socket_->WaitUntilReadable(timeout);
+  if (!UsesEpoll()) {
+    needs_receive_ = true;
+    return udp_socket_->WaitUntilReadable(timeout);
+  }
+  if (lanes_.has_changes()) return true;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::min(timeout, TimePoint::max() - start);
-  if (SpinUntilReadable(start, deadline) || !links_.RequestDoorbells()) return true;
+  // The kernel wakes a sleeper for a datagram anyway.
+  if (start - GetUdpActivityTime() < kSilenceBeforeWatch) return Sleep(deadline);
+  ThreadWait wait(start);
+  bool is_readable = false;
+  TimePoint kernel_check_time = start + kKernelCheckInterval;
+  const auto is_done = [&](TimePoint now) {
+    is_readable = HasFrame();
+    if (!is_readable && now >= kernel_check_time) {
+      kernel_check_time = now + kKernelCheckInterval;
+      is_readable = ReadEvents();
+    }
+    return is_readable || now >= deadline;
+  };
+  return wait.YieldUntil(is_done) ? is_readable : Sleep(deadline);
+}
+
+bool Socket::Sleep(TimePoint deadline) {
+  if (!RequestDoorbells()) return true;
   pollfd request{epoll_.get(), POLLIN, 0};
   const bool is_readable = wire::WaitForEvents({&request, 1}, deadline - Clock::now());
   if (is_readable) ReadEvents();
-  kernel_activity_time_ = Clock::now();
+  sleep_end_time_ = Clock::now();
   return is_readable;
 }
 
-int Socket::GetDescriptor() {
-  if (!epoll_.is_open()) return udp_socket_->descriptor();
-  if (!event_loop_.is_enabled() && !links_.RequestDoorbells()) {
-    local_socket_.SendDoorbell(local_socket_.address());
+void Socket::ScheduleWakeup(TimePoint time) {
+  if (!timer_.is_open()) {
+    timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+    WatchDescriptor(epoll_, timer_.get(), EPOLLIN | EPOLLET);
   }
-  event_loop_.Enable();
-  return epoll_.get();
+  const int64_t time_ns = time.time_since_epoch() / std::chrono::nanoseconds(1);
+  const itimerspec setting{{}, {time_ns / 1'000'000'000, time_ns % 1'000'000'000}};
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+int Socket::GetDescriptor() {
+  if (epoll_.is_open() && !event_loop_.is_enabled()) {
+    event_loop_.Enable();
+    FinishReceive();
+    if (!links_.RequestDoorbells()) local_socket_.SendDoorbell(local_socket_.address());
+  }
+  return GetInputDescriptor();
 }
 
 }  // namespace capsule::port

@@ -40,8 +40,6 @@ class CapsuleEncoder {
 
   bool empty() const { return writer_.empty(); }
   std::span<const std::byte> FinishDatagram() const { return writer_.FinishDatagram(); }
-  // Of the last appended capsule.
-  uint32_t tenant_id() const { return credentials_.tenant_id; }
 
  private:
   void SetTarget(uint32_t epoch, wire::Target& target) const {

@@ -67,6 +67,8 @@ struct alignas(64) CapsuleSlot {
     kBypassing,
     // The answer to its latest attempt, which is in the SentDatagram `attempt_index`.
     kInDatagram,
+    // The same for the frame with the number `attempt_index` in the lane `lane_index`.
+    kInLane,
   };
 
   // From the Request.
@@ -139,6 +141,10 @@ struct alignas(64) CapsuleSlot {
   Progress progress;
   Options options;
   uint8_t argument_count = 0;
+  // These three belong to the LaneTransport.
+  uint8_t lane_index = 0;
+  uint8_t check_number = 0;
+  CompactTime attempt_time;
   uint64_t tag = 0;
   Flow* flow = nullptr;
   const Program* program = nullptr;

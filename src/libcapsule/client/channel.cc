@@ -57,13 +57,16 @@ Channel::~Channel() {
   return impl_->Submit(*allocation.route_, program, request);
 }
 
+void Channel::PrefetchSubmit() const {
+  if (!impl_->IsInherited()) impl_->socket().lanes().PrefetchOutput();
+}
+
 void Channel::PrefetchPoll() const {
-  if (!impl_->IsInherited()) impl_->socket().PrefetchInput();
+  if (!impl_->IsInherited()) impl_->socket().lanes().PrefetchHeaders();
 }
 
 bool Channel::NeedsPoll(TimePoint now) {
-  return impl_->IsInherited() || impl_->socket().NeedsReceive(now) ||
-         impl_->GetNextDeadline() <= now;
+  return impl_->IsInherited() || impl_->socket().HasInput(now) || impl_->GetNextDeadline() <= now;
 }
 
 void Channel::Flush() {

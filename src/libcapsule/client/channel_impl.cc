@@ -23,7 +23,8 @@ bool Channel::Impl::Submit(client::Route& route, const Program& program, const R
   using Verdict = client::Admission::Verdict;
   client::Flow& flow = flows_.GetFlow(route);
   const Verdict verdict = admission_.CheckCapsule(flow, program, request);
-  if (verdict == Verdict::kRefuse || (datagrams_.IsBatchFull(flow) && !request.is_follow_up))
+  if (verdict == Verdict::kRefuse ||
+      (flow.lane == nullptr && datagrams_.IsBatchFull(flow) && !request.is_follow_up))
     return false;
   AddCapsule(flow, program, request, verdict == Verdict::kHold);
   return true;
@@ -37,23 +38,41 @@ bool Channel::Impl::Submit(client::Route& route, const Program& program, const R
 
 uint32_t Channel::Impl::AddCapsule(client::Flow& flow, const Program& program,
                                    const Request& request, bool is_held) {
+  MarkChanged();
   const uint32_t slot_index = capsules_.Add(flow, program, request);
+  const bool goes_to_switch = request.bypass == Bypass::kNever ||
+                              (request.bypass == Bypass::kIfUnavailable && request.idempotent &&
+                               !request.bypass_revision && !flow.is_switch_silent);
+  if (!capsules_.StoreContents(capsules_[slot_index], request)) [[unlikely]] {
+    capsules_.CompleteWithoutReply(slot_index, Outcome::kInvalid);
+  } else if (is_held || !goes_to_switch ||
+             !lanes_.WriteNewCapsule(
+                 slot_index, {request.arguments, std::as_bytes(std::span(request.payload))})) {
+    RouteCapsule(slot_index, request, is_held);
+  }
+  return slot_index;
+}
+
+[[gnu::noinline]] void Channel::Impl::RouteCapsule(uint32_t slot_index, const Request& request,
+                                                   bool is_held) {
+  const client::Flow& flow = *capsules_[slot_index].flow;
   if (flow.route.owner().IsInherited()) [[unlikely]] {
     capsules_.CompleteWithoutReply(slot_index, Outcome::kInherited);
-  } else if (!capsules_.StoreContents(capsules_[slot_index], request)) [[unlikely]] {
-    capsules_.CompleteWithoutReply(slot_index, Outcome::kInvalid);
   } else if (request.bypass != Bypass::kNever && RouteBypassCapsule(slot_index, request)) {
-    return slot_index;
+    return;
   } else if (is_held) [[unlikely]] {
     admission_.Hold(slot_index);
   } else if (flow.switch_address == 0) [[unlikely]] {
     // Records the use of an allocation that has no switch.
     flow.route.GetUsableAddress();
     dispatcher_.Dispatch(slot_index);
+  } else if (lanes_.SendAttempt(slot_index)) {
+    return;
   } else if (auto* destination = datagrams_.QueueNewCapsule(slot_index, flow.switch_address)) {
-    SendFullBatch(*destination);
+    const TimePoint now = ReadPollingClock();
+    ReceiveOneWayAnswers(now);
+    datagrams_.SendFullBatch(*destination, now);
   }
-  return slot_index;
 }
 
 bool Channel::Impl::RouteBypassCapsule(uint32_t slot_index, const Request& request) {
@@ -71,42 +90,47 @@ bool Channel::Impl::RouteBypassCapsule(uint32_t slot_index, const Request& reque
   return true;
 }
 
-[[gnu::noinline]] void Channel::Impl::SendFullBatch(client::Destination& destination) {
-  const TimePoint now = ReadPollingClock();
-  ReceiveOneWayAnswers(now);
-  datagrams_.SendFullBatch(destination, now);
-}
-
 // ---- Polling ----
 
 inline void Channel::Impl::RunDueWork(TimePoint now) {
-  bool has_work = capsules_.work_time() <= now;
-  if (has_work) {
-    ReceiveOneWayAnswers(now);
-    const bool was_idle = !datagrams_.HasSentDatagrams() && !bypass_.AwaitsReply();
-    datagrams_.SendBatches(now, now);
-    // No reply can have arrived yet, and asking the kernel costs a system call.
-    has_work = was_idle && datagrams_.HasSentDatagrams() && socket_->PrepareToSkipReceive();
+  lanes_.Flush(now);
+  // Before the timers, so that a stalled caller does not time out replies that have arrived.
+  if (now < capsules_.work_time() || !SendDueBatches(now)) ReceiveReplies(now);
+  if (capsules_.work_time() <= now) [[unlikely]] {
+    RunTimers(now);
   }
-  // Before the timers, so that a stalled caller does not time out replies that are in the socket.
-  if (!has_work) ReceiveReplies(now);
-  if (capsules_.work_time() <= now) RunTimers(now);
+  lanes_.Flush(now);
   capsules_.set_last_poll_time(now);
+}
+
+[[gnu::noinline]] bool Channel::Impl::SendDueBatches(TimePoint now) {
+  if (now < datagrams_.next_batch_deadline()) return false;
+  ReceiveOneWayAnswers(now);
+  const bool was_idle = !AwaitsReply() && !datagrams_.HasSentDatagrams();
+  datagrams_.SendBatches(now, now);
+  // Asking the kernel costs a system call.
+  return was_idle && datagrams_.HasSentDatagrams() && socket_->PrepareToSkipReceive();
 }
 
 [[gnu::noinline]] void Channel::Impl::RunTimers(TimePoint now) {
   const size_t max_count = std::max<int64_t>(
       kMinOverdueCapsulesPerPoll, (now - capsules_.last_poll_time()) / kOverdueCapsuleInterval);
   capsules_.set_last_poll_time(now);
+  lanes_.RunTimers(max_count, now);
   datagrams_.RunTimers(max_count, now);
   dispatcher_.RunTimers(max_count, now);
   if (admission_.GetNextDeadline() <= now) admission_.ReleaseHeldCapsules(now);
   bypass_gate_.RunTimers(now);
   bypass_.RunTimers(now);
   datagrams_.SendBatches(now, now);
-  capsules_.set_work_time(std::min({datagrams_.GetNextDeadline(), dispatcher_.GetNextDeadline(),
-                                    admission_.GetNextDeadline(), bypass_gate_.GetNextDeadline(),
-                                    bypass_.GetNextDeadline()}));
+  capsules_.set_work_time(std::min({lanes_.GetNextDeadline(), datagrams_.GetNextDeadline(),
+                                    dispatcher_.GetNextDeadline(), admission_.GetNextDeadline(),
+                                    bypass_gate_.GetNextDeadline(), bypass_.GetNextDeadline()}));
+}
+
+[[gnu::flatten]] TimePoint Channel::Impl::FlushForPoller(TimePoint now) {
+  if (lanes_.NeedsFlush()) lanes_.FlushAfterFence(now);
+  return socket_->lanes().has_changes() ? TimePoint() : GetNextDeadline();
 }
 
 void Channel::Impl::RunUntil(auto get_deadline) {
@@ -120,25 +144,27 @@ void Channel::Impl::RunUntil(auto get_deadline) {
 
 void Channel::Impl::Flush() {
   if (capsules_.pending_count() == 0) return;
+  MarkChanged();
   const TimePoint now = ReadPollingClock();
+  lanes_.Flush(now);
   ReceiveOneWayAnswers(now);
   const bool has_bypasses =
       bypass_.HasUnsentCapsules() || bypass_gate_.flush_deadline() != TimePoint();
   if (has_bypasses) bypass_.RunTimers(Clock::now());
   datagrams_.SendBatches(TimePoint::max(), now);
-  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
+  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a lane.
   if (!datagrams_.HasSentDatagrams() && socket_->udp_send_time() == now &&
       now >= capsules_.last_poll_time() + kOfferCheckInterval) {
     RunDueWork(now);
     capsules_.RetainReplies();
   }
-  if (!has_bypasses && datagrams_.GetFlushDeadline() <= now) return;
-  RunUntil([&] {
-    return std::max(datagrams_.GetFlushDeadline(),
-                    has_bypasses
-                        ? std::max(bypass_.GetFlushDeadline(), bypass_gate_.flush_deadline())
-                        : TimePoint());
-  });
+  const auto get_deadline = [&] {
+    return std::max({datagrams_.GetFlushDeadline(),
+                     lanes_.HasStrandedCapsules() ? now + kMaxSenderIdWait : TimePoint(),
+                     has_bypasses ? bypass_.GetFlushDeadline() : TimePoint(),
+                     has_bypasses ? bypass_gate_.flush_deadline() : TimePoint()});
+  };
+  if (now < get_deadline()) RunUntil(get_deadline);
 }
 
 [[gnu::noinline]] void Channel::Impl::ResumeAfterIdleness(TimePoint start_time) {
@@ -151,15 +177,17 @@ void Channel::Impl::Flush() {
   });
 }
 
-std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
+[[gnu::flatten]] std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
+  MarkChanged();
   capsules_.FreeDeliveredReplies();
   TimePoint now = ReadPollingClock();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxChannelDuration);
   port::EventLoopPolicy& event_loop = socket_->event_loop();
   if (event_loop.is_enabled()) {
-    event_loop.StartPoll(now, {.uses_rings = socket_->WasLastSendByRing(),
-                               .has_pending_capsules = capsules_.pending_count() > 0,
-                               .has_due_batch = datagrams_.next_batch_deadline() <= now});
+    event_loop.StartPoll(
+        now, {.uses_rings = socket_->WasLastSendByRing(),
+              .has_pending_capsules = capsules_.pending_count() > 0,
+              .has_due_batch = lanes_.NeedsFlush() || datagrams_.next_batch_deadline() <= now});
   }
   if (now - capsules_.last_poll_time() >= kBypassDelay) [[unlikely]] {
     ResumeAfterIdleness(now);
@@ -193,6 +221,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
       AddCapsule(flows_.GetFlow(route), program, request, /*is_held=*/false);
   capsules_.FreeDeliveredReplies();
   TimePoint now = Clock::now();
+  lanes_.Flush(now);
   ReceiveOneWayAnswers(now);
   datagrams_.SendBatches(TimePoint::max(), now);
   for (size_t position = earlier_count;;) {
@@ -234,6 +263,7 @@ inline bool Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) 
 inline void Channel::Impl::UseReturnedCredits(TimePoint now) {
   if (admission_.HasHeldCapsules()) [[unlikely]] {
     admission_.ReleaseHeldCapsules(now);
+    lanes_.Flush(now);
   }
 }
 
@@ -243,13 +273,21 @@ void Channel::Impl::ReceiveOneWayAnswers(TimePoint now) {
   if (!dispatcher_.HasSentOneWay() || now < one_way_check_time_) return;
   one_way_check_time_ = now + kOneWayCheckInterval;
   // The caller then polls anyway, and its event loop must find the replies in the socket.
-  if (datagrams_.AwaitsReply() || bypass_.AwaitsReply()) return;
+  if (AwaitsReply()) return;
   const uint32_t earlier_count = capsules_.completed_count();
   ReceiveReplies(now);
   if (capsules_.completed_count() > earlier_count) capsules_.RetainReplies();
 }
 
-void Channel::Impl::ReceiveReplies(TimePoint now) {
+inline void Channel::Impl::ReceiveReplies(TimePoint now) {
+  if (socket_->NeedsReceive(now)) ReceiveDatagrams(now);
+  lanes_.Receive([&](const wire::ReplyView& reply, const client::ChannelLane& lane) {
+    HandleReply(reply, {lane.key.switch_address, &lane}, now);
+  });
+  socket_->FinishReceive();
+}
+
+[[gnu::noinline, gnu::flatten]] void Channel::Impl::ReceiveDatagrams(TimePoint now) {
   wire::ReceiveBuffer& buffer = ThreadInstance<wire::ReceiveBuffer>::GetObject();
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
@@ -257,6 +295,7 @@ void Channel::Impl::ReceiveReplies(TimePoint now) {
       for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
     }
     for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
+    lanes_.HandleOffers(now);
     if (!buffer.IsFull()) break;
   }
 }
@@ -288,21 +327,20 @@ inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePo
   // One copy of the datagram costs less than a copy of variable length for each reply.
   wire::RecordReader reader(arena.Add(bytes.first(header->size)));
   do {
-    while (const auto reply = reader.ReadReply()) HandleReply(*reply, source, now);
+    while (const auto reply = reader.ReadReply()) HandleReply(*reply, {source, nullptr}, now);
   } while (!reader.IsComplete() && bypass_.AnswerClockQuery(reader, datagram.peer));
   if (!reader.IsComplete()) ++capsules_.counters().malformed_datagrams;
-  if (capsules_.completed_count() == earlier_count) return arena.Truncate(arena_end);
-  socket_->ConfirmPeer(datagram.peer);
+  if (capsules_.completed_count() == earlier_count) arena.Truncate(arena_end);
 }
 
-[[gnu::flatten]] void Channel::Impl::HandleReply(const wire::ReplyView& reply, Word source,
-                                                 TimePoint now) {
+inline void Channel::Impl::HandleReply(const wire::ReplyView& reply, ReplySource source,
+                                       TimePoint now) {
   const wire::ReplyHeader& header = *reply.header;
   const uint32_t slot_index = header.request_id & client::kSlotIndexMask;
   const uint64_t request_id = capsules_.MaskRequestId(header.request_id);
   if (slot_index >= capsules_.slot_count() || !capsules_[slot_index].IsAwaiting(request_id))
       [[unlikely]] {
-    return HandleUnawaitedReply(reply, source, now);
+    return HandleUnawaitedReply(reply, source.address, now);
   }
   CapsuleSlot& slot = capsules_[slot_index];
   if (!WasExecuted(header.status)) [[unlikely]] {
@@ -314,9 +352,13 @@ inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePo
     refusal.status = ReplyStatus::kBusy;
     return HandleRefusal(slot_index, {&refusal, {}, {}}, source, now);
   }
-  if (slot.IsLatestAttempt(request_id)) [[likely]] {
-    datagrams_.EndAnsweredAttempt(slot, header, source, now);
-  } else if (!AcceptEarlierReply(slot, header, now)) {
+  if (!slot.IsLatestAttempt(request_id)) [[unlikely]] {
+    if (!AcceptEarlierReply(slot, header, now)) return;
+  } else if (slot.progress.stage == CapsuleSlot::Stage::kInDatagram) {
+    datagrams_.EndAnsweredAttempt(slot, header, source.address, now);
+  } else if (slot.options.expect_reply) [[likely]] {
+    lanes_.EndAttempt(slot);
+  } else {
     return;
   }
   dispatcher_.RecordService(*slot.flow);
@@ -336,19 +378,25 @@ inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePo
 }
 
 [[gnu::noinline]] void Channel::Impl::HandleRefusal(uint32_t slot_index,
-                                                    const wire::ReplyView& reply, Word source,
-                                                    TimePoint now) {
+                                                    const wire::ReplyView& reply,
+                                                    ReplySource source, TimePoint now) {
   const wire::ReplyHeader& header = *reply.header;
   CapsuleSlot& slot = capsules_[slot_index];
-  // Only the switch that got the latest attempt can say that it was not executed.
+  const bool is_in_lane = slot.progress.stage == CapsuleSlot::Stage::kInLane;
+  // Only the path of the latest attempt can say that it was not executed.
   if (!slot.IsLatestAttempt(capsules_.MaskRequestId(header.request_id)) ||
-      source != datagrams_.GetAttempt(slot).switch_address) {
+      is_in_lane != (source.lane != nullptr) ||
+      (is_in_lane ? slot.lane_index != source.lane->index
+                  : source.address != datagrams_.GetAttempt(slot).switch_address)) {
     if (header.status != ReplyStatus::kUnknownSender) ++capsules_.counters().duplicate_replies;
-  } else if (header.status >= ReplyStatus::kDuplicate) {
+  } else if (is_in_lane && header.status == ReplyStatus::kNeedsUdp) {
+    lanes_.HandleUdpRequest(slot_index, now);
+  } else if (header.status < ReplyStatus::kDuplicate) {
+    is_in_lane ? lanes_.EndAttempt(slot)
+               : datagrams_.EndAnsweredAttempt(slot, header, source.address, now);
+    dispatcher_.HandleRefusal(slot_index, reply, wire::UnpackAddress(source.address));
+  } else if (!is_in_lane) {
     datagrams_.HandleTransportStatus(slot, reply, now);
-  } else {
-    datagrams_.EndAnsweredAttempt(slot, header, source, now);
-    dispatcher_.HandleRefusal(slot_index, reply, wire::UnpackAddress(source));
   }
 }
 
@@ -356,10 +404,13 @@ inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePo
                                                          const wire::ReplyHeader& header,
                                                          TimePoint now) {
   dispatcher_.RecordLateReply(now);
-  if (slot.progress.stage == CapsuleSlot::Stage::kInDatagram) {
+  if (slot.progress.stage > CapsuleSlot::Stage::kBypassing) {
+    const bool is_in_lane = slot.progress.stage == CapsuleSlot::Stage::kInLane;
+    const client::Attempt attempt =
+        is_in_lane ? lanes_.GetAttempt(slot, now) : datagrams_.GetAttempt(slot);
     // The latest attempt could otherwise overwrite what the caller writes after the completion.
-    if (datagrams_.GetAttempt(slot).is_in_flight && slot.WritesMemory()) return false;
-    datagrams_.AbandonAttempt(slot);
+    if (attempt.is_in_flight && slot.WritesMemory()) return false;
+    is_in_lane ? lanes_.EndAttempt(slot) : datagrams_.AbandonAttempt(slot);
   }
   // A reply of a lost epoch is not delivered, so the capsule waits for that to its bypass.
   if (slot.progress.stage == CapsuleSlot::Stage::kBypassing &&

@@ -4,6 +4,7 @@
 //   Admission           takes, holds or refuses a new capsule, by its Flow's credits
 //   PendingCapsules     slots, request IDs and completions
 //   Dispatcher          what happens between attempts: refusals, moves, retries and timeouts
+//   LaneTransport       frames in shared memory, to the switches on this host
 //   DatagramTransport   batches, windows and retransmissions
 //   BypassTransport     capsules that skip the switch
 //   BypassGate          capsules that wait for the decision to skip it
@@ -17,14 +18,16 @@
 #include "client/admission.h"
 #include "client/bypass_gate.h"
 #include "client/datagram_transport.h"
+#include "client/lane_transport.h"
+#include "client/member_scanner.h"
 #include "wire/reassembler.h"
 
 namespace capsule {
 
-class alignas(64) Channel::Impl {
+class alignas(64) Channel::Impl final : public client::PollerMember {
  public:
   Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket)
-      : socket_(std::move(socket)), capsules_(options) {}
+      : PollerMember(std::move(socket)), capsules_(options) {}
 
   bool Submit(client::Route& route, const Program& program, const Request& request);
   void Flush();
@@ -32,7 +35,8 @@ class alignas(64) Channel::Impl {
   Completion Call(client::Route& route, const Program& program, const Request& request);
   // May be early. TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const {
-    return capsules_.completed_count() > 0 ? TimePoint() : capsules_.work_time();
+    return capsules_.completed_count() > 0 || lanes_.NeedsFlush() ? TimePoint()
+                                                                  : capsules_.work_time();
   }
 
   bool IsInherited() const { return owner_.IsInherited(); }
@@ -45,20 +49,24 @@ class alignas(64) Channel::Impl {
   bool SubmitInChild(const Request& request);
 
   const client::PendingCapsules& capsules() const { return capsules_; }
-  port::Socket& socket() const { return *socket_; }
 
  private:
   using CapsuleSlot = client::CapsuleSlot;
 
+  TimePoint FlushForPoller(TimePoint now) override;
+
   // Returns the index of the slot.
   uint32_t AddCapsule(client::Flow& flow, const Program& program, const Request& request,
                       bool is_held);
+  // For a capsule that cannot simply be written to a lane.
+  void RouteCapsule(uint32_t slot_index, const Request& request, bool is_held);
   // Returns false if the capsule takes the ordinary path to its switch.
   bool RouteBypassCapsule(uint32_t slot_index, const Request& request);
-  void SendFullBatch(client::Destination& destination);
 
   // Does the sends, receives and timers that are due at `now`.
   void RunDueWork(TimePoint now);
+  // Returns whether no reply can have arrived yet.
+  bool SendDueBatches(TimePoint now);
   void RunTimers(TimePoint now);
   // Runs the channel until `get_deadline()` has passed.
   void RunUntil(auto get_deadline);
@@ -71,23 +79,34 @@ class alignas(64) Channel::Impl {
   // Follows the release of slots.
   void UseReturnedCredits(TimePoint now);
 
+  bool AwaitsReply() const {
+    return lanes_.HasAttempts() || datagrams_.AwaitsReply() || bypass_.AwaitsReply();
+  }
   void ReceiveReplies(TimePoint now);
+  void ReceiveDatagrams(TimePoint now);
   // Precedes a send. Nothing else need read the answers to capsules that await no reply, and
   // without them further ones would be refused too.
   void ReceiveOneWayAnswers(TimePoint now);
   void PrefetchSlots(const wire::Datagram& datagram);
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
-  // `source` is a packed address.
-  void HandleReply(const wire::ReplyView& reply, Word source, TimePoint now);
+  // Where a reply has come from.
+  struct ReplySource {
+    // Packed.
+    Word address;
+    // Null for a datagram.
+    const client::ChannelLane* lane;
+  };
+  void HandleReply(const wire::ReplyView& reply, ReplySource source, TimePoint now);
   void HandleUnawaitedReply(const wire::ReplyView& reply, Word source, TimePoint now);
-  void HandleRefusal(uint32_t slot_index, const wire::ReplyView& reply, Word source, TimePoint now);
+  void HandleRefusal(uint32_t slot_index, const wire::ReplyView& reply, ReplySource source,
+                     TimePoint now);
   // For the reply to an attempt before the latest. Returns whether it completes the capsule.
   bool AcceptEarlierReply(CapsuleSlot& slot, const wire::ReplyHeader& header, TimePoint now);
 
-  const std::unique_ptr<port::Socket> socket_;
   client::PendingCapsules capsules_;
   client::FlowTable flows_;
-  client::Dispatcher dispatcher_{capsules_, datagrams_, bypass_};
+  client::LaneTransport lanes_{capsules_, flows_, dispatcher_, *socket_};
+  client::Dispatcher dispatcher_{capsules_, flows_, lanes_, datagrams_, bypass_};
   client::Admission admission_{capsules_, flows_, dispatcher_};
   client::BypassTransport bypass_{capsules_, dispatcher_, *socket_};
   client::BypassGate bypass_gate_{capsules_, dispatcher_, bypass_};

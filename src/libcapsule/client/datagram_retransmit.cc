@@ -97,11 +97,6 @@ size_t DatagramTransport::CheckOverdueDatagram(uint32_t index, TimePoint now) {
   const SentDatagram& datagram = sent_[index];
   const Attempt attempt = MakeAttempt(datagram);
   Destination& destination = *datagram.destination;
-  const std::optional<uint32_t> queued_count =
-      socket_.CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address));
-  // Rings lose nothing, so the endpoint is probably slow, and copies would slow it further.
-  const bool is_local = queued_count && !socket_.has_remote_peer() && !destination.IsRelayed();
-  if (is_local) destination.timer.RecordNeedlessRetransmission(kMaxRetransmissionFloor);
   const Duration timeout = GetRetransmissionTimeout(destination);
   // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`. On a path that
   // loses datagrams, that leaves too few before the capsule's timeout, so the interval grows
@@ -115,17 +110,12 @@ size_t DatagramTransport::CheckOverdueDatagram(uint32_t index, TimePoint now) {
         timeout,
         std::min(is_probably_lost ? age / kLossyBackoffDivisor : 3 * (age - 2 * timeout), limit));
   };
-  const bool is_queued = queued_count >= destination.next_sequence - datagram.sequence ||
-                         (is_local && (now < datagram.first_send_time + timeout ||
-                                       dispatcher_.IsQueuedAtEndpoint(attempt, now)));
   // If the switch has answered a datagram that was sent no earlier, this one was probably dropped.
   // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to
   // find out when it answers again.
-  bool should_retransmit =
-      !is_queued && destination.latest_answered_send_time >= datagram.last_send_time;
-  if (!is_queued && !should_retransmit &&
-      (now >= destination.next_probe_time ||
-       destination.silence_start_time > destination.last_probe_time)) {
+  bool should_retransmit = destination.latest_answered_send_time >= datagram.last_send_time;
+  if (!should_retransmit && (now >= destination.next_probe_time ||
+                             destination.silence_start_time > destination.last_probe_time)) {
     destination.last_probe_time = now;
     should_retransmit = true;
     destination.next_probe_time = now + get_backoff(destination.silence_start_time);
@@ -163,9 +153,8 @@ void DatagramTransport::Retransmit(uint32_t index, TimePoint now) {
   datagram.last_send_time = now;
   if (datagram.retransmission_count < UINT8_MAX) ++datagram.retransmission_count;
   ++capsules_.counters().retransmitted_datagrams;
-  const wire::SenderRecord sender = wire::MakeSenderRecord(
-      datagram.sender_id, datagram.sequence,
-      std::min(sent_[destination.oldest].sequence, destination.first_unread_sequence));
+  const wire::SenderRecord sender = wire::MakeSenderRecord(datagram.sender_id, datagram.sequence,
+                                                           sent_[destination.oldest].sequence);
   wire::RequestWriter::Storage storage;
   // The capsules that still wait take no more room than all of them did. An endpoint's reply may
   // have been lost at a NAT, so this one is asked for both ways.

@@ -14,9 +14,6 @@ namespace {
 constexpr int kBacklogTimeoutDivisor = 8;
 constexpr int kOverloadBacklogDivisor = 8;
 constexpr uint32_t kMinBlockedBatchSize = 256;
-// In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
-// nothing, so the window alone would grow until the ring overflows to UDP.
-constexpr uint32_t kMaxRingBacklog = 2;
 
 }  // namespace
 
@@ -81,18 +78,12 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
   }
 }
 
-[[gnu::noinline]] bool DatagramTransport::HasRingBacklog(Address address) const {
-  return socket_.CountQueuedDatagrams(address) >= kMaxRingBacklog;
-}
-
 [[gnu::flatten, gnu::noinline]] void DatagramTransport::SendBatch(Destination& destination,
                                                                   StagedSend& send, TimePoint now) {
   const Address address = wire::UnpackAddress(destination.packed_address);
-  socket_.ConfirmPeer(address);
   destination.PrepareSend(now);
   Batch& batch = destination.batch;
-  while (batch.size() > 0 && destination.GetFreeWindow() > 0 &&
-         (destination.in_flight_count < kMaxRingBacklog || !HasRingBacklog(address))) {
+  while (batch.size() > 0 && destination.GetFreeWindow() > 0) {
     std::span entries = batch.GetFront(batch.size());
     if (entries.size() > 1) {
       entries = entries.first(
@@ -108,8 +99,7 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
       const auto [datagram, capsule_count] =
           EncodeDatagram(destination, entries.subspan(count), storage, now);
       count += capsule_count;
-      if (datagram.empty() || (buffer == nullptr && socket_.SendByRing(address, datagram, now)))
-        continue;
+      if (datagram.empty()) continue;
       while (buffer == nullptr || !buffer->AppendDatagram(datagram))
         buffer = &send.OpenBuffer(address);
     } while (count < entries.size() && destination.GetFreeWindow() > 0);
@@ -158,13 +148,8 @@ inline DatagramTransport::EncodedDatagram DatagramTransport::EncodeDatagram(
     Destination& destination, std::span<const Batch::Entry> entries,
     wire::RequestWriter::Storage& storage, TimePoint now) {
   const uint64_t sequence = destination.next_sequence;
-  uint64_t first_unacknowledged =
+  const uint64_t first_unacknowledged =
       destination.oldest == kNoDatagram ? sequence : sent_[destination.oldest].sequence;
-  if (dispatcher_.HasSentOneWay()) [[unlikely]] {
-    destination.RecordRingBacklog(
-        socket_.CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address)).value_or(0));
-    first_unacknowledged = std::min(first_unacknowledged, destination.first_unread_sequence);
-  }
   // Without a sender ID the capsules only ask for one, which does not count as an attempt.
   const bool can_execute = destination.sender_id != 0;
   const uint8_t flags = destination.GetRelayFlags();
@@ -188,7 +173,6 @@ inline DatagramTransport::EncodedDatagram DatagramTransport::EncodeDatagram(
       capsules_.CompleteWithoutReply(slot_index, Outcome::kCancelled);
       continue;
     }
-    socket_.RecordTenant(encoder.tenant_id());
     slot.RecordStartTime(now);
     slot.progress.attempt_count = attempt_count;
     if (!slot.options.expect_reply && can_execute) {

@@ -97,7 +97,6 @@ class DatagramTransport {
   void SendDueBatches(TimePoint limit, TimePoint now);
   // Sends as much of the batch as the window allows, and leaves the rest blocked.
   void SendBatch(Destination& destination, StagedSend& send, TimePoint now);
-  bool HasRingBacklog(Address address) const;
   // Starts an attempt of as many of `entries` as fit one datagram.
   EncodedDatagram EncodeDatagram(Destination& destination, std::span<const Batch::Entry> entries,
                                  wire::RequestWriter::Storage& storage, TimePoint now);

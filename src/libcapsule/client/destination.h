@@ -36,18 +36,6 @@ struct alignas(64) Destination {
     }
   }
 
-  // Keeps a ring's backlog unacknowledged, so that the switch still admits it after datagrams that
-  // have overflowed to UDP.
-  void RecordRingBacklog(uint32_t frame_count) {
-    constexpr uint32_t kMinFrameCount = 32;
-    if (frame_count == 0) {
-      first_unread_sequence = UINT64_MAX;
-    } else if (frame_count >= kMinFrameCount) {
-      first_unread_sequence = std::min(
-          first_unread_sequence, next_sequence - std::min<uint64_t>(next_sequence, frame_count));
-    }
-  }
-
   // How endpoints should reply: both ways until it is known whether direct replies arrive, and
   // behind a NAT through the switch only, with an occasional new trial.
   uint8_t GetRelayFlags() const {
@@ -57,7 +45,6 @@ struct alignas(64) Destination {
         relayed_reply_count < kMaxRelayedReplyCount || next_sequence % kDatagramsPerTrial == 0;
     return is_trial ? wire::kRelayFlag : wire::kRelayFlag | wire::kRelayOnlyFlag;
   }
-  bool IsRelayed() const { return relayed_reply_count == kMaxRelayedReplyCount; }
   void RecordEndpointReply(bool was_relayed) {
     relayed_reply_count =
         was_relayed ? std::min(relayed_reply_count + 1, kMaxRelayedReplyCount) : 0;
@@ -123,8 +110,6 @@ struct alignas(64) Destination {
   // While it is blocked: the capsules sent since `interval_start_time`.
   TimePoint interval_start_time;
   uint32_t interval_sent_count = 0;
-  // While capsules without replies have a backlog in the ring: the sequence number of the first.
-  uint64_t first_unread_sequence = UINT64_MAX;
   // A capsule of a later generation was submitted after `sender_id` had been issued.
   uint32_t sender_id_generation = 0;
   // Flush has had its chance to wait for the sender ID.

@@ -5,6 +5,7 @@
 #include "client/allocation_tracker.h"
 #include "client/bypass_transport.h"
 #include "client/datagram_transport.h"
+#include "client/lane_transport.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -42,6 +43,8 @@ void UpdateTracker(Route& route, uint32_t route_generation, const wire::ReplyVie
              GetBypassTime(slot, nullptr, Clock::now()) <= Clock::now()) {
     bypass_.StartBypass(slot_index);
   } else if (route.IsUsable(flow.epoch())) {
+    const bool is_up_to_date = &flows_.GetFlow(flow.route) == &flow && flow.switch_address != 0;
+    if (is_up_to_date && lanes_.SendAttempt(slot_index)) return;
     datagrams_.QueueAttempt(slot_index, wire::PackAddress(route.GetSwitchAddress()));
   } else if (flow.epoch() < route.latest_epoch) {
     capsules_.CompleteWithoutReply(slot_index, Outcome::kLost);

@@ -17,6 +17,7 @@ namespace capsule::client {
 
 class BypassTransport;
 class DatagramTransport;
+class LaneTransport;
 
 // What a transport knows about the latest attempt of a capsule.
 struct Attempt {
@@ -29,12 +30,13 @@ struct Attempt {
   bool is_in_flight;
 };
 
-// Its methods queue capsules, and send nothing.
+// Its methods may write to a lane, but otherwise only queue capsules.
 class Dispatcher {
  public:
   // The references must outlive this object.
-  Dispatcher(PendingCapsules& capsules, DatagramTransport& datagrams, BypassTransport& bypass)
-      : capsules_(capsules), datagrams_(datagrams), bypass_(bypass) {}
+  Dispatcher(PendingCapsules& capsules, FlowTable& flows, LaneTransport& lanes,
+             DatagramTransport& datagrams, BypassTransport& bypass)
+      : capsules_(capsules), flows_(flows), lanes_(lanes), datagrams_(datagrams), bypass_(bypass) {}
 
   // Queues the next attempt of a capsule, or completes or parks it.
   void Dispatch(uint32_t slot_index);
@@ -63,10 +65,6 @@ class Dispatcher {
   void ReplaceAttempt(uint32_t slot_index, const Attempt& attempt, Verdict verdict);
   // When the verdict becomes kBypass, unless the switch answers first. `attempt` may be null.
   static TimePoint GetBypassTime(const CapsuleSlot& slot, const Attempt* attempt, TimePoint now);
-  // The switch has the attempt, and replies to other overdue ones still arrive.
-  bool IsQueuedAtEndpoint(const Attempt& attempt, TimePoint now) const {
-    return !attempt.is_in_flight && now < late_reply_time_ + capsules_.options().retry_interval;
-  }
 
   // Resends or completes about `max_count` of the parked capsules that are due.
   void RunTimers(size_t max_count, TimePoint now);
@@ -74,11 +72,17 @@ class Dispatcher {
 
  private:
   void ReleaseParked(const Flow& flow);
+  // The switch has the attempt, and replies to other overdue ones still arrive.
+  bool IsQueuedAtEndpoint(const Attempt& attempt, TimePoint now) const {
+    return !attempt.is_in_flight && now < late_reply_time_ + capsules_.options().retry_interval;
+  }
 
   PendingCapsules& capsules_;
   ParkedCapsules parked_;
   // Null until a capsule has been sent without awaiting a reply.
   std::unique_ptr<OneWaySamples> one_way_samples_;
+  FlowTable& flows_;
+  LaneTransport& lanes_;
   DatagramTransport& datagrams_;
   BypassTransport& bypass_;
   TimePoint late_reply_time_;

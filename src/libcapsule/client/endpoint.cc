@@ -39,7 +39,12 @@ absl::Status Endpoint::Impl::CheckIdConflict(const Allocation& allocation) {
 absl::Status Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) {
   const std::scoped_lock lock(mutex_);
   CAPSULE_RETURN_IF_ERROR(CheckIdConflictLocked(allocation));
-  allocations_[allocation.GetId()] = {allocation, {allocation.GetId(), &*allocation.route_, tag}};
+  AcceptedAllocation& accepted = allocations_[allocation.GetId()];
+  const bool is_same_allocation =
+      accepted.allocation && accepted.allocation.route_->Load().deleted == 0;
+  accepted = {allocation,
+              {allocation.GetId(), &*allocation.route_, tag},
+              is_same_allocation ? accepted.acceptance_number : change_count_.load()};
   ++change_count_;
   return absl::OkStatus();
 }
@@ -67,7 +72,13 @@ bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> resu
   const wire::ReplayCache::Handle answer{target.answer_index, target.answer_generation};
   const bool is_own_target =
       target.receive_number > first_receive_number_ && target.receive_number <= receive_number_;
-  if (is_own_target && filter_.cache().IsUnanswered(answer)) {
+  ++counters_.replies;
+  MarkChanged();
+  const std::span payload_bytes = std::as_bytes(std::span(payload));
+  if (is_own_target && (target.flags & client::kLaneTargetFlag) != 0) [[likely]] {
+    const uint8_t flags = target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag;
+    if (lanes_.SendReply(target, flags, results, payload_bytes)) return true;
+  } else if (is_own_target && filter_.cache().IsUnanswered(answer)) {
     std::array<Word, 1 + kMaxResultWords + kMaxPayloadBytes / sizeof(Word)> words;
     words[0] = payload.size() << kResultCountBits | results.size();
     Word* end = CopyWords(results, &words[1]);
@@ -78,11 +89,28 @@ bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> resu
     }
     filter_.cache().AppendAnswer(answer, {words.data(), end});
   }
-  socket_->PrefetchOutput(
-      target.client, wire::GetRecordBytes<wire::ReplyHeader>(results.size() + 1, payload.size()));
-  SendReply(target, results, std::as_bytes(std::span(payload)));
-  ++counters_.replies;
+  SendReply(target, results, payload_bytes);
   return true;
+}
+
+void Endpoint::Impl::Flush() {
+  if (lanes_.NeedsFlush()) {
+    lane::FenceRings();
+    lanes_.FlushAfterFence();
+  }
+  if (!outbox_.empty()) outbox_.Flush();
+}
+
+TimePoint Endpoint::Impl::FlushForPoller(TimePoint /*now*/) {
+  if (lanes_.NeedsFlush()) lanes_.FlushAfterFence();
+  if (!outbox_.empty()) outbox_.Flush();
+  return may_have_more_forwards_ ? TimePoint() : TimePoint::max();
+}
+
+void Endpoint::Impl::FlushLastReplies() {
+  Flush();
+  lanes_.Close();
+  Flush();
 }
 
 void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
@@ -95,9 +123,10 @@ void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
   has_urgent_output_ = true;
 }
 
-void Endpoint::Impl::SendReply(const ReplyTarget& target, std::span<const Word> results,
-                               std::span<const std::byte> payload) {
-  const uint8_t flags = target.flags | wire::kEndpointFlag |
+[[gnu::noinline]] void Endpoint::Impl::SendReply(const ReplyTarget& target,
+                                                 std::span<const Word> results,
+                                                 std::span<const std::byte> payload) {
+  const uint8_t flags = (target.flags & ~client::kLaneTargetFlag) | wire::kEndpointFlag |
                         (target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag);
   if ((flags & wire::kBypassFlag) != 0 && target.switch_ip != 0) [[unlikely]] {
     return reply_source_.SendRecord(target.switch_ip, target.client, [&](auto& buffer) {
@@ -144,7 +173,7 @@ Endpoint::~Endpoint() {
   if (impl_->owner().IsInherited()) {
     LeakObject(std::move(impl_));
   } else {
-    impl_->Flush();
+    impl_->FlushLastReplies();
   }
 }
 
@@ -189,11 +218,11 @@ void Endpoint::Flush() {
   impl_->Flush();
 }
 
-void Endpoint::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
+void Endpoint::PrefetchPoll() const { impl_->socket().lanes().PrefetchHeaders(); }
 
 bool Endpoint::NeedsPoll(TimePoint now) {
   impl_->owner().AbortIfInherited("Endpoint");
-  return impl_->socket().NeedsReceive(now);
+  return impl_->NeedsPoll(now);
 }
 
 Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }

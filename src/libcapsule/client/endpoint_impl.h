@@ -1,5 +1,5 @@
 // The state of an Endpoint. endpoint.cc has the public methods and the replies, and
-// endpoint_receive.cc the forwards.
+// endpoint_receive.cc the forwards that come as datagrams. EndpointLanes has those in lanes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,7 +11,9 @@
 
 #include "base/fork.h"
 #include "capsule/endpoint.h"
+#include "client/endpoint_lanes.h"
 #include "client/forward_filter.h"
+#include "client/member_scanner.h"
 #include "client/reply_arena.h"
 #include "client/reply_source.h"
 #include "client/route.h"
@@ -21,20 +23,22 @@
 
 namespace capsule {
 
-class Endpoint::Impl {
+class Endpoint::Impl final : public client::PollerMember {
  public:
-  explicit Impl(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
+  explicit Impl(std::unique_ptr<port::Socket> socket) : PollerMember(std::move(socket)) {}
 
   absl::Status Accept(const Allocation& allocation, uint64_t tag);
   absl::Status CheckIdConflict(const Allocation& allocation);
   void Remove(AllocationId id);
   std::span<const Forward> Receive(Duration timeout);
   bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload);
-  void Flush() { outbox_.Flush(); }
+  void Flush();
+  // For the destructor.
+  void FlushLastReplies();
+  bool NeedsPoll(TimePoint now) { return socket_->HasInput(now) || lanes_.IsRetryDue(now); }
 
   const ProcessOwner& owner() const { return owner_; }
-  bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
-  port::Socket& socket() const { return *socket_; }
+  bool MayHaveMoreForwards() const { return may_have_more_forwards_; }
   const EndpointCounters& counters() const { return counters_; }
 
  private:
@@ -57,6 +61,8 @@ class Endpoint::Impl {
   struct AcceptedAllocation {
     Allocation allocation;
     Admission admission;
+    // See AcceptedRoute.
+    uint32_t acceptance_number = 0;
     TimePoint next_token_report_time{};
   };
 
@@ -76,6 +82,16 @@ class Endpoint::Impl {
 
   // endpoint_receive.cc.
 
+  // Returns whether it has received anything.
+  bool ReceiveOnce(TimePoint now);
+  bool ReceiveDatagrams(TimePoint now);
+  void HandleLaneOffers(TimePoint now);
+  // Applies Accept and Remove to the lanes, and adds the new ones.
+  void UpdateLanes();
+  Forward& AddForward() {
+    if (forward_count_ == forwards_.size()) forwards_.emplace_back();
+    return forwards_[forward_count_++];
+  }
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
   // Sets last_admission_. Returns false unless the allocation is accepted.
   bool LoadAdmission(AllocationId id);
@@ -97,6 +113,7 @@ class Endpoint::Impl {
 
   // endpoint.cc
 
+  TimePoint FlushForPoller(TimePoint now) override;
   // Requires mutex_.
   absl::Status CheckIdConflictLocked(const Allocation& allocation) const;
   // Returns nothing unless the allocation is accepted.
@@ -106,11 +123,12 @@ class Endpoint::Impl {
   void SendReply(const ReplyTarget& target, std::span<const Word> results,
                  std::span<const std::byte> payload);
 
-  const std::unique_ptr<port::Socket> socket_;
   // Entries are reused, because zeroing a new one costs as much as filling it.
   std::vector<Forward> forwards_;
   size_t forward_count_ = 0;
-  wire::ReceiveBuffer receive_buffer_;
+  bool may_have_more_forwards_ = false;
+  // Of change_count_, at the last UpdateLanes.
+  uint32_t lanes_change_count_ = 0;
   // Counts the receives from a random start, so it also tells this endpoint's targets from others'.
   const uint64_t first_receive_number_ = wire::IdGenerator().GenerateId() / 2 + 1;
   uint64_t receive_number_ = first_receive_number_;
@@ -119,6 +137,8 @@ class Endpoint::Impl {
   EndpointCounters counters_;
   // Counts the calls of Accept and Remove, from 1.
   std::atomic<uint32_t> change_count_ = 1;
+  client::EndpointLanes lanes_{*socket_, outbox_, counters_};
+  wire::ReceiveBuffer receive_buffer_;
   // A copy, with which an endpoint of one allocation takes no lock.
   Admission last_admission_;
   // Held from a LoadAdmission until the end of its batch of datagrams.

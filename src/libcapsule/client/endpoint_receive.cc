@@ -1,4 +1,5 @@
-// The receive path of an Endpoint: authentication, duplicates and the switches' clocks.
+// The receive path of an Endpoint, and for datagrams: authentication, duplicates and the switches'
+// clocks.
 #include "base/polling_clock.h"
 #include "client/endpoint_impl.h"
 #include "client_limits/limits.h"
@@ -22,24 +23,74 @@ std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
 
 }  // namespace
 
-std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
+[[gnu::flatten]] std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
+  MarkChanged();
   forward_count_ = 0;
   const TimePoint start = ReadPollingClock();
   for (TimePoint now = start;; now = Clock::now()) {
-    if (const auto datagrams = socket_->Receive(receive_buffer_, now); !datagrams.empty()) {
-      now = Clock::now();
-      ++receive_number_;
-      arena_.Clear();
-      for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
-      if (batch_lock_) batch_lock_.unlock();
-      if (std::exchange(has_urgent_output_, false)) outbox_.Flush();
-    }
+    ++receive_number_;
+    if (!ReceiveOnce(now)) --receive_number_;
     if (forward_count_ > 0 || now - start >= timeout ||
         !socket_->WaitUntilReadable(timeout - (now - start))) {
       break;
     }
   }
   return std::span(forwards_).first(forward_count_);
+}
+
+inline bool Endpoint::Impl::ReceiveOnce(TimePoint now) {
+  may_have_more_forwards_ = false;
+  const bool has_datagrams = socket_->NeedsReceive(now) && ReceiveDatagrams(now);
+  if (socket_->lanes().has_changes() || lanes_change_count_ != change_count_) [[unlikely]] {
+    UpdateLanes();
+  }
+  may_have_more_forwards_ |= lanes_.Receive(
+      [this]() -> Forward& {
+        Forward& forward = AddForward();
+        forward.target.receive_number = receive_number_;
+        return forward;
+      },
+      now);
+  socket_->FinishReceive();
+  if (lanes_.TakeUrgentOutput()) [[unlikely]] {
+    Flush();
+  }
+  return has_datagrams || forward_count_ > 0;
+}
+
+[[gnu::noinline]] bool Endpoint::Impl::ReceiveDatagrams(TimePoint now) {
+  const std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_, now);
+  may_have_more_forwards_ = receive_buffer_.IsFull();
+  if (datagrams.empty() && socket_->lane_offers().empty()) return false;
+  now = Clock::now();
+  arena_.Clear();
+  for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
+  HandleLaneOffers(now);
+  if (batch_lock_) batch_lock_.unlock();
+  if (std::exchange(has_urgent_output_, false)) outbox_.Flush();
+  return !datagrams.empty();
+}
+
+void Endpoint::Impl::HandleLaneOffers(TimePoint now) {
+  for (const auto& [source, offer] : socket_->lane_offers()) {
+    const AllocationId id = offer.ticket.allocation_id;
+    if (offer.ticket.role == lane::Role::kEndpoint && LoadAdmission(id) &&
+        offer.HasSecret(last_admission_.secret)) {
+      socket_->lanes().Connect({wire::PackAddress(source), id}, offer, now);
+    }
+  }
+}
+
+[[gnu::noinline]] void Endpoint::Impl::UpdateLanes() {
+  const std::scoped_lock lock(mutex_);
+  lanes_change_count_ = change_count_;
+  lanes_.UpdateLanes([this](AllocationId id) -> std::optional<client::AcceptedRoute> {
+    const auto accepted = allocations_.find(id);
+    if (accepted == allocations_.end()) return std::nullopt;
+    const Admission& admission = accepted->second.admission;
+    return {{admission.route, admission.route->GetGeneration(), admission.tag,
+             accepted->second.acceptance_number}};
+  });
 }
 
 void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {
@@ -83,7 +134,6 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
     const uint64_t secret = wire::DeriveForwardSecret(state.GetToken());
     if (std::exchange(admission.secret, secret) != secret) admission.next_secret = secret;
     admission.latest_epoch = state.latest_epoch;
-    socket_->RecordTenant(state.tenant_id);
   }
   last_admission_ = admission;
   last_admission_.change_count = change_count_;
@@ -167,9 +217,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
     return true;
   }
   ++counters_.accepted;
-  socket_->ConfirmPeer(source);
-  if (forward_count_ == forwards_.size()) forwards_.emplace_back();
-  Forward& entry = forwards_[forward_count_++];
+  Forward& entry = AddForward();
   SetReplyTarget(header, source, reply_ip, answer, entry.target);
   entry.tag = last_admission_.tag;
   entry.arguments = forward.arguments;

@@ -12,6 +12,7 @@ namespace capsule::client {
   const uint64_t sequence = route.GetSequence();
   const RouteState state = route.Load();
   std::unique_ptr<Flow>& flow = flows_[&route];
+  if (flow != nullptr) flow->ForgetLane();
   if (flow != nullptr &&
       (flow->generation != state.generation || flow->epoch() != state.adopted_epoch)) {
     std::erase_if(retired_flows_, [](const auto& retired) { return retired->pending_count == 0; });
@@ -22,7 +23,20 @@ namespace capsule::client {
   flow->route_sequence = sequence;
   flow->target = {state.allocation_id, state.tenant_id, state.adopted_epoch, state.GetToken()};
   flow->switch_address = is_usable ? wire::PackAddress(state.GetSwitchAddress()) : 0;
+  flow->is_switch_silent = state.is_silent;
   return *flow;
+}
+
+void FlowTable::UnbindLane(const ChannelLane& lane) {
+  for (const auto& [route, flow] : flows_) {
+    if (flow->lane == &lane) flow->ForgetLane();
+  }
+}
+
+void FlowTable::RepeatLaneSearch(Word switch_address) {
+  for (const auto& [route, flow] : flows_) {
+    if (flow->switch_address == switch_address) flow->ForgetLane();
+  }
 }
 
 uint32_t FlowTable::CountPendingCapsules(Word switch_address) const {

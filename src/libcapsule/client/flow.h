@@ -11,6 +11,8 @@
 
 namespace capsule::client {
 
+struct ChannelLane;
+
 // The capsules of one epoch of one allocation.
 struct alignas(64) Flow {
   Flow(Route& route, const RouteState& state, TimePoint now)
@@ -23,20 +25,36 @@ struct alignas(64) Flow {
   bool IsCurrent() const { return route.IsCurrent(generation, epoch()); }
   uint32_t CountInFlight() const { return pending_count - held_count; }
 
+  void ForgetLane() {
+    lane = nullptr;
+    lane_request_countdown = lane_request_interval = 0;
+  }
+
   Route& route;
   // `target` and `switch_address` are from the route as of this sequence number.
   uint64_t route_sequence = 0;
   wire::Target target;
-  // Packed. 0 if no capsule can be sent now.
-  Word switch_address = 0;
-  // Of the route.
-  const uint32_t generation;
+  // To the switch. Null if there is none, or if the route has changed since it was found.
+  ChannelLane* lane = nullptr;
   // Submitted and not delivered.
   uint32_t pending_count = 0;
+  // Of the route.
+  const uint32_t generation;
 
+  bool is_switch_silent = false;
+  // Until `udp_end_time`, because an endpoint has no lane.
+  bool forwards_need_udp = false;
   // The pending capsules that wait for a credit.
   uint32_t held_count = 0;
   Credits credits;
+
+  // Packed. 0 if no capsule can be sent now.
+  Word switch_address = 0;
+  // Without `lane`: the capsules until the channel looks for one again, and their last number.
+  int32_t lane_request_countdown = 0;
+  int32_t lane_request_interval = 0;
+  TimePoint udp_end_time;
+  Duration udp_duration{};
 };
 
 // Flows never move.
@@ -53,6 +71,9 @@ class FlowTable {
     return *last_;
   }
 
+  void UnbindLane(const ChannelLane& lane);
+  // A lane to the switch with this packed address has been added.
+  void RepeatLaneSearch(Word switch_address);
   // Of all flows whose switch has this packed address.
   uint32_t CountPendingCapsules(Word switch_address) const;
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/words.h"
-#include "wire/format.h"
+#include "wire/reader.h"
 
 namespace capsule::client {
 
@@ -29,14 +29,23 @@ class ReplyArena {
 
   // Requires from 1 to wire::kMaxReassembledBytes bytes. The copy is aligned to a word.
   std::span<const std::byte> Add(std::span<const std::byte> bytes) {
-    const uint32_t padded_bytes = (bytes.size() + sizeof(Word) - 1) / sizeof(Word) * sizeof(Word);
-    if (padded_bytes > end_.free_bytes) [[unlikely]] {
-      StartBlock();
-    }
-    end_.free_bytes -= padded_bytes;
-    std::byte* const copy = std::exchange(end_.next, end_.next + padded_bytes);
+    std::byte* const copy =
+        Allocate((bytes.size() + sizeof(Word) - 1) / sizeof(Word) * sizeof(Word));
     CopyBytes(bytes, copy);
     return {copy, bytes.size()};
+  }
+
+  // `reply` must be one record. Returns the view of its copy.
+  wire::ReplyView AddReply(const wire::ReplyView& reply) {
+    const uint32_t byte_count =
+        wire::GetRecordBytes<wire::ReplyHeader>(reply.results.size(), reply.payload.size());
+    Word* const copy = reinterpret_cast<Word*>(Allocate(byte_count));
+    CopyWords({reinterpret_cast<const Word*>(reply.header), byte_count / sizeof(Word)}, copy);
+    const Word* const results = copy + sizeof(wire::ReplyHeader) / sizeof(Word);
+    return {
+        reinterpret_cast<const wire::ReplyHeader*>(copy),
+        {results, reply.results.size()},
+        {reinterpret_cast<const std::byte*>(results + reply.results.size()), reply.payload.size()}};
   }
 
   Position end() const { return end_; }
@@ -47,6 +56,14 @@ class ReplyArena {
  private:
   // Small, because a process may have thousands of quiet channels.
   static constexpr uint32_t kFirstBlockBytes = 480;
+
+  std::byte* Allocate(uint32_t byte_count) {
+    if (byte_count > end_.free_bytes) [[unlikely]] {
+      StartBlock();
+    }
+    end_.free_bytes -= byte_count;
+    return std::exchange(end_.next, end_.next + byte_count);
+  }
 
   [[gnu::noinline]] void StartBlock() {
     const uint32_t index = end_.block_count;

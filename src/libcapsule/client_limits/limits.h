@@ -62,6 +62,18 @@ inline constexpr uint32_t kMinCredits = 32;
 // A sender that never has more capsules pending for an allocation is never refused.
 inline constexpr uint32_t kMaxUncongestedCount = 256;
 
+// ---- Lanes ----
+
+inline constexpr Duration kLaneCheckInterval = std::chrono::milliseconds(10);
+// A switch does not signal that a full ring has room again.
+inline constexpr Duration kLaneBacklogInterval = std::chrono::microseconds(100);
+// After ReplyStatus::kNeedsUdp. The duration doubles while the answer stays the same.
+inline constexpr Duration kMinUdpFallbackDuration = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxUdpFallbackDuration = std::chrono::milliseconds(320);
+// For an endpoint's replies that found a full ring.
+inline constexpr Duration kMinReplyRetryDelay = std::chrono::microseconds(200);
+inline constexpr Duration kMaxReplyRetryDelay = std::chrono::milliseconds(20);
+
 // ---- Parked capsules ----
 
 inline constexpr Duration kMinProbeDelay = std::chrono::microseconds(50);

@@ -1,0 +1,109 @@
+#include "port/lane_set.h"
+
+#include <poll.h>
+#include <sys/resource.h>
+
+#include "port/limits.h"
+
+namespace capsule::port {
+namespace {
+
+// The kernel assigns the lowest free number, so that tells how many descriptors are open. Lanes
+// leave the last quarter to the program.
+bool IsDescriptorScarce(int descriptor) {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<rlim_t>(descriptor) >= limit.rlim_cur / 4 * 3;
+}
+
+}  // namespace
+
+bool LaneSet::Control(int operation, int descriptor, uint32_t events) const {
+  epoll_event event{events, {.fd = descriptor}};
+  return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
+}
+
+void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint now) {
+  // A forked process may hold a descriptor open, so closing it would not end its events.
+  std::erase_if(set_ups_, [&](const SetUp& set_up) {
+    if (set_up.is_attached || now < set_up.deadline) return false;
+    set_up.connection.tenant_lane->Disconnect();
+    Control(EPOLL_CTL_DEL, set_up.connection.tenant_lane->connection_descriptor(), 0);
+    return true;
+  });
+  const auto has_key = [&](const SetUp& set_up) { return set_up.connection.key == key; };
+  if (!is_enabled() || lanes_.size() + set_ups_.size() >= kMaxLaneCount ||
+      std::ranges::any_of(set_ups_, has_key) ||
+      std::ranges::any_of(lanes_, [&](const Lane* lane) { return lane->key == key; }) ||
+      IsDescriptorScarce(FileDescriptor(dup(epoll_.get())).get())) {
+    return;
+  }
+  auto tenant_lane = lane::TenantLane::Connect(offer);
+  if (tenant_lane == nullptr ||
+      !Control(EPOLL_CTL_ADD, tenant_lane->connection_descriptor(), EPOLLIN)) {
+    return;
+  }
+  set_ups_.push_back({{key, std::move(tenant_lane)}, now + kLaneSetUpTimeout});
+}
+
+void LaneSet::HandleEvent(int descriptor) {
+  for (Lane* lane : lanes_) {
+    if (lane->tenant_lane->doorbell_descriptor() == descriptor) return;
+    if (lane->tenant_lane->connection_descriptor() == descriptor) return MarkDisconnected(*lane);
+  }
+  const auto set_up = std::ranges::find_if(set_ups_, [&](const SetUp& candidate) {
+    return candidate.connection.tenant_lane->connection_descriptor() == descriptor;
+  });
+  if (set_up == set_ups_.end() || set_up->is_attached) return;
+  lane::TenantLane& tenant_lane = *set_up->connection.tenant_lane;
+  const lane::TenantLane::AttachResult result = tenant_lane.Attach();
+  if (result == lane::TenantLane::AttachResult::kPending) return;
+  if (result == lane::TenantLane::AttachResult::kAttached &&
+      Control(EPOLL_CTL_ADD, tenant_lane.doorbell_descriptor(), lane::kTenantDoorbellEvents)) {
+    set_up->is_attached = has_changes_ = true;
+    return;
+  }
+  tenant_lane.Disconnect();
+  Control(EPOLL_CTL_DEL, descriptor, 0);
+  set_ups_.erase(set_up);
+}
+
+void LaneSet::CheckConnection(Lane& lane) {
+  pollfd request{lane.tenant_lane->connection_descriptor(), POLLIN, 0};
+  if (poll(&request, 1, /*timeout=*/0) > 0) MarkDisconnected(lane);
+}
+
+void LaneSet::MarkDisconnected(Lane& lane) { lane.is_disconnected = has_changes_ = true; }
+
+std::vector<LaneConnection> LaneSet::TakeConnections() {
+  has_changes_ = false;
+  std::vector<LaneConnection> connections;
+  std::erase_if(set_ups_, [&](SetUp& set_up) {
+    if (set_up.is_attached) connections.push_back(std::move(set_up.connection));
+    return set_up.is_attached;
+  });
+  return connections;
+}
+
+void LaneSet::Add(Lane& lane) { lanes_.push_back(&lane); }
+
+void LaneSet::Remove(Lane& lane) {
+  Control(EPOLL_CTL_DEL, lane.tenant_lane->connection_descriptor(), 0);
+  Control(EPOLL_CTL_DEL, lane.tenant_lane->doorbell_descriptor(), 0);
+  lanes_.erase(std::ranges::find(lanes_, &lane));
+}
+
+bool LaneSet::RequestDoorbells() const {
+  if (lanes_.empty()) return true;
+  for (const Lane* lane : lanes_) lane->reader.RequestDoorbell();
+  lane::FenceRings();
+  return !HasFrame();
+}
+
+void LaneSet::SignalSelf() const {
+  // The doorbell is always writable, so a new registration is an edge.
+  Control(EPOLL_CTL_MOD, lanes_.front()->tenant_lane->doorbell_descriptor(),
+          lane::kTenantDoorbellEvents);
+}
+
+}  // namespace capsule::port

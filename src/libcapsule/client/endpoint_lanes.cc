@@ -1,0 +1,160 @@
+#include "client/endpoint_lanes.h"
+
+#include "client_limits/limits.h"
+
+namespace capsule::client {
+namespace {
+
+// Further replies go by UDP.
+constexpr size_t kMaxHeldReplyCount = 16384;
+
+}  // namespace
+
+void EndpointLanes::UpdateLanes(
+    absl::FunctionRef<std::optional<AcceptedRoute>(AllocationId)> find_route) {
+  for (port::LaneConnection& connection : socket_.lanes().TakeConnections()) {
+    EndpointLane& lane =
+        *lanes_.emplace_back(std::make_unique<EndpointLane>(std::move(connection)));
+    lane.number = ++last_lane_number_;
+    socket_.lanes().Add(lane);
+  }
+  for (const std::unique_ptr<EndpointLane>& lane : lanes_) {
+    const std::optional<AcceptedRoute> accepted = find_route(lane->key.allocation_id);
+    if (accepted && (lane->accepted.route == nullptr ||
+                     lane->accepted.acceptance_number == accepted->acceptance_number)) {
+      lane->accepted = *accepted;
+    } else {
+      EndLane(*lane);
+    }
+  }
+}
+
+void EndpointLanes::EndLane(EndpointLane& lane) {
+  if (std::exchange(lane.has_ended, true)) return;
+  has_ended_lanes_ = true;
+  socket_.lanes().Remove(lane);
+}
+
+void EndpointLanes::RemoveEndedLanes() {
+  has_ended_lanes_ = false;
+  std::erase_if(lanes_, [](const auto& lane) { return lane->has_ended; });
+}
+
+inline EndpointLanes::EndpointLane* EndpointLanes::FindLane(uint32_t number) const {
+  // The numbers ascend.
+  const auto lane = lanes_.size() == 1
+                        ? lanes_.begin()
+                        : std::ranges::lower_bound(lanes_, number, {}, &EndpointLane::number);
+  return lane == lanes_.end() || (*lane)->number != number || (*lane)->has_ended ? nullptr
+                                                                                 : lane->get();
+}
+
+bool EndpointLanes::SendReply(const ReplyTarget& target, uint8_t flags,
+                              std::span<const Word> results, std::span<const std::byte> payload) {
+  EndpointLane* const lane = FindLane(target.answer_generation);
+  // The caller of a deferred reply may not receive again, and would not see the close frame.
+  if (lane == nullptr || lane->writer.IsClosing()) return false;
+  const lane::EndpointFrame fields{0, target.request_id, target.epoch, target.version,
+                                   lane::MakeClientWord(target.client, target.answer_index)};
+  if (lane->writer.HasRoom()) [[likely]] {
+    lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, flags, fields, results,
+                             payload);
+    needs_flush_ = true;
+  } else {
+    HoldReply(lane->number, flags, {&fields, {}, results, payload}, Clock::now());
+  }
+  return true;
+}
+
+void EndpointLanes::FlushAfterFence() {
+  needs_flush_ = false;
+  for (port::Lane* lane : socket_.lanes().lanes()) {
+    if (lane->writer.HasUnsignaledFrames()) port::LaneSet::WakeSwitch(*lane);
+  }
+}
+
+[[gnu::noinline]] void EndpointLanes::HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header,
+                                                       TimePoint now) {
+  using lane::FrameType;
+  const Word* const frame = lane.reader.frame();
+  if (const auto reply = lane::ParseEndpointFrame(FrameType::kReturnedReply, header, frame)) {
+    const uint8_t flags = header.flags() & ~lane::kRetryFlag;
+    return flags != header.flags() ? HoldReply(lane.number, flags, *reply, now)
+                                   : SendByUdp(flags, *reply);
+  }
+  EndLane(lane);
+  const std::optional<lane::RingPosition> position = lane::ParseClose(header, frame);
+  if (!position) {
+    ++counters_.malformed_datagrams;
+    return;
+  }
+  lane::RingReader unread(lane.tenant_lane->to_switch(), *position);
+  for (uint32_t count =
+           std::min(lane.writer.write_count() - position->frame_number, lane::kRingLines);
+       count > 0; --count) {
+    const lane::FrameHeader reply_header = unread.LoadHeader();
+    if (const auto reply =
+            lane::ParseEndpointFrame(FrameType::kEndpointReply, reply_header, unread.frame())) {
+      SendByUdp(reply_header.flags(), *reply);
+    }
+    unread.Consume(reply_header);
+  }
+}
+
+void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
+  const lane::EndpointFrame& fields = *reply.frame;
+  has_urgent_output_ = true;
+  outbox_.AddReply(wire::UnpackAddress(fields.client),
+                   {.flags = static_cast<uint8_t>(flags | wire::kEndpointFlag),
+                    .request_id = fields.request_id,
+                    .epoch = fields.epoch,
+                    .version = fields.version},
+                   reply.results, reply.payload);
+}
+
+[[gnu::noinline]] void EndpointLanes::HoldReply(uint32_t lane_number, uint8_t flags,
+                                                const lane::EndpointView& reply, TimePoint now) {
+  if (held_replies_.size() == kMaxHeldReplyCount) return SendByUdp(flags, reply);
+  held_replies_.push_back({lane_number,
+                           flags,
+                           *reply.frame,
+                           {reply.results.begin(), reply.results.end()},
+                           {reply.payload.begin(), reply.payload.end()}});
+  if (retry_time_ != TimePoint::max()) return;
+  // A client that has stopped makes the switch return each reply again.
+  const bool has_persisted = now < last_retry_time_ + kMaxReplyRetryDelay;
+  retry_delay_ =
+      has_persisted ? std::min(2 * retry_delay_, kMaxReplyRetryDelay) : kMinReplyRetryDelay;
+  retry_time_ = now + retry_delay_;
+  // With a margin for the polling clock.
+  socket_.ScheduleWakeup(retry_time_ + std::chrono::microseconds(10));
+}
+
+[[gnu::noinline]] void EndpointLanes::RetryHeldReplies() {
+  retry_time_ = TimePoint::max();
+  last_retry_time_ = Clock::now();
+  has_urgent_output_ = true;
+  for (const HeldReply& held : std::exchange(held_replies_, {})) {
+    const lane::EndpointView reply{&held.fields, {}, held.results, held.payload};
+    EndpointLane* const lane = FindLane(held.lane_number);
+    if (lane == nullptr) {
+      SendByUdp(held.flags, reply);
+    } else if (lane->writer.HasRoom()) {
+      lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, held.flags,
+                               held.fields, held.results, held.payload);
+      needs_flush_ = true;
+    } else {
+      HoldReply(held.lane_number, held.flags, reply, last_retry_time_);
+    }
+  }
+}
+
+void EndpointLanes::Close() {
+  // The forwards are dropped, but the lanes may also hold returned replies and close frames.
+  Forward unused;
+  Receive([&unused]() -> Forward& { return unused; }, TimePoint());
+  for (const HeldReply& held : std::exchange(held_replies_, {}))
+    SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
+}
+
+}  // namespace capsule::client

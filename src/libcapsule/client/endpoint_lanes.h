@@ -1,0 +1,172 @@
+// An endpoint's lanes: forwards arrive in them, and replies return through their switch. A lane
+// loses and repeats nothing, so it needs neither a replay filter nor stored replies.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "capsule/endpoint.h"
+#include "client/route.h"
+#include "lane/frames.h"
+#include "port/socket.h"
+#include "wire/outbox.h"
+
+namespace capsule::client {
+
+// What a lane's forwards need of an accepted allocation.
+struct AcceptedRoute {
+  const Route* route = nullptr;
+  uint32_t route_generation = 0;
+  uint64_t tag = 0;
+  // Changes if the ID has been removed and accepted again, perhaps for another fleet.
+  uint32_t acceptance_number = 0;
+};
+
+// In ReplyTarget::flags: the forward came in a lane.
+inline constexpr uint8_t kLaneTargetFlag = 128;
+
+class EndpointLanes {
+ public:
+  // The references must outlive this object. `outbox` gets the replies that no lane can carry.
+  EndpointLanes(port::Socket& socket, wire::Outbox& outbox, EndpointCounters& counters)
+      : socket_(socket), counters_(counters), outbox_(outbox) {}
+
+  // Adds the lanes that have been set up, and closes those for whose allocation
+  // `find_route(allocation_id)` returns nothing.
+  void UpdateLanes(absl::FunctionRef<std::optional<AcceptedRoute>(AllocationId)> find_route);
+
+  // Fills `add_forward()` for each forward, except for ReplyTarget::receive_number. The views are
+  // valid until the next call. Returns whether it has stopped at its limit.
+  template <typename Function>
+  bool Receive(Function add_forward, TimePoint now);
+
+  // Returns false if the lane of `target`, which has kLaneTargetFlag, is gone.
+  bool SendReply(const ReplyTarget& target, uint8_t flags, std::span<const Word> results,
+                 std::span<const std::byte> payload);
+  bool NeedsFlush() const { return needs_flush_; }
+  // Wakes the switches that have new replies. Requires lane::FenceRings after the last of those.
+  void FlushAfterFence();
+  bool IsRetryDue(TimePoint now) const { return retry_time_ <= now; }
+  // Whether Receive has sent a reply again, which must not wait for the caller's Flush.
+  bool TakeUrgentOutput() { return has_urgent_output_ && std::exchange(has_urgent_output_, false); }
+  // Passes the replies that no switch will deliver to the outbox. Requires a flush before it.
+  void Close();
+
+ private:
+  struct EndpointLane : port::Lane {
+    using Lane::Lane;
+
+    AcceptedRoute accepted;
+    // Unique in the endpoint.
+    uint32_t number = 0;
+    // It has had its last frame, and stays mapped for the views of its forwards.
+    bool has_ended = false;
+  };
+
+  struct HeldReply {
+    uint32_t lane_number;
+    uint8_t flags;
+    lane::EndpointFrame fields;
+    std::vector<Word> results;
+    std::vector<std::byte> payload;
+  };
+
+  static void FillForward(const EndpointLane& lane, const lane::EndpointView& view,
+                          Forward& forward);
+  // Null if it is gone.
+  EndpointLane* FindLane(uint32_t number) const;
+  // For any frame but a valid forward.
+  void HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header, TimePoint now);
+  void EndLane(EndpointLane& lane);
+  void RemoveEndedLanes();
+  void HoldReply(uint32_t lane_number, uint8_t flags, const lane::EndpointView& reply,
+                 TimePoint now);
+  void SendByUdp(uint8_t flags, const lane::EndpointView& reply);
+  void RetryHeldReplies();
+
+  port::Socket& socket_;
+  EndpointCounters& counters_;
+  bool needs_flush_ = false;
+  bool has_urgent_output_ = false;
+  bool has_ended_lanes_ = false;
+  TimePoint retry_time_ = TimePoint::max();
+  // Where Receive starts, so that its limit starves no lane.
+  uint32_t first_index_ = 0;
+  uint32_t last_lane_number_ = 0;
+  std::vector<std::unique_ptr<EndpointLane>> lanes_;
+
+  wire::Outbox& outbox_;
+  // The replies for which the ring to the switch, or the client's ring, had no room.
+  std::vector<HeldReply> held_replies_;
+  Duration retry_delay_{};
+  TimePoint last_retry_time_;
+};
+
+inline void EndpointLanes::FillForward(const EndpointLane& lane, const lane::EndpointView& view,
+                                       Forward& forward) {
+  const lane::EndpointFrame& frame = *view.frame;
+  ReplyTarget& target = forward.target;
+  target.client = wire::UnpackAddress(frame.client);
+  target.request_id = frame.request_id;
+  target.allocation_id = lane.key.allocation_id;
+  target.epoch = frame.epoch;
+  target.version = frame.version;
+  target.answer_index = frame.client >> lane::kClientLaneShift;
+  target.answer_generation = lane.number;
+  target.switch_ip = 0;
+  target.switch_port = 0;
+  target.flags = kLaneTargetFlag;
+  forward.tag = lane.accepted.tag;
+  forward.arguments = view.arguments;
+  forward.words = view.results;
+  forward.payload = {reinterpret_cast<const char*>(view.payload.data()), view.payload.size()};
+  forward.bypassed = false;
+}
+
+template <typename Function>
+bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
+  constexpr uint32_t kMaxFrameCount = 1024;
+  if (has_ended_lanes_) [[unlikely]] {
+    RemoveEndedLanes();
+  }
+  if (IsRetryDue(now)) [[unlikely]] {
+    RetryHeldReplies();
+  }
+  uint32_t frame_count = 0;
+  for (size_t count = lanes_.size(), index = first_index_; count > 0; --count, ++index) {
+    if (index >= lanes_.size()) index = 0;
+    EndpointLane& lane = *lanes_[index];
+    lane.reader.Release();
+    while (!lane.has_ended) {
+      const lane::FrameHeader header = lane.reader.LoadHeader();
+      if (!lane.reader.IsFrame(header)) {
+        if (lane.is_disconnected) EndLane(lane);
+        break;
+      }
+      if (++frame_count > kMaxFrameCount) {
+        first_index_ = index + 1;
+        return true;
+      }
+      lane.reader.PrefetchFrame(header);
+      const auto view =
+          lane::ParseEndpointFrame(lane::FrameType::kForward, header, lane.reader.frame());
+      if (!view) [[unlikely]] {
+        HandleOtherFrame(lane, header, now);
+      } else if (lane.accepted.route->IsCurrent(lane.accepted.route_generation, view->frame->epoch))
+          [[likely]] {
+        ++counters_.accepted;
+        lane.writer.PrefetchFrame(2 * lane::kLineWords);
+        FillForward(lane, *view, add_forward());
+      } else {
+        ++counters_.rejected;
+      }
+      lane.reader.Consume(header);
+    }
+  }
+  return false;
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,282 @@
+#include "client/lane_transport.h"
+
+#include "base/host_addresses.h"
+#include "client/staged_send.h"
+#include "wire/id_generator.h"
+
+namespace capsule::client {
+namespace {
+
+// A lane costs about as much as 20 UDP sends, so a flow with a single call gets none. The distance
+// between requests then doubles, in capsules.
+constexpr int32_t kMinCapsulesPerLaneRequest = 8;
+constexpr int32_t kMaxCapsulesPerLaneRequest = 1024;
+// Visiting this many slots costs about as much as one completion.
+constexpr size_t kSlotVisitsPerCapsule = 16;
+
+bool IsInLane(const CapsuleSlot& slot, const ChannelLane& lane) {
+  return slot.progress.stage == CapsuleSlot::Stage::kInLane && slot.lane_index == lane.index;
+}
+
+}  // namespace
+
+[[gnu::noinline]] uint8_t ProgramSegments::AddSegment(const Program& program,
+                                                      lane::TenantLane& tenant_lane) {
+  const auto entry = segments_.find(program.id());
+  const uint8_t segment =
+      entry != segments_.end() ? entry->second : tenant_lane.AddProgram(program.bytes());
+  if (segment != lane::kInlineProgram) segments_[program.id()] = segment;
+  recent_[program.id() % recent_.size()] = program.id() << kSegmentBits | segment;
+  return segment;
+}
+
+// ---- Sending ----
+
+[[gnu::noinline]] bool LaneTransport::SendAttemptSlowly(uint32_t slot_index) {
+  const CapsuleSlot& slot = capsules_[slot_index];
+  Flow& flow = *slot.flow;
+  if (flow.lane == nullptr) FindLane(flow);
+  if (flow.lane == nullptr) return false;
+  const TimePoint now = ReadPollingClock();
+  flow.forwards_need_udp = now < flow.udp_end_time;
+  if (flow.forwards_need_udp && slot.program->can_forward()) return false;
+  ChannelLane& lane = *flow.lane;
+  if (lane.is_writable && lane.writer.HasRoom()) {
+    WriteQueuedAttempt(lane, slot_index, now);
+    return true;
+  }
+  if (std::exchange(lane.is_writable, false)) lane.progress_time = now;
+  // Its timeout is running, unlike that of the capsules that have not been sent.
+  slot.progress.has_start_time ? lane.backlog.push_front(slot_index)
+                               : lane.backlog.push_back(slot_index);
+  has_one_way_backlog_ |= !slot.options.expect_reply;
+  backlog_time_ = std::min<TimePoint>(backlog_time_, now + kLaneBacklogInterval);
+  capsules_.ScheduleWork(backlog_time_);
+  return true;
+}
+
+void LaneTransport::WriteQueuedAttempt(ChannelLane& lane, uint32_t slot_index, TimePoint now) {
+  const CapsuleSlot& slot = capsules_[slot_index];
+  if (slot.progress.attempt_count > 0 && !capsules_.PrepareRepeatedAttempt(slot_index, now)) return;
+  WriteAttempt(lane, slot_index, capsules_.GetContents(slot), now);
+}
+
+void LaneTransport::FindLane(Flow& flow) {
+  if (!tenant_id_) tenant_id_ = flow.target.tenant_id;
+  flow.lane_request_countdown = INT32_MAX;
+  if (tenant_id_ != flow.target.tenant_id || !socket_.lanes().is_enabled()) return;
+  for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
+    if (lane == nullptr || lane->key.switch_address != flow.switch_address) continue;
+    // The route has changed, perhaps because the switch has been restarted.
+    socket_.lanes().CheckConnection(*lane);
+    if (lane->is_disconnected || lane->is_closing) continue;
+    flow.lane = lane.get();
+    return;
+  }
+  const int32_t interval = flow.lane_request_interval;
+  flow.lane_request_countdown = flow.lane_request_interval =
+      std::clamp(2 * interval, kMinCapsulesPerLaneRequest, kMaxCapsulesPerLaneRequest);
+  if (interval == 0) return;
+  const Address address = wire::UnpackAddress(flow.switch_address);
+  if (!IsLocalIp(address.ip)) {
+    flow.lane_request_countdown = INT32_MAX;
+    return;
+  }
+  const auto [secret, is_new] = request_secrets_.try_emplace(flow.switch_address);
+  if (is_new) secret->second = wire::IdGenerator().GenerateId();
+  StagedSend(socket_.udp_socket())
+      .OpenBuffer(address)
+      .AppendControlRequest({.type = wire::RecordType::kProbe,
+                             .flags = wire::kLaneRequestFlag,
+                             .request_id = secret->second},
+                            flow.target, {});
+}
+
+void LaneTransport::FlushAfterFence(TimePoint now) {
+  needs_flush_ = false;
+  socket_.RecordLaneSend(now);
+  for (port::Lane* base : socket_.lanes().lanes()) {
+    auto& lane = static_cast<ChannelLane&>(*base);
+    if (std::exchange(lane.unsignaled_count, 0) == 0) continue;
+    ++capsules_.counters().batches;
+    port::LaneSet::WakeSwitch(lane);
+    if (lane.writer.IsClosing()) [[unlikely]] {
+      MarkClosing(lane);
+      continue;
+    }
+    for (const uint32_t slot_index : lane.one_way_slots) {
+      CapsuleSlot& slot = capsules_[slot_index];
+      // A refusal may have come first.
+      if (!IsInLane(slot, lane) || slot.options.expect_reply) continue;
+      EndAttempt(slot);
+      dispatcher_.CompleteOneWay(slot_index, now);
+    }
+    lane.one_way_slots.clear();
+  }
+}
+
+void LaneTransport::MarkClosing(ChannelLane& lane) {
+  if (std::exchange(lane.is_closing, true)) return;
+  lane.is_writable = false;
+  lane.one_way_slots.clear();
+  ++closing_count_;
+  flows_.UnbindLane(lane);
+}
+
+void LaneTransport::SendBacklog(ChannelLane& lane, size_t max_parked_count, TimePoint now) {
+  for (size_t parked_count = 0; !lane.backlog.empty() && parked_count < max_parked_count;) {
+    const bool has_room = !lane.is_closing && lane.writer.HasRoom();
+    if (!has_room && !lane.is_closing && now < lane.progress_time + kMinSilenceDuration) return;
+    const uint32_t slot_index = lane.backlog.front();
+    lane.backlog.pop_front();
+    const Flow& flow = *capsules_[slot_index].flow;
+    if (has_room) lane.progress_time = now;
+    if (flow.lane != &lane || flow.route_sequence != flow.route.GetSequence()) {
+      dispatcher_.Dispatch(slot_index);
+      ++parked_count;
+    } else if (has_room) {
+      WriteQueuedAttempt(lane, slot_index, now);
+    } else {
+      // It then follows its allocation to another switch, or completes as not executed.
+      dispatcher_.Park(slot_index);
+      ++parked_count;
+    }
+  }
+}
+
+// ---- Answers ----
+
+Attempt LaneTransport::GetAttempt(const CapsuleSlot& slot, TimePoint now) const {
+  Attempt attempt{slot.attempt_time.Expand(now), slot.flow->switch_address, /*may_execute=*/true,
+                  slot.lane_index == kFailedLaneIndex};
+  if (slot.lane_index < kClosedLaneIndex) {
+    const ChannelLane& lane = *lanes_[slot.lane_index];
+    attempt.switch_address = lane.key.switch_address;
+    attempt.is_in_flight =
+        static_cast<int32_t>(slot.attempt_index - lane.writer.GetReleasedCount()) >= 0;
+  }
+  return attempt;
+}
+
+void LaneTransport::HandleUdpRequest(uint32_t slot_index, TimePoint now) {
+  Flow& flow = *capsules_[slot_index].flow;
+  if (now >= flow.udp_end_time) {
+    const bool has_persisted = now < flow.udp_end_time + kMaxUdpFallbackDuration;
+    flow.udp_duration = has_persisted ? std::min(2 * flow.udp_duration, kMaxUdpFallbackDuration)
+                                      : kMinUdpFallbackDuration;
+    flow.udp_end_time = now + flow.udp_duration;
+  }
+  flow.forwards_need_udp = true;
+  TakeBackAttempt(slot_index);
+}
+
+void LaneTransport::TakeBackAttempt(uint32_t slot_index) {
+  CapsuleSlot& slot = capsules_[slot_index];
+  EndAttempt(slot);
+  // No answer to it can follow, so the next attempt may have its number.
+  if (--slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk)
+    slot.progress.has_start_time = false;
+  --capsules_.counters().sent;
+  dispatcher_.Dispatch(slot_index);
+}
+
+// ---- Opening and closing ----
+
+void LaneTransport::HandleOffers(TimePoint now) {
+  for (const auto& [source, offer] : socket_.lane_offers()) {
+    const auto secret = request_secrets_.find(wire::PackAddress(source));
+    if (secret != request_secrets_.end() && offer.HasSecret(secret->second) &&
+        offer.ticket.role == lane::Role::kChannel) {
+      socket_.lanes().Connect({secret->first}, offer, now);
+    }
+  }
+}
+
+[[gnu::noinline]] void LaneTransport::AddLanes() {
+  for (port::LaneConnection& connection : socket_.lanes().TakeConnections()) {
+    const size_t index = std::find(lanes_.begin(), lanes_.end(), nullptr) - lanes_.begin();
+    if (index == lanes_.size()) lanes_.emplace_back();
+    lanes_[index] = std::make_unique<ChannelLane>(std::move(connection), index);
+    socket_.lanes().Add(*lanes_[index]);
+    flows_.RepeatLaneSearch(lanes_[index]->key.switch_address);
+  }
+}
+
+[[gnu::noinline]] void LaneTransport::RemoveLaneAtFrame(ChannelLane& lane,
+                                                        lane::FrameHeader header) {
+  const std::optional<lane::RingPosition> position = lane::ParseClose(header, lane.reader.frame());
+  if (!position) ++capsules_.counters().malformed_datagrams;
+  RemoveLane(lane, position ? std::optional(position->frame_number) : std::nullopt);
+}
+
+[[gnu::noinline]] void LaneTransport::RemoveLane(ChannelLane& lane,
+                                                 std::optional<uint32_t> first_unread_number) {
+  const std::unique_ptr<ChannelLane> owner = std::move(lanes_[lane.index]);
+  socket_.lanes().Remove(lane);
+  flows_.UnbindLane(lane);
+  closing_count_ -= lane.is_closing ? 1 : 0;
+  for (uint32_t slot_index = 0; slot_index < capsules_.slot_count(); ++slot_index) {
+    CapsuleSlot& slot = capsules_[slot_index];
+    if (!IsInLane(slot, lane)) continue;
+    if (first_unread_number &&
+        static_cast<int32_t>(slot.attempt_index - *first_unread_number) >= 0) {
+      TakeBackAttempt(slot_index);
+    } else if (slot.options.expect_reply) {
+      slot.lane_index = first_unread_number ? kClosedLaneIndex : kFailedLaneIndex;
+    } else {
+      EndAttempt(slot);
+      dispatcher_.CompleteOneWay(slot_index, Clock::now());
+    }
+  }
+  for (const uint32_t slot_index : lane.backlog) dispatcher_.Dispatch(slot_index);
+}
+
+// ---- Timers ----
+
+[[gnu::noinline]] void LaneTransport::StartChecks(TimePoint now) {
+  const ChannelOptions& options = capsules_.options();
+  check_time_ = now + std::min({kLaneCheckInterval, Duration(options.timeout) / 4,
+                                Duration(options.retry_interval) / 2});
+  capsules_.ScheduleWork(check_time_);
+}
+
+void LaneTransport::RunTimers(size_t max_count, TimePoint now) {
+  if (backlog_time_ <= now) {
+    backlog_time_ = TimePoint::max();
+    for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
+      if (lane == nullptr || lane->backlog.empty()) continue;
+      SendBacklog(*lane, max_count, now);
+      lane->is_writable = lane->backlog.empty() && !lane->is_closing;
+      if (!lane->backlog.empty()) backlog_time_ = now + kLaneBacklogInterval;
+    }
+    has_one_way_backlog_ &= backlog_time_ != TimePoint::max();
+  }
+  if (check_time_ <= now) CheckAttempts(max_count, now);
+}
+
+void LaneTransport::CheckAttempts(size_t max_count, TimePoint now) {
+  for (size_t work = 0; old_attempt_count_ > 0 && check_index_ < capsules_.slot_count(); ++work) {
+    // The check stays due, and continues in the next Poll.
+    if (work >= max_count * kSlotVisitsPerCapsule) return;
+    const uint32_t slot_index = check_index_++;
+    CapsuleSlot& slot = capsules_[slot_index];
+    // A flush or the lane's end completes a capsule that expects no reply.
+    if (slot.progress.stage != CapsuleSlot::Stage::kInLane ||
+        (!slot.options.expect_reply && !lanes_[slot.lane_index]->is_closing)) {
+      continue;
+    }
+    const Attempt attempt = GetAttempt(slot, now);
+    const Dispatcher::Verdict verdict = dispatcher_.CheckUnansweredAttempt(slot, attempt, now);
+    if (verdict == Dispatcher::Verdict::kWait) continue;
+    EndAttempt(slot);
+    dispatcher_.ReplaceAttempt(slot_index, attempt, verdict);
+    work += kSlotVisitsPerCapsule;
+  }
+  check_index_ = 0;
+  ++check_number_;
+  old_attempt_count_ = attempt_count_;
+  check_time_ = TimePoint::max();
+  if (attempt_count_ > 0) StartChecks(now);
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,106 @@
+// The state of a Poller, and the part of a channel or an endpoint that it uses.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/file.h"
+#include "base/fork.h"
+#include "port/socket.h"
+
+namespace capsule::client {
+
+class MemberScanner;
+
+class PollerMember {
+ public:
+  explicit PollerMember(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
+  PollerMember(const PollerMember&) = delete;
+  PollerMember& operator=(const PollerMember&) = delete;
+  virtual ~PollerMember();
+
+  port::Socket& socket() const { return *socket_; }
+  // Must accompany each call that may write to a lane, read from one, or change the deadline.
+  void MarkChanged();
+
+ protected:
+  const std::unique_ptr<port::Socket> socket_;
+
+ private:
+  friend class MemberScanner;
+
+  // Wakes the switches that have new frames. Requires lane::FenceRings after the last of those.
+  // Returns when the member has work without further input.
+  virtual TimePoint FlushForPoller(TimePoint now) = 0;
+
+  MemberScanner* scanner_ = nullptr;
+  // Into the scanner's arrays.
+  uint32_t index_ = 0;
+  // It has a scanner, whose cursor for it is up to date.
+  bool is_scanned_ = false;
+  // In the scanner's list of the members that one cursor does not cover.
+  bool has_several_rings_ = false;
+};
+
+// Keeps a cursor for each member in a flat array, so that the cache misses of a scan overlap.
+class MemberScanner {
+ public:
+  static absl::StatusOr<std::unique_ptr<MemberScanner>> Open();
+  ~MemberScanner();
+
+  const ProcessOwner& owner() const { return owner_; }
+  absl::Status Add(PollerMember& member, uint64_t tag);
+  void Remove(PollerMember& member);
+  std::span<const uint64_t> Wait(Duration timeout);
+  void Wake();
+
+ private:
+  friend class PollerMember;
+
+  struct Cursor {
+    // The first word of the next frame in the member's lane.
+    const Word* header;
+    // The member's deadline in nanoseconds, with the stamp of that frame as its low byte.
+    int64_t deadline_and_stamp;
+  };
+
+  MemberScanner() = default;
+
+  void UpdateCursors(TimePoint now);
+  void MarkDue(const PollerMember& member) { cursors_[member.index_].deadline_and_stamp = 0; }
+  void ReadKernelEvents(TimePoint now);
+  // Sets ready_tags_.
+  void Scan(TimePoint now);
+  void WaitForWork(TimePoint start, TimePoint deadline);
+  // May end early.
+  void Sleep(TimePoint deadline);
+
+  // These three are by PollerMember::index_.
+  std::vector<Cursor> cursors_;
+  std::vector<PollerMember*> members_;
+  std::vector<uint64_t> tags_;
+  std::vector<PollerMember*> changed_members_;
+  std::vector<PollerMember*> members_with_several_rings_;
+  // Has room for one more than the members.
+  std::vector<uint32_t> ready_indexes_;
+  std::vector<uint64_t> ready_tags_;
+  TimePoint kernel_check_time_;
+  // Of the last datagram that a member has sent or received.
+  TimePoint kernel_activity_time_;
+  // Watches the sockets of the members.
+  FileDescriptor epoll_;
+  std::atomic<bool> is_woken_ = false;
+  // Interrupts a sleep after `is_woken_` has been set.
+  FileDescriptor wakeup_;
+  const ProcessOwner owner_;
+};
+
+inline void PollerMember::MarkChanged() {
+  if (!is_scanned_) return;
+  is_scanned_ = false;
+  scanner_->changed_members_.push_back(this);
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,261 @@
+// An Endpoint on a lane, and a Poller with channels and endpoints.
+#include <gmock/gmock.h>
+
+#include "capsule/poller.h"
+#include "client/scripted_lanes.h"
+
+namespace capsule {
+namespace {
+
+using namespace std::chrono_literals;
+using lane::FrameType;
+using testing::ElementsAre;
+
+class LaneEndpointTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kTag = 9;
+
+  void SetUp() override {
+    ASSERT_TRUE(endpoint_->Accept(allocation_, kTag).ok());
+    ASSERT_TRUE(OfferLane(lane_, wire::DeriveForwardSecret(node_.MakeInfo().token), 15s));
+  }
+
+  bool OfferLane(ScriptedLane& lane, uint64_t secret, Duration timeout) {
+    return lane.Connect(
+        node_, endpoint_->GetAddress(), lane::Role::kEndpoint, secret,
+        [this] { endpoint_->Poll(); }, timeout);
+  }
+
+  lane::EndpointFrame MakeFields(uint64_t request_id) const {
+    return {0, request_id, /*epoch=*/1, /*version=*/5,
+            lane::MakeClientWord(client_->local_address(), /*lane_index=*/3)};
+  }
+
+  ReplyTarget ReceiveForward(uint64_t request_id) {
+    lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(request_id), {request_id});
+    const std::span<const Forward> forwards = endpoint_->Poll(15s);
+    EXPECT_EQ(forwards.size(), 1);
+    if (forwards.empty()) return {};
+    EXPECT_EQ(forwards[0].tag, kTag);
+    EXPECT_EQ(forwards[0].words[0], request_id);
+    return forwards[0].target;
+  }
+
+  // Polls the endpoint until the client has `count` replies by UDP. Returns their request IDs.
+  std::vector<uint64_t> AwaitUdpReplies(size_t count) {
+    std::vector<uint64_t> request_ids;
+    EXPECT_TRUE(WaitUntil([&] {
+      if (endpoint_ != nullptr) endpoint_->Poll();
+      for (const wire::Datagram& datagram : client_->Receive(buffer_)) {
+        wire::RecordReader reader(datagram.bytes);
+        while (const auto reply = reader.ReadReply()) {
+          EXPECT_EQ(reply->header->flags & ~wire::kDeferredFlag, wire::kEndpointFlag);
+          request_ids.push_back(reply->header->request_id);
+        }
+      }
+      return request_ids.size() >= count;
+    }));
+    return request_ids;
+  }
+
+  ScriptedSwitch node_;
+  const Allocation allocation_{node_.MakeInfo()};
+  ScriptedLane lane_;
+  std::unique_ptr<Endpoint> endpoint_ = Endpoint::Open(kLoopback).value();
+  const std::unique_ptr<wire::UdpSocket> client_ = wire::UdpSocket::Bind(kLoopback).value();
+  wire::ReceiveBuffer buffer_;
+};
+
+TEST_F(LaneEndpointTest, RepliesReturnInTheLane) {
+  const ReplyTarget first = ReceiveForward(1);
+  const ReplyTarget second = ReceiveForward(2);
+  EXPECT_EQ(first.client, client_->local_address());
+  EXPECT_EQ(first.allocation_id, allocation_.GetId());
+  endpoint_->Reply(second, std::array<Word, 1>{20});
+  endpoint_->Reply(first, {});
+  const std::vector<LaneEndpointReply> replies = lane_.ReadEndpointReplies();
+  ASSERT_EQ(replies.size(), 2);
+  EXPECT_EQ(replies[0].fields.request_id, 2);
+  EXPECT_EQ(replies[0].fields.client, MakeFields(2).client);
+  EXPECT_THAT(replies[0].results, ElementsAre(20));
+  EXPECT_EQ(replies[0].flags, 0);
+  EXPECT_EQ(replies[1].flags, wire::kDeferredFlag);
+}
+
+TEST_F(LaneEndpointTest, RemovalEndsTheLaneAndAnOfferNeedsTheSecret) {
+  endpoint_->Remove(allocation_.GetId());
+  ASSERT_TRUE(endpoint_->Accept(allocation_).ok());
+  lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(1), {});
+  EXPECT_TRUE(endpoint_->Poll().empty());
+  EXPECT_TRUE(lane_.IsDisconnected());
+  ScriptedLane forged_lane;
+  EXPECT_FALSE(OfferLane(forged_lane, /*secret=*/1, 50ms));
+}
+
+TEST_F(LaneEndpointTest, ForwardOfALostEpochIsDropped) {
+  AllocationInfo info = node_.MakeInfo();
+  info.revision = info.epoch = 2;
+  allocation_.Update(info);
+  lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(1), {});
+  EXPECT_TRUE(endpoint_->Poll().empty());
+  EXPECT_EQ(endpoint_->GetCounters().rejected, 1);
+}
+
+TEST_F(LaneEndpointTest, RepliesThatAClosedLaneHasNotReadGoByUdp) {
+  const std::array targets = {ReceiveForward(1), ReceiveForward(2), ReceiveForward(3)};
+  endpoint_->Reply(targets[0], {});
+  lane_.ReadEndpointReplies();
+  endpoint_->Reply(targets[1], {});
+  lane_.Close();
+  EXPECT_THAT(AwaitUdpReplies(1), ElementsAre(2));
+  endpoint_->Reply(targets[2], {});
+  EXPECT_THAT(AwaitUdpReplies(1), ElementsAre(3));
+}
+
+TEST_F(LaneEndpointTest, FlushAloneDeliversAReplyWhoseLaneHasClosed) {
+  const ReplyTarget target = ReceiveForward(1);
+  lane_.Close();
+  endpoint_->Reply(target, {});
+  endpoint_->Flush();
+  EXPECT_TRUE(client_->WaitUntilReadable(15s));
+  EXPECT_THAT(AwaitUdpReplies(1), ElementsAre(1));
+}
+
+TEST_F(LaneEndpointTest, ReturnedReplyGoesByUdpOrIsWrittenAgain) {
+  lane_.WriteToEndpoint(FrameType::kReturnedReply, 0, MakeFields(1), {});
+  EXPECT_THAT(AwaitUdpReplies(1), ElementsAre(1));
+  pollfd request{endpoint_->GetFileDescriptor(), POLLIN, 0};
+  lane_.WriteToEndpoint(FrameType::kReturnedReply, lane::kRetryFlag, MakeFields(2), {20});
+  std::vector<LaneEndpointReply> replies;
+  while ((replies = lane_.ReadEndpointReplies()).empty()) {
+    ASSERT_EQ(poll(&request, 1, /*timeout=*/15'000), 1);
+    EXPECT_TRUE(endpoint_->Receive().empty());
+  }
+  EXPECT_THAT(replies[0].results, ElementsAre(20));
+  EXPECT_EQ(replies[0].flags, 0);
+}
+
+TEST_F(LaneEndpointTest, RepliesWaitForRoomInTheRing) {
+  constexpr size_t kCount = 10'000;
+  for (size_t index = 0; index < kCount; ++index) endpoint_->Reply(ReceiveForward(index), {});
+  size_t reply_count = lane_.ReadEndpointReplies().size();
+  EXPECT_LT(reply_count, kCount);
+  EXPECT_TRUE(WaitUntil([&] {
+    endpoint_->Poll();
+    return (reply_count += lane_.ReadEndpointReplies().size()) == kCount;
+  }));
+  EXPECT_FALSE(client_->WaitUntilReadable({}));
+}
+
+TEST_F(LaneEndpointTest, EdgeTriggeredEventLoopDrainsMoreThanOneReceive) {
+  const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{EPOLLIN | EPOLLET, {}};
+  ASSERT_EQ(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, endpoint_->GetFileDescriptor(), &event), 0);
+  constexpr size_t kCount = 2400;
+  for (size_t index = 0; index < kCount; ++index)
+    lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(index), {});
+  for (size_t count = 0; count < kCount; count += endpoint_->Receive().size())
+    ASSERT_EQ(epoll_wait(epoll.get(), &event, 1, /*timeout=*/15'000), 1);
+  EXPECT_EQ(epoll_wait(epoll.get(), &event, 1, /*timeout=*/0), 0);
+}
+
+class PollerTest : public LaneEndpointTest {
+ protected:
+  static constexpr uint64_t kEndpointTag = 1;
+  static constexpr uint64_t kChannelTag = 2;
+
+  void SetUp() override {
+    LaneEndpointTest::SetUp();
+    ASSERT_TRUE(ConnectChannel(channel_lane_, node_, *channel_, allocation_));
+    ASSERT_TRUE(poller_->Add(*endpoint_, kEndpointTag).ok());
+    ASSERT_TRUE(poller_->Add(*channel_, kChannelTag).ok());
+  }
+
+  // Serves the members until the channel has a completion.
+  Completion WaitForCompletion() {
+    for (const TimePoint deadline = Clock::now() + 15s; Clock::now() < deadline;) {
+      for (const uint64_t tag : poller_->Wait(15s)) {
+        if (tag == kEndpointTag) {
+          EXPECT_TRUE(endpoint_->Receive().empty());
+        } else if (const auto completions = channel_->Poll(); !completions.empty()) {
+          return completions[0];
+        }
+      }
+    }
+    ADD_FAILURE() << "no completion within 15 s";
+    return {};
+  }
+
+  const Program program_;
+  ScriptedLane channel_lane_;
+  std::unique_ptr<Poller> poller_ = Poller::Open().value();
+  std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 1s}).value();
+};
+
+TEST_F(PollerTest, ReturnsAMemberWithAFrameUntilItIsServed) {
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  channel_lane_.Reply(channel_lane_.ReadCapsules().at(0), ReplyStatus::kOk);
+  lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(1), {});
+  const auto wait = [&] {
+    const std::span<const uint64_t> tags = poller_->Wait();
+    return std::vector(tags.begin(), tags.end());
+  };
+  EXPECT_THAT(wait(), ElementsAre(kEndpointTag, kChannelTag));
+  EXPECT_EQ(channel_->Poll().size(), 1);
+  EXPECT_THAT(wait(), testing::Contains(kEndpointTag));
+  EXPECT_EQ(endpoint_->Receive().size(), 1);
+  EXPECT_THAT(wait(), testing::Not(testing::Contains(kEndpointTag)));
+}
+
+TEST_F(PollerTest, SleepEndsWithAFrameADatagramADeadlineOrWake) {
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  EXPECT_EQ(WaitForCompletion().outcome, Outcome::kTimeout);
+
+  const auto wait_for_endpoint = [&](const std::function<void()>& action) {
+    const std::jthread thread([&] {
+      std::this_thread::sleep_for(20ms);
+      action();
+    });
+    const TimePoint start_time = Clock::now();
+    std::span<const uint64_t> tags;
+    while (!(tags = poller_->Wait(30s)).empty() && tags[0] == kChannelTag) channel_->Poll();
+    EXPECT_LT(Clock::now() - start_time, 20s);
+    return !tags.empty();
+  };
+  EXPECT_TRUE(
+      wait_for_endpoint([&] { lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(1), {}); }));
+  EXPECT_EQ(endpoint_->Receive().size(), 1);
+  // Consumes the doorbell.
+  while (!poller_->Wait(1ms).empty()) endpoint_->Receive(), channel_->Poll();
+  EXPECT_TRUE(wait_for_endpoint([&] { node_.SendBytes(endpoint_->GetAddress(), "text"); }));
+  endpoint_->Receive();
+  EXPECT_EQ(endpoint_->GetCounters().malformed_datagrams, 1);
+  EXPECT_FALSE(wait_for_endpoint([&] { poller_->Wake(); }));
+}
+
+TEST_F(PollerTest, ServesAChannelWithSeveralLanes) {
+  ScriptedSwitch other_node;
+  const Allocation other(other_node.MakeInfo(8));
+  ScriptedLane other_lane;
+  ASSERT_TRUE(ConnectChannel(other_lane, other_node, *channel_, other));
+  ASSERT_TRUE(channel_->Submit(other, program_, {}));
+  poller_->Wait();
+  other_lane.Reply(other_lane.ReadCapsules().at(0), ReplyStatus::kOk);
+  EXPECT_THAT(poller_->Wait(), testing::Contains(kChannelTag));
+}
+
+TEST_F(PollerTest, MembersAndPollersMayEndInAnyOrder) {
+  const auto other_poller = Poller::Open().value();
+  EXPECT_EQ(other_poller->Add(*channel_, 0).code(), absl::StatusCode::kAlreadyExists);
+  endpoint_.reset();
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {.expect_reply = false}));
+  EXPECT_EQ(WaitForCompletion().outcome, Outcome::kSent);
+  poller_.reset();
+  EXPECT_TRUE(other_poller->Add(*channel_, 0).ok());
+  other_poller->Remove(*channel_);
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {.expect_reply = false}));
+  EXPECT_TRUE(other_poller->Wait().empty());
+}
+
+}  // namespace
+}  // namespace capsule
