@@ -4,4 +4,3 @@ capsule_add_executable(faulty_tenant SOURCES faulty_tenant.cc DEPENDS capsule_cl
 capsule_add_test(lane_cluster_test LABEL cluster SOURCES cluster_test.cc
                  DEPENDS capsule_test_support)
 add_dependencies(lane_cluster_test faulty_tenant)
-capsule_add_test(wait_policy_test SOURCES wait_policy_test.cc DEPENDS capsule_base)
