@@ -11,7 +11,6 @@
 #include "port/limits.h"
 #include "port/thread_wait.h"
 
-// The measurements behind the constants are in journal/shared-memory-rings.md.
 namespace capsule::port {
 namespace {
 
