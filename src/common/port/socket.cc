@@ -62,7 +62,7 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
     links_.CheckLinks(now);
     ReceiveAgentFrames(buffer);
   }
-  needs_receive_ = links_.link_count() > 0 || !UsesEpoll();
+  needs_receive_ = local_socket_.is_open() || !UsesEpoll();
   return buffer.datagrams();
 }
 

@@ -84,7 +84,12 @@ class Socket final : public wire::DatagramSink {
     return epoll_.is_open() ? epoll_.get() : udp_socket_->descriptor();
   }
   // Makes the next Receive ask the kernel.
-  void ExpectEvents() { kernel_watch_.Stop(); }
+  void ExpectEvents() {
+    needs_receive_ = true;
+    kernel_watch_.Stop();
+  }
+  // Whether Receive has nothing to do unless the descriptor is readable.
+  bool HasOnlyLaneInput() const { return !needs_receive_ && !event_loop_.is_enabled(); }
   bool HasFrame() const { return lanes_.HasFrame() || links_.HasFrame(); }
   // Returns false if a frame has arrived, so that the caller must not sleep.
   bool RequestDoorbells() { return lanes_.RequestDoorbells() && links_.RequestDoorbells(); }

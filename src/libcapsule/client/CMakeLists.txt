@@ -1,10 +1,11 @@
 # The data path.
 capsule_add_library(capsule_channel
   SOURCES admission.cc allocation.cc allocation_registry.cc allocation_tracker.cc bypass_gate.cc
-          bypass_transport.cc channel.cc channel_impl.cc completion.cc credits.cc
-          datagram_receive.cc datagram_retransmit.cc datagram_send.cc dispatcher.cc endpoint.cc
-          endpoint_lanes.cc endpoint_receive.cc flow.cc forward_filter.cc lane_transport.cc
-          member_scanner.cc parked_capsules.cc pending_capsules.cc poller.cc prober.cc route.cc
+          bypass_transport.cc channel.cc channel_answers.cc channel_impl.cc completion.cc
+          credits.cc datagram_receive.cc datagram_retransmit.cc datagram_send.cc dispatcher.cc
+          endpoint.cc endpoint_lanes.cc endpoint_receive.cc flow.cc forward_filter.cc
+          lane_transport.cc member_scanner.cc parked_capsules.cc pending_capsules.cc poller.cc
+          prober.cc route.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client

@@ -48,15 +48,6 @@ Channel::~Channel() {
   if (impl_->IsInherited()) LeakObject(std::move(impl_));
 }
 
-[[gnu::flatten]] bool Channel::Submit(const Allocation& allocation, const Program& program,
-                                      const Request& request) {
-  CAPSULE_CHECK(allocation, "the allocation handle is null");
-  if (impl_->IsInherited()) [[unlikely]] {
-    return impl_->SubmitInChild(request);
-  }
-  return impl_->Submit(*allocation.route_, program, request);
-}
-
 void Channel::PrefetchSubmit() const {
   if (!impl_->IsInherited()) impl_->socket().lanes().PrefetchOutput();
 }
@@ -72,13 +63,6 @@ bool Channel::NeedsPoll(TimePoint now) {
 void Channel::Flush() {
   if (impl_->IsInherited()) return;
   impl_->Flush();
-}
-
-std::span<const Completion> Channel::Poll(std::chrono::nanoseconds timeout) {
-  if (impl_->IsInherited()) [[unlikely]] {
-    return impl_->inherited().delivered = std::exchange(impl_->inherited().pending, {});
-  }
-  return impl_->Poll(timeout);
 }
 
 Completion Channel::Call(const Allocation& allocation, const Program& program,

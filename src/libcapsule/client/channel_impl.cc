@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/polling_clock.h"
 #include "base/thread_instance.h"
 #include "client_limits/limits.h"
@@ -28,6 +29,15 @@ bool Channel::Impl::Submit(client::Route& route, const Program& program, const R
     return false;
   AddCapsule(flow, program, request, verdict == Verdict::kHold);
   return true;
+}
+
+[[gnu::flatten]] bool Channel::Submit(const Allocation& allocation, const Program& program,
+                                      const Request& request) {
+  CAPSULE_CHECK(allocation, "the allocation handle is null");
+  if (impl_->IsInherited()) [[unlikely]] {
+    return impl_->SubmitInChild(request);
+  }
+  return impl_->Submit(*allocation.route_, program, request);
 }
 
 [[gnu::noinline]] bool Channel::Impl::SubmitInChild(const Request& request) {
@@ -177,9 +187,7 @@ void Channel::Impl::Flush() {
   });
 }
 
-[[gnu::flatten]] std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
-  MarkChanged();
-  capsules_.FreeDeliveredReplies();
+[[gnu::noinline, gnu::flatten]] TimePoint Channel::Impl::RunUntilCompletion(Duration timeout) {
   TimePoint now = ReadPollingClock();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxChannelDuration);
   port::EventLoopPolicy& event_loop = socket_->event_loop();
@@ -200,15 +208,31 @@ void Channel::Impl::Flush() {
     RunDueWork(now);
   }
   if (event_loop.is_enabled()) event_loop.EndPoll(now, capsules_.completed_count() > 0);
+  return now;
+}
+
+inline std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
+  const std::optional<TimePoint> scan_time = FindQuietScanTime();
+  MarkChanged();
+  capsules_.FreeDeliveredReplies();
+  TimePoint now = scan_time.value_or(TimePoint::max());
+  if (now < capsules_.work_time() && timeout <= Duration::zero()) {
+    ReceiveLanes(now);
+    capsules_.set_last_poll_time(now);
+  } else {
+    now = RunUntilCompletion(timeout);
+  }
   if (capsules_.completed_count() == 0) return {};
-  std::vector<uint32_t> bypassing_slots;
   const std::span completions =
-      capsules_.TakeCompletions([&](uint32_t slot_index, Completion& completion) {
-        if (Deliver(slot_index, completion)) return true;
-        bypassing_slots.push_back(slot_index);
+      capsules_.TakeCompletions([this](uint32_t slot_index, Completion& completion) {
+        if (Deliver(slot_index, completion)) [[likely]] {
+          return true;
+        }
+        bypassing_slots_.push_back(slot_index);
         return false;
       });
-  for (const uint32_t slot_index : bypassing_slots) bypass_.StartBypass(slot_index);
+  for (; !bypassing_slots_.empty(); bypassing_slots_.pop_back())
+    bypass_.StartBypass(bypassing_slots_.back());
   UseReturnedCredits(now);
   return completions;
 }
@@ -267,6 +291,13 @@ inline void Channel::Impl::UseReturnedCredits(TimePoint now) {
   }
 }
 
+[[gnu::flatten]] std::span<const Completion> Channel::Poll(std::chrono::nanoseconds timeout) {
+  if (impl_->IsInherited()) [[unlikely]] {
+    return impl_->inherited().delivered = std::exchange(impl_->inherited().pending, {});
+  }
+  return impl_->Poll(timeout);
+}
+
 // ---- Replies ----
 
 void Channel::Impl::ReceiveOneWayAnswers(TimePoint now) {
@@ -281,10 +312,14 @@ void Channel::Impl::ReceiveOneWayAnswers(TimePoint now) {
 
 inline void Channel::Impl::ReceiveReplies(TimePoint now) {
   if (socket_->NeedsReceive(now)) ReceiveDatagrams(now);
+  ReceiveLanes(now);
+  socket_->FinishReceive();
+}
+
+inline void Channel::Impl::ReceiveLanes(TimePoint now) {
   lanes_.Receive([&](const wire::ReplyView& reply, const client::ChannelLane& lane) {
     HandleReply(reply, {lane.key.switch_address, &lane}, now);
   });
-  socket_->FinishReceive();
 }
 
 [[gnu::noinline, gnu::flatten]] void Channel::Impl::ReceiveDatagrams(TimePoint now) {
@@ -363,62 +398,6 @@ inline void Channel::Impl::HandleReply(const wire::ReplyView& reply, ReplySource
   }
   dispatcher_.RecordService(*slot.flow);
   capsules_.CompleteWithReply(slot_index, reply, now);
-}
-
-[[gnu::noinline]] void Channel::Impl::HandleUnawaitedReply(const wire::ReplyView& reply,
-                                                           Word source, TimePoint now) {
-  const wire::ReplyHeader& header = *reply.header;
-  // The channel asks for two copies of an endpoint's first replies, and for several sender IDs.
-  if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
-    ++capsules_.counters().duplicate_replies;
-  }
-  if (dispatcher_.HasSentOneWay() && !WasExecuted(header.status))
-    dispatcher_.HandleOneWayRefusal(reply, wire::UnpackAddress(source));
-  datagrams_.HandleUnawaitedReply(reply, source, now);
-}
-
-[[gnu::noinline]] void Channel::Impl::HandleRefusal(uint32_t slot_index,
-                                                    const wire::ReplyView& reply,
-                                                    ReplySource source, TimePoint now) {
-  const wire::ReplyHeader& header = *reply.header;
-  CapsuleSlot& slot = capsules_[slot_index];
-  const bool is_in_lane = slot.progress.stage == CapsuleSlot::Stage::kInLane;
-  // Only the path of the latest attempt can say that it was not executed.
-  if (!slot.IsLatestAttempt(capsules_.MaskRequestId(header.request_id)) ||
-      is_in_lane != (source.lane != nullptr) ||
-      (is_in_lane ? slot.lane_index != source.lane->index
-                  : source.address != datagrams_.GetAttempt(slot).switch_address)) {
-    if (header.status != ReplyStatus::kUnknownSender) ++capsules_.counters().duplicate_replies;
-  } else if (is_in_lane && header.status == ReplyStatus::kNeedsUdp) {
-    lanes_.HandleUdpRequest(slot_index, now);
-  } else if (header.status < ReplyStatus::kDuplicate) {
-    is_in_lane ? lanes_.EndAttempt(slot)
-               : datagrams_.EndAnsweredAttempt(slot, header, source.address, now);
-    dispatcher_.HandleRefusal(slot_index, reply, wire::UnpackAddress(source.address));
-  } else if (!is_in_lane) {
-    datagrams_.HandleTransportStatus(slot, reply, now);
-  }
-}
-
-[[gnu::noinline]] bool Channel::Impl::AcceptEarlierReply(CapsuleSlot& slot,
-                                                         const wire::ReplyHeader& header,
-                                                         TimePoint now) {
-  dispatcher_.RecordLateReply(now);
-  if (slot.progress.stage > CapsuleSlot::Stage::kBypassing) {
-    const bool is_in_lane = slot.progress.stage == CapsuleSlot::Stage::kInLane;
-    const client::Attempt attempt =
-        is_in_lane ? lanes_.GetAttempt(slot, now) : datagrams_.GetAttempt(slot);
-    // The latest attempt could otherwise overwrite what the caller writes after the completion.
-    if (attempt.is_in_flight && slot.WritesMemory()) return false;
-    is_in_lane ? lanes_.EndAttempt(slot) : datagrams_.AbandonAttempt(slot);
-  }
-  // A reply of a lost epoch is not delivered, so the capsule waits for that to its bypass.
-  if (slot.progress.stage == CapsuleSlot::Stage::kBypassing &&
-      (header.flags & wire::kBypassFlag) == 0 && !slot.flow->IsCurrent()) {
-    return false;
-  }
-  slot.progress.stage = CapsuleSlot::Stage::kNotWaiting;
-  return true;
 }
 
 }  // namespace capsule

@@ -68,6 +68,8 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   // Returns whether no reply can have arrived yet.
   bool SendDueBatches(TimePoint now);
   void RunTimers(TimePoint now);
+  // Returns the time of its last pass.
+  TimePoint RunUntilCompletion(Duration timeout);
   // Runs the channel until `get_deadline()` has passed.
   void RunUntil(auto get_deadline);
   // For a Poll long after the previous one. The next may again come too late for the capsules that
@@ -83,6 +85,7 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
     return lanes_.HasAttempts() || datagrams_.AwaitsReply() || bypass_.AwaitsReply();
   }
   void ReceiveReplies(TimePoint now);
+  void ReceiveLanes(TimePoint now);
   void ReceiveDatagrams(TimePoint now);
   // Precedes a send. Nothing else need read the answers to capsules that await no reply, and
   // without them further ones would be refused too.
@@ -108,6 +111,8 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   client::LaneTransport lanes_{capsules_, flows_, dispatcher_, *socket_};
   client::Dispatcher dispatcher_{capsules_, flows_, lanes_, datagrams_, bypass_};
   client::Admission admission_{capsules_, flows_, dispatcher_};
+  // Scratch space.
+  std::vector<uint32_t> bypassing_slots_;
   client::BypassTransport bypass_{capsules_, dispatcher_, *socket_};
   client::BypassGate bypass_gate_{capsules_, dispatcher_, bypass_};
   client::DatagramTransport datagrams_{capsules_, dispatcher_, *socket_};

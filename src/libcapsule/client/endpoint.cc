@@ -66,19 +66,26 @@ std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
 
 uint64_t ReplyTarget::GetCapsuleId() const { return request_id & ~client::kAttemptMask; }
 
-bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,
-                           std::string_view payload) {
+inline bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,
+                                  std::string_view payload) {
   if (results.size() > kMaxResultWords || payload.size() > kMaxPayloadBytes) return false;
-  const wire::ReplayCache::Handle answer{target.answer_index, target.answer_generation};
-  const bool is_own_target =
-      target.receive_number > first_receive_number_ && target.receive_number <= receive_number_;
   ++counters_.replies;
   MarkChanged();
   const std::span payload_bytes = std::as_bytes(std::span(payload));
-  if (is_own_target && (target.flags & client::kLaneTargetFlag) != 0) [[likely]] {
-    const uint8_t flags = target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag;
-    if (lanes_.SendReply(target, flags, results, payload_bytes)) return true;
-  } else if (is_own_target && filter_.cache().IsUnanswered(answer)) {
+  const uint8_t flags = target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag;
+  if ((target.flags & client::kLaneTargetFlag) == 0 || !IsOwnTarget(target) ||
+      !lanes_.SendReply(target, flags, results, payload_bytes)) {
+    ReplyByUdp(target, results, payload_bytes);
+  }
+  return true;
+}
+
+[[gnu::noinline]] void Endpoint::Impl::ReplyByUdp(const ReplyTarget& target,
+                                                  std::span<const Word> results,
+                                                  std::span<const std::byte> payload) {
+  const wire::ReplayCache::Handle answer{target.answer_index, target.answer_generation};
+  if ((target.flags & client::kLaneTargetFlag) == 0 && IsOwnTarget(target) &&
+      filter_.cache().IsUnanswered(answer)) {
     std::array<Word, 1 + kMaxResultWords + kMaxPayloadBytes / sizeof(Word)> words;
     words[0] = payload.size() << kResultCountBits | results.size();
     Word* end = CopyWords(results, &words[1]);
@@ -89,8 +96,7 @@ bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> resu
     }
     filter_.cache().AppendAnswer(answer, {words.data(), end});
   }
-  SendReply(target, results, payload_bytes);
-  return true;
+  SendReply(target, results, payload);
 }
 
 void Endpoint::Impl::Flush() {
@@ -207,8 +213,8 @@ std::span<const Forward> Endpoint::Receive() {
 
 bool Endpoint::MayHaveMoreForwards() const { return impl_->MayHaveMoreForwards(); }
 
-bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
-                     std::string_view payload) {
+[[gnu::flatten]] bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
+                                      std::string_view payload) {
   impl_->owner().AbortIfInherited("Endpoint");
   return impl_->Reply(target, results, payload);
 }

@@ -82,8 +82,9 @@ class Endpoint::Impl final : public client::PollerMember {
 
   // endpoint_receive.cc.
 
-  // Returns whether it has received anything.
-  bool ReceiveOnce(TimePoint now);
+  void WaitForForwards(Duration timeout);
+  void ReceiveOnce(TimePoint now, bool reads_socket);
+  // Returns whether there were any.
   bool ReceiveDatagrams(TimePoint now);
   void HandleLaneOffers(TimePoint now);
   // Applies Accept and Remove to the lanes, and adds the new ones.
@@ -118,6 +119,13 @@ class Endpoint::Impl final : public client::PollerMember {
   absl::Status CheckIdConflictLocked(const Allocation& allocation) const;
   // Returns nothing unless the allocation is accepted.
   std::optional<wire::Target> FindTarget(AllocationId id);
+  bool IsOwnTarget(const ReplyTarget& target) const {
+    return target.receive_number > first_receive_number_ &&
+           target.receive_number <= receive_number_;
+  }
+  // Also stores the reply for a repetition of its forward.
+  void ReplyByUdp(const ReplyTarget& target, std::span<const Word> results,
+                  std::span<const std::byte> payload);
   void RepeatReply(const ReplyTarget& target);
   // Queues the reply for the client, for the switch to relay, or both.
   void SendReply(const ReplyTarget& target, std::span<const Word> results,

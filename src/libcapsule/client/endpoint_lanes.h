@@ -169,4 +169,39 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
   return false;
 }
 
+inline EndpointLanes::EndpointLane* EndpointLanes::FindLane(uint32_t number) const {
+  // The numbers ascend.
+  const auto lane = lanes_.size() == 1
+                        ? lanes_.begin()
+                        : std::ranges::lower_bound(lanes_, number, {}, &EndpointLane::number);
+  return lane == lanes_.end() || (*lane)->number != number || (*lane)->has_ended ? nullptr
+                                                                                 : lane->get();
+}
+
+inline bool EndpointLanes::SendReply(const ReplyTarget& target, uint8_t flags,
+                                     std::span<const Word> results,
+                                     std::span<const std::byte> payload) {
+  EndpointLane* const lane = FindLane(target.answer_generation);
+  // The caller of a deferred reply may not receive again, and would not see the close frame.
+  if (lane == nullptr || lane->writer.IsClosing()) return false;
+  const lane::EndpointFrame fields{0, target.request_id, target.epoch, target.version,
+                                   lane::MakeClientWord(target.client, target.answer_index)};
+  if (lane->writer.HasRoom()) [[likely]] {
+    lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, flags, fields, results,
+                             payload);
+    needs_flush_ = true;
+  } else {
+    const lane::EndpointFrame copy = fields;
+    HoldReply(lane->number, flags, {&copy, {}, results, payload}, Clock::now());
+  }
+  return true;
+}
+
+inline void EndpointLanes::FlushAfterFence() {
+  needs_flush_ = false;
+  for (port::Lane* lane : socket_.lanes().lanes()) {
+    if (lane->writer.HasUnsignaledFrames()) port::LaneSet::WakeSwitch(*lane);
+  }
+}
+
 }  // namespace capsule::client

@@ -24,23 +24,33 @@ std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
 }  // namespace
 
 [[gnu::flatten]] std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
+  const std::optional<TimePoint> scan_time = FindQuietScanTime();
   MarkChanged();
   forward_count_ = 0;
-  const TimePoint start = ReadPollingClock();
-  for (TimePoint now = start;; now = Clock::now()) {
-    ++receive_number_;
-    if (!ReceiveOnce(now)) --receive_number_;
-    if (forward_count_ > 0 || now - start >= timeout ||
-        !socket_->WaitUntilReadable(timeout - (now - start))) {
-      break;
-    }
+  if (scan_time && timeout <= Duration::zero()) {
+    ReceiveOnce(*scan_time, /*reads_socket=*/false);
+  } else {
+    WaitForForwards(timeout);
   }
   return std::span(forwards_).first(forward_count_);
 }
 
-inline bool Endpoint::Impl::ReceiveOnce(TimePoint now) {
+[[gnu::noinline, gnu::flatten]] void Endpoint::Impl::WaitForForwards(Duration timeout) {
+  const TimePoint start = ReadPollingClock();
+  for (TimePoint now = start;; now = Clock::now()) {
+    ReceiveOnce(now, socket_->NeedsReceive(now));
+    socket_->FinishReceive();
+    if (forward_count_ > 0 || now - start >= timeout ||
+        !socket_->WaitUntilReadable(timeout - (now - start))) {
+      return;
+    }
+  }
+}
+
+inline void Endpoint::Impl::ReceiveOnce(TimePoint now, bool reads_socket) {
+  ++receive_number_;
   may_have_more_forwards_ = false;
-  const bool has_datagrams = socket_->NeedsReceive(now) && ReceiveDatagrams(now);
+  const bool has_datagrams = reads_socket && ReceiveDatagrams(now);
   if (socket_->lanes().has_changes() || lanes_change_count_ != change_count_) [[unlikely]] {
     UpdateLanes();
   }
@@ -51,11 +61,11 @@ inline bool Endpoint::Impl::ReceiveOnce(TimePoint now) {
         return forward;
       },
       now);
-  socket_->FinishReceive();
   if (lanes_.TakeUrgentOutput()) [[unlikely]] {
     Flush();
   }
-  return has_datagrams || forward_count_ > 0;
+  // A reply is deferred only if something has been received after its forward.
+  if (!has_datagrams && forward_count_ == 0) --receive_number_;
 }
 
 [[gnu::noinline]] bool Endpoint::Impl::ReceiveDatagrams(TimePoint now) {

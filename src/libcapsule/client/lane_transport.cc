@@ -92,27 +92,15 @@ void LaneTransport::FindLane(Flow& flow) {
                             flow.target, {});
 }
 
-void LaneTransport::FlushAfterFence(TimePoint now) {
-  needs_flush_ = false;
-  socket_.RecordLaneSend(now);
-  for (port::Lane* base : socket_.lanes().lanes()) {
-    auto& lane = static_cast<ChannelLane&>(*base);
-    if (std::exchange(lane.unsignaled_count, 0) == 0) continue;
-    ++capsules_.counters().batches;
-    port::LaneSet::WakeSwitch(lane);
-    if (lane.writer.IsClosing()) [[unlikely]] {
-      MarkClosing(lane);
-      continue;
-    }
-    for (const uint32_t slot_index : lane.one_way_slots) {
-      CapsuleSlot& slot = capsules_[slot_index];
-      // A refusal may have come first.
-      if (!IsInLane(slot, lane) || slot.options.expect_reply) continue;
-      EndAttempt(slot);
-      dispatcher_.CompleteOneWay(slot_index, now);
-    }
-    lane.one_way_slots.clear();
+void LaneTransport::CompleteOneWayCapsules(ChannelLane& lane, TimePoint now) {
+  for (const uint32_t slot_index : lane.one_way_slots) {
+    CapsuleSlot& slot = capsules_[slot_index];
+    // A refusal may have come first.
+    if (!IsInLane(slot, lane) || slot.options.expect_reply) continue;
+    EndAttempt(slot);
+    dispatcher_.CompleteOneWay(slot_index, now);
   }
+  lane.one_way_slots.clear();
 }
 
 void LaneTransport::MarkClosing(ChannelLane& lane) {

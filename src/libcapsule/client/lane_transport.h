@@ -144,6 +144,7 @@ class LaneTransport {
   void WriteQueuedAttempt(ChannelLane& lane, uint32_t slot_index, TimePoint now);
   // Dispatches a capsule whose frame the switch has not executed and never will.
   void TakeBackAttempt(uint32_t slot_index);
+  void CompleteOneWayCapsules(ChannelLane& lane, TimePoint now);
   void MarkClosing(ChannelLane& lane);
   void AddLanes();
   // `first_unread_number` is from the close frame, if there is one. Destroys the lane.
@@ -236,6 +237,22 @@ void LaneTransport::Receive(Function handle_reply) {
       lane.reader.PrefetchFrame(header);
       handle_reply(capsules_.arena().AddReply(*reply), lane);
       lane.reader.Consume(header);
+    }
+  }
+}
+
+inline void LaneTransport::FlushAfterFence(TimePoint now) {
+  needs_flush_ = false;
+  socket_.RecordLaneSend(now);
+  for (port::Lane* base : socket_.lanes().lanes()) {
+    auto& lane = static_cast<ChannelLane&>(*base);
+    if (std::exchange(lane.unsignaled_count, 0) == 0) continue;
+    ++capsules_.counters().batches;
+    port::LaneSet::WakeSwitch(lane);
+    if (lane.writer.IsClosing()) [[unlikely]] {
+      MarkClosing(lane);
+    } else if (!lane.one_way_slots.empty()) {
+      CompleteOneWayCapsules(lane, now);
     }
   }
 }

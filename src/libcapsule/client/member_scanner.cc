@@ -87,17 +87,25 @@ void MemberScanner::UpdateCursors(TimePoint now) {
       cursor = {reader.frame(), (cursor.deadline_and_stamp & ~kStampMask) |
                                     lane::FrameHeader::GetStamp(reader.read_count())};
     }
-    kernel_activity_time_ = std::max(kernel_activity_time_, socket.GetUdpActivityTime());
     member->is_scanned_ = true;
-    const bool has_several_rings = lanes.size() > 1 || socket.has_agent_link();
-    if (std::exchange(member->has_several_rings_, has_several_rings) == has_several_rings) continue;
-    if (has_several_rings) {
-      members_with_several_rings_.push_back(member);
-    } else {
-      std::erase(members_with_several_rings_, member);
+    if (lanes.size() != 1 || !socket.HasOnlyLaneInput() || member->has_several_rings_)
+        [[unlikely]] {
+      RecordOtherInput(*member);
     }
   }
   changed_members_.clear();
+}
+
+[[gnu::noinline]] void MemberScanner::RecordOtherInput(PollerMember& member) {
+  port::Socket& socket = member.socket();
+  kernel_activity_time_ = std::max(kernel_activity_time_, socket.GetUdpActivityTime());
+  const bool has_several_rings = socket.lanes().lanes().size() > 1 || socket.has_agent_link();
+  if (std::exchange(member.has_several_rings_, has_several_rings) == has_several_rings) return;
+  if (has_several_rings) {
+    members_with_several_rings_.push_back(&member);
+  } else {
+    std::erase(members_with_several_rings_, &member);
+  }
 }
 
 [[gnu::noinline]] void MemberScanner::ReadKernelEvents(TimePoint now) {
@@ -112,6 +120,7 @@ void MemberScanner::UpdateCursors(TimePoint now) {
 }
 
 void MemberScanner::Scan(TimePoint now) {
+  scan_time_ = now;
   if (now >= kernel_check_time_ || now < kernel_activity_time_ + port::kSilenceBeforeWatch)
     ReadKernelEvents(now);
   for (const PollerMember* member : members_with_several_rings_) {

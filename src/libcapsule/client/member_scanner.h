@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,10 @@ class PollerMember {
   void MarkChanged();
 
  protected:
+  // If a poller has just found no input in the kernel, returns the time of its scan.
+  // Only the lanes need reading then. Must precede MarkChanged.
+  std::optional<TimePoint> FindQuietScanTime() const;
+
   const std::unique_ptr<port::Socket> socket_;
 
  private:
@@ -69,6 +74,8 @@ class MemberScanner {
   MemberScanner() = default;
 
   void UpdateCursors(TimePoint now);
+  // For a member that has other input than one lane, or has had.
+  void RecordOtherInput(PollerMember& member);
   void MarkDue(const PollerMember& member) { cursors_[member.index_].deadline_and_stamp = 0; }
   void ReadKernelEvents(TimePoint now);
   // Sets ready_tags_.
@@ -86,6 +93,7 @@ class MemberScanner {
   // Has room for one more than the members.
   std::vector<uint32_t> ready_indexes_;
   std::vector<uint64_t> ready_tags_;
+  TimePoint scan_time_;
   TimePoint kernel_check_time_;
   // Of the last datagram that a member has sent or received.
   TimePoint kernel_activity_time_;
@@ -96,6 +104,11 @@ class MemberScanner {
   FileDescriptor wakeup_;
   const ProcessOwner owner_;
 };
+
+inline std::optional<TimePoint> PollerMember::FindQuietScanTime() const {
+  if (!is_scanned_ || !socket_->HasOnlyLaneInput()) return std::nullopt;
+  return scanner_->scan_time_;
+}
 
 inline void PollerMember::MarkChanged() {
   if (!is_scanned_) return;

@@ -41,50 +41,11 @@ PendingCapsules::PendingCapsules(const ChannelOptions& options)
   return true;
 }
 
-inline Completion& PendingCapsules::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
-  if (completed_count_ == completions_.size()) [[unlikely]] {
-    completions_.emplace_back();
-    completed_slots_.resize(std::max(completed_slots_.size(), completions_.size()));
-  }
-  completed_slots_[completed_count_] = slot_index;
-  Completion& completion = completions_[completed_count_++];
-  completion.tag = slot.tag;
-  completion.attempt_count = std::min<uint32_t>(slot.progress.attempt_count, UINT8_MAX);
-  completion.epoch = slot.flow->epoch();
-  return completion;
-}
-
-void PendingCapsules::CompleteWithReply(uint32_t slot_index, const wire::ReplyView& reply,
-                                        TimePoint now) {
-  // A copy, which the stores below cannot alias.
-  const wire::ReplyHeader header = *reply.header;
-  const CapsuleSlot& slot = slots_[slot_index];
-  const bool is_from_endpoint = (header.flags & wire::kEndpointFlag) != 0;
-  const bool is_delayed = (header.flags & (wire::kDeferredFlag | wire::kResentFlag)) != 0 ||
-                          slot.progress.attempt_count > 1;
-  Flow& flow = *slot.flow;
-  flow.credits.RecordReply(is_delayed         ? Credits::Source::kDelayed
-                           : is_from_endpoint ? Credits::Source::kEndpoint
-                                              : Credits::Source::kSwitch,
-                           now - slot.start_time.Expand(now), now - last_poll_time_);
-  if (now >= flow.credits.GetIntervalEnd()) [[unlikely]] {
-    flow.credits.Update({flow.pending_count, flow.CountInFlight(), options_.timeout}, now);
-  }
-  Completion& completion = AddCompletion(slot_index, slot);
-  completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
-                       : is_from_endpoint                             ? Outcome::kEndpointReplied
-                                                                      : Outcome::kReplied;
-  completion.status = header.status;
-  completion.instruction_index = header.instruction_index;
-  completion.version = header.version;
-  completion.bypassed = (header.flags & wire::kBypassFlag) != 0;
-  completion.results = reply.results;
-  completion.payload = {reinterpret_cast<const char*>(reply.payload.data()), reply.payload.size()};
-  completion.trace = {};
-  if ((header.flags & wire::kTraceFlag) != 0) [[unlikely]] {
-    completion.payload = {};
-    completion.trace = reply.GetTrace();
-  }
+void PendingCapsules::MakeRoomForCompletion() {
+  if (std::exchange(has_delivered_, false)) completions_.swap(delivered_completions_);
+  if (completed_count_ == completions_.size()) completions_.emplace_back();
+  completion_capacity_ = completions_.size();
+  completed_slots_.resize(std::max(completed_slots_.size(), completions_.size()));
 }
 
 Completion& PendingCapsules::CompleteWithoutReply(uint32_t slot_index, Outcome outcome) {

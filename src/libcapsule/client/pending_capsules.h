@@ -112,9 +112,7 @@ class PendingCapsules {
   // Ends the life of the completions that the caller has got.
   void FreeDeliveredReplies() {
     has_retained_replies_ ? arena_.Truncate(retained_arena_end_) : arena_.Clear();
-    // Uses the entries that the last Poll used, which are in the processor's cache.
-    if (completed_count_ == 0 && std::exchange(has_delivered_, false))
-      delivered_completions_.swap(completions_);
+    has_delivered_ = false;
   }
   // Returns the completions for which `deliver(slot_index, completion)` is true. They stay valid
   // until FreeDeliveredReplies. `deliver` must not complete a capsule.
@@ -128,10 +126,9 @@ class PendingCapsules {
         completions_[delivered_count - 1] = completions_[index];
       }
     }
-    delivered_completions_.swap(completions_);
     has_delivered_ = true;
     has_retained_replies_ = false;
-    return std::span(delivered_completions_).first(delivered_count);
+    return std::span(completions_).first(delivered_count);
   }
   // Removes the completion of a slot, if that is at `position` or later. Advances `position`.
   std::optional<Completion> TakeCompletion(uint32_t slot_index, size_t& position);
@@ -148,6 +145,7 @@ class PendingCapsules {
 
  private:
   bool ExtendSlot(CapsuleSlot& slot, const Request& request);
+  void MakeRoomForCompletion();
   // The caller sets the outcome and the fields that come from the reply.
   Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
 
@@ -158,7 +156,9 @@ class PendingCapsules {
   uint32_t completed_count_ = 0;
   uint32_t last_generation_ = 0;
   const uint64_t request_id_mask_;
-  // delivered_completions_ has been used more recently than completions_.
+  // The size of completions_.
+  uint32_t completion_capacity_ = 0;
+  // The caller has views of completions_.
   bool has_delivered_ = false;
   bool has_retained_replies_ = false;
   ChannelCounters counters_;
@@ -166,12 +166,57 @@ class PendingCapsules {
   IndexedPool<CapsuleSlot> slots_;
   std::vector<uint32_t> completed_slots_;
   std::vector<Completion> completions_;
-  // Returned by the last Poll.
-  std::vector<Completion> delivered_completions_;
   ReplyArena arena_;
   // With has_retained_replies_, the completions that wait for the next Poll point below it.
   ReplyArena::Position retained_arena_end_;
   IndexedPool<SlotExtension> extensions_;
+  // Keeps the completions of the last Poll intact if another is added before the next.
+  std::vector<Completion> delivered_completions_;
 };
+
+inline Completion& PendingCapsules::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
+  if (has_delivered_ || completed_count_ == completion_capacity_) [[unlikely]] {
+    MakeRoomForCompletion();
+  }
+  completed_slots_[completed_count_] = slot_index;
+  Completion& completion = completions_[completed_count_++];
+  completion.tag = slot.tag;
+  completion.attempt_count = std::min<uint32_t>(slot.progress.attempt_count, UINT8_MAX);
+  completion.epoch = slot.flow->epoch();
+  return completion;
+}
+
+inline void PendingCapsules::CompleteWithReply(uint32_t slot_index, const wire::ReplyView& reply,
+                                               TimePoint now) {
+  // A copy, which the stores below cannot alias.
+  const wire::ReplyHeader header = *reply.header;
+  const CapsuleSlot& slot = slots_[slot_index];
+  const bool is_from_endpoint = (header.flags & wire::kEndpointFlag) != 0;
+  const bool is_delayed = (header.flags & (wire::kDeferredFlag | wire::kResentFlag)) != 0 ||
+                          slot.progress.attempt_count > 1;
+  Flow& flow = *slot.flow;
+  flow.credits.RecordReply(is_delayed         ? Credits::Source::kDelayed
+                           : is_from_endpoint ? Credits::Source::kEndpoint
+                                              : Credits::Source::kSwitch,
+                           now - slot.start_time.Expand(now), now - last_poll_time_);
+  if (now >= flow.credits.GetIntervalEnd()) [[unlikely]] {
+    flow.credits.Update({flow.pending_count, flow.CountInFlight(), options_.timeout}, now);
+  }
+  Completion& completion = AddCompletion(slot_index, slot);
+  completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
+                       : is_from_endpoint                             ? Outcome::kEndpointReplied
+                                                                      : Outcome::kReplied;
+  completion.status = header.status;
+  completion.instruction_index = header.instruction_index;
+  completion.version = header.version;
+  completion.bypassed = (header.flags & wire::kBypassFlag) != 0;
+  completion.results = reply.results;
+  completion.payload = {reinterpret_cast<const char*>(reply.payload.data()), reply.payload.size()};
+  completion.trace = {};
+  if ((header.flags & wire::kTraceFlag) != 0) [[unlikely]] {
+    completion.payload = {};
+    completion.trace = reply.GetTrace();
+  }
+}
 
 }  // namespace capsule::client
