@@ -10,3 +10,6 @@ pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)
 capsule_add_executable(socket_bench
   SOURCES load.cc memcached_load.cc servers.cc socket_bench.cc xdp_switch.cc
   DEPENDS capsule_bench_traffic capsule_dataplane capsule_launcher CLI11::CLI11 PkgConfig::xdp)
+
+capsule_add_executable(lane_bench SOURCES lane_bench.cc
+                       DEPENDS capsule_bench_traffic capsule_dataplane CLI11::CLI11)
