@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "base/check.h"
 #include "base/process.h"
 #include "dataplane/cpu_time.h"
 #include "dataplane/packet_thread.h"

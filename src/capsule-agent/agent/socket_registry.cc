@@ -60,7 +60,7 @@ void SocketRegistry::HandleMessage(Address source, port::LinkMessage message, Ti
     message.tenant_id = owner->user_id;
   }
   if (message.type == Type::kLinkRequest) {
-    links_.OfferLink({wire::PackAddress(source), message.tenant_id}, /*is_duplex=*/true);
+    links_.OfferLink({wire::PackAddress(source), message.tenant_id});
   } else {
     links_.HandleMessage(source, message, now);
   }

@@ -16,21 +16,13 @@ inline constexpr Duration kMaxCredit = std::chrono::milliseconds(10);
 
 inline constexpr Duration kKernelCheckInterval = std::chrono::microseconds(100);
 
-// ---- Link offers ----
-
-// Bounds the part of a thread's time that goes into new links.
-inline constexpr Duration kMinOfferInterval = std::chrono::microseconds(500);
-
 // ---- Link table ----
 
 // A reader that consumes none of its frames from one check to the next stalls its link, unless it
-// is known to be alive. A switch stops polling a link that was idle for as long.
+// is known to be alive. The agent stops polling a link that was idle for as long.
 inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(50);
 // For a reader that is alive.
 inline constexpr Duration kStallTimeout = std::chrono::seconds(1);
-// After a longer pause the peer may have been killed and replaced, so the next send asks the
-// kernel.
-inline constexpr Duration kSilenceBeforeProbe = std::chrono::milliseconds(50);
 // This also removes the links of a killed peer.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(10);
 // A closed link counts against the limits for this long after its creation.

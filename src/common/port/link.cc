@@ -42,12 +42,8 @@ Link::Link(Side side, Address peer, const LinkDescription& description, LinkMapp
     : reader(GetRing(*mapping, side == Side::kOfferer ? 1 : 0, description)),
       peer(peer),
       tenant_id(description.tenant_id),
-      is_readable(side == Side::kAcceptor || description.is_duplex != 0),
-      is_writable(side == Side::kOfferer || description.is_duplex != 0),
-      write_time(now),
       writer(GetRing(*mapping, side == Side::kOfferer ? 0 : 1, description)),
       memory(std::move(mapping)),
-      peer_name(description.offerer_name),
       creation_time(now),
       activity_time(now) {}
 

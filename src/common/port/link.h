@@ -1,4 +1,4 @@
-// The shared memory between two sockets of one host: a ring in each direction.
+// The shared memory between a tenant's socket and the host agent: a ring in each direction.
 #pragma once
 
 #include <memory>
@@ -61,13 +61,9 @@ struct alignas(kCacheLineBytes) Link {
   const Address peer;
   const uint32_t tenant_id;
   State state = State::kOpen;
-  // For a switch: the ring's frames have arrived after this time. Absent while the ring is empty.
-  std::optional<TimePoint> min_arrival_time{};
   // In LinkTable::polled_links().
   bool is_polled = false;
-  bool is_readable;
-  const bool is_writable;
-  TimePoint write_time;
+  bool is_readable = true;
   RingWriter writer;
 
   const LinkMapping memory;
@@ -75,8 +71,6 @@ struct alignas(kCacheLineBytes) Link {
   EventDoorbell doorbell;
   // Of the peer, for when `doorbell` fails. Without one, doorbells go by UDP.
   LocalAddress doorbell_address;
-  // For IsLocalNameBound.
-  uint64_t peer_name;
   // For kUnattached.
   uint64_t cookie = 0;
   // The socket that sent the memfd, until the peer has received it.

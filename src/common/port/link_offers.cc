@@ -3,9 +3,6 @@
 #include <sodium/crypto_shorthash.h>
 
 #include <algorithm>
-#include <bit>
-
-#include "base/host_addresses.h"
 
 namespace capsule::port {
 
@@ -17,27 +14,15 @@ uint64_t GetOfferId(uint64_t cookie) {
   return id;
 }
 
-bool LinkOffers::RecordDatagram(const LinkKey& key, TimePoint now) {
-  uint16_t& count = GetSendCount(key);
-  const uint16_t next_count = count + 1;
-  const bool is_due = next_count >= kSendCountOfFirstOffer && std::has_single_bit(next_count);
-  if (is_due && now < next_offer_time_) return false;
-  count = next_count == 2 * kMaxSendsPerOffer ? kMaxSendsPerOffer : next_count;
-  if (!is_due) return false;
-  next_offer_time_ = now + kMinOfferInterval;
-  return IsLocalIp(wire::UnpackAddress(key.peer).ip);
-}
-
-uint64_t LinkOffers::AddOffer(const LinkKey& key, bool is_duplex) {
+uint64_t LinkOffers::AddOffer(const LinkKey& key) {
   const uint64_t cookie = GenerateSecret() | 1;
-  offers_[offer_count_++ % offers_.size()] = {cookie, key, is_duplex};
+  offers_[offer_count_++ % offers_.size()] = {cookie, key};
   return cookie;
 }
 
 std::optional<LinkOffers::Offer> LinkOffers::TakeOffer(uint64_t cookie) {
   auto* offer = std::ranges::find(offers_, cookie, &Offer::cookie);
   if (cookie == 0 || offer == offers_.end()) return std::nullopt;
-  GetSendCount(offer->key) = 0;
   return std::exchange(*offer, {});
 }
 
@@ -52,19 +37,16 @@ LinkResources LinkResources::Create() {
 }
 
 std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
-                                 uint64_t offerer_name, LinkResources resources, TimePoint now) {
+                                 LinkResources resources, TimePoint now) {
   const LinkDescription description{.offer_id = GetOfferId(offer.cookie),
                                     .first_stamp = GenerateSecret(),
-                                    .tenant_id = offer.key.tenant_id,
-                                    .is_duplex = offer.is_duplex,
-                                    .offerer_name = offerer_name};
+                                    .tenant_id = offer.key.tenant_id};
   auto& [file, mapping, delivery_socket] = resources;
   if (mapping == nullptr) return nullptr;
   auto link = std::make_unique<Link>(Link::Side::kOfferer, wire::UnpackAddress(offer.key.peer),
                                      description, std::move(mapping), now);
   link->state = Link::State::kUnattached;
   link->doorbell_address = acceptor;
-  link->peer_name = acceptor.name;
   link->cookie = offer.cookie;
   link->delivery_socket = std::move(delivery_socket);
   link->doorbell.Open();

@@ -1,4 +1,4 @@
-// Destroys the removed links of a switch or an agent on a thread of its own. That takes about 30 us
+// Destroys the removed links of an agent on a thread of its own. That takes about 30 us
 // for each, and needs kernel locks that the link's peer can hold: of the memory file, and of the
 // epoll instance that watches the doorbell. That thread also prepares the resources of new links.
 #pragma once

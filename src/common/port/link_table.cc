@@ -1,44 +1,22 @@
 #include "port/link_table.h"
 
 #include <algorithm>
-#include <bitset>
 
-#include "base/check.h"
 #include "port/link_reclaimer.h"
-#include "wire/outbox.h"
 
 namespace capsule::port {
 namespace {
 
-constexpr size_t kMaxBufferCount = wire::Outbox::kMaxDestinations;
-// In buffers. A polling reader takes back a line that is prefetched much earlier.
-constexpr size_t kPrefetchDistance = 10;
 // For each check in a tenant. Each costs about 30 us.
 constexpr size_t kMaxInlineRemovalCount = 4;
 
-bool StartsWithSwitchReply(const wire::SendBuffer& buffer) {
-  const auto reply = wire::RecordReader(buffer.GetDatagram(0)).ReadReply();
-  return reply && (reply->header->flags & wire::kEndpointFlag) == 0;
-}
-
-bool HasOneTenant(std::span<const std::byte> datagram, uint32_t tenant_id) {
-  for (wire::RecordReader reader(datagram);;) {
-    if (reader.ReadProgram() != nullptr) continue;
-    const std::optional<wire::RequestView> request = reader.ReadRequest();
-    if (!request || request->target->tenant_id != tenant_id) return !request;
-  }
-}
-
 }  // namespace
 
-LinkTable::LinkTable(wire::UdpSocket& socket, Role role, TunnelRoutes* tunnel_routes)
+LinkTable::LinkTable(wire::UdpSocket& socket, Role role)
     : role_(role),
-      tunnel_routes_(tunnel_routes),
       socket_(socket),
-      offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()),
-      reclaimer_(ServesTenants() ? std::make_unique<LinkReclaimer>() : nullptr) {
-  if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxBufferCount);
-}
+      offers_(IsAgent() ? std::make_unique<LinkOffers>() : nullptr),
+      reclaimer_(IsAgent() ? std::make_unique<LinkReclaimer>() : nullptr) {}
 
 LinkTable::~LinkTable() {
   if (getpid() != process_id_) return;
@@ -46,83 +24,6 @@ LinkTable::~LinkTable() {
     link->Close();
     RepeatDoorbell(*link);
   }
-}
-
-std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buffers,
-                                          TimePoint now) {
-  CAPSULE_CHECK(buffers.size() <= kMaxBufferCount, "{} buffers", buffers.size());
-  system_call_tenant_ids_.clear();
-  // By buffer. Null for one that is empty or has no link.
-  std::array<Link*, kMaxBufferCount> links;
-  for (size_t index = 0; index < buffers.size(); ++index) {
-    links[index] = SelectLink(buffers[index]);
-  }
-  const auto prefetch_frame = [&](size_t index) {
-    if (index >= buffers.size() || links[index] == nullptr) return;
-    links[index]->writer.PrefetchFrame(buffers[index].GetDatagram(0).size());
-  };
-  for (size_t index = 1; index < std::min(kPrefetchDistance, buffers.size()); ++index)
-    prefetch_frame(index);
-  std::bitset<kMaxBufferCount> uses_udp;
-  for (size_t index = 0; index < buffers.size(); ++index) {
-    prefetch_frame(index + kPrefetchDistance);
-    const wire::SendBuffer& buffer = buffers[index];
-    if (buffer.empty() || (links[index] != nullptr && SendByRing(*links[index], buffer, now)))
-      continue;
-    if (tunnel_routes_ != nullptr &&
-        tunnel_routes_->SendByTunnel(MakeKey(buffer.destination(), buffer.tenant_id()), buffer,
-                                     now)) {
-      continue;
-    }
-    uses_udp[index] = true;
-    system_call_tenant_ids_.push_back(buffer.tenant_id());
-    RecordUdpOutput(buffer, now);
-  }
-  if (uses_udp.none()) return system_call_tenant_ids_;
-  udp_send_time_ = now;
-  for (size_t first = 0, end = 0; first < buffers.size(); first = ++end) {
-    while (end < buffers.size() && uses_udp[end]) ++end;
-    socket_.Send(buffers.subspan(first, end - first));
-  }
-  return system_call_tenant_ids_;
-}
-
-inline Link* LinkTable::SelectLink(const wire::SendBuffer& buffer) {
-  if (buffer.empty() || buffer.has_several_tenants()) return nullptr;
-  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
-  if (last_link_ == nullptr || MakeKey(last_link_->peer, last_link_->tenant_id) != key) {
-    last_link_ = FindWritableLink(key);
-  }
-  return last_link_;
-}
-
-inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now) {
-  if (!link.CanWrite()) return false;
-  if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
-    system_call_tenant_ids_.push_back(link.tenant_id);
-    if (!IsLocalNameBound(link.peer_name)) {
-      CloseLink(link);
-      return false;
-    }
-  }
-  bool needs_doorbell = false;
-  size_t index = 0;
-  for (; index < buffer.datagram_count(); ++index) {
-    const auto result = link.writer.Write(buffer.GetDatagram(index), wire::TruncateTime(now));
-    if (result == RingWriter::Result::kRefused) [[unlikely]] {
-      if (link.writer.IsClosed()) CloseLink(link);
-      if (index == 0) return false;
-      break;
-    }
-    needs_doorbell |= result == RingWriter::Result::kNeedsDoorbell;
-  }
-  if (needs_doorbell) SendChargedDoorbell(link);
-  for (; index < buffer.datagram_count(); ++index) {
-    system_call_tenant_ids_.push_back(link.tenant_id);
-    socket_.SendDatagram({link.peer, buffer.GetDatagram(index)});
-  }
-  ring_send_time_ = now;
-  return true;
 }
 
 bool LinkTable::WriteFrame(Link& link, std::span<const std::byte> frame, TimePoint now) {
@@ -141,33 +42,10 @@ void LinkTable::RevokeLinks(const LinkKey& key) {
   }
 }
 
-void LinkTable::RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now) {
-  // The requests of a switch's client earn it a duplex link.
-  if (offers_ == nullptr || buffer.has_several_tenants() ||
-      (role_ == Role::kSwitch && (buffer.tenant_id() == 0 || StartsWithSwitchReply(buffer)))) {
-    return;
-  }
-  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
-  if (offers_->RecordDatagram(key, now)) OfferLink(key, /*is_duplex=*/false);
-}
-
-void LinkTable::RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id,
-                                 TimePoint now) {
-  const LinkKey key = MakeKey(datagram.peer, tenant_id);
-  if (offers_->RecordDatagram(key, now) && HasOneTenant(datagram.bytes, tenant_id)) {
-    OfferLink(key, /*is_duplex=*/true);
-  }
-}
-
-void LinkTable::OfferLink(const LinkKey& key, bool is_duplex) {
+void LinkTable::OfferLink(const LinkKey& key) {
   if (!HasRoom(key.tenant_id)) return;
   SendLinkMessage(socket_, wire::UnpackAddress(key.peer),
-                  {.type = LinkMessage::Type::kOffer, .cookie = offers_->AddOffer(key, is_duplex)});
-}
-
-void LinkTable::SendChargedDoorbell(Link& link) {
-  system_call_tenant_ids_.push_back(link.tenant_id);
-  SendDoorbell(link);
+                  {.type = LinkMessage::Type::kOffer, .cookie = offers_->AddOffer(key)});
 }
 
 void LinkTable::SendDoorbell(Link& link) {
@@ -195,38 +73,29 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
     const std::optional<LinkOffers::Offer> offer = offers_->TakeOffer(message.cookie);
     if (!offer || !HasRoom(offer->key.tenant_id)) return;
     // An agent sends in the name of the offer's address, so the acceptor must still have it.
-    if (role_ == Role::kAgent && offer->key != MakeKey(source, message.tenant_id)) return;
+    if (offer->key != MakeKey(source, message.tenant_id)) return;
     const Link* existing = FindWritableLink(offer->key);
     if (existing != nullptr && existing->doorbell_address == message.local_address &&
-        (existing->is_readable || !offer->is_duplex) &&
+        existing->is_readable &&
         (existing->IsAttached() || now < existing->creation_time + kLinkCheckInterval)) {
       return;
     }
-    // The name shows that a switch is alive, and nobody learns the secret. An agent has none,
-    // because UDP is a way around one that stalls.
-    if (!doorbell_socket_.is_open()) {
-      doorbell_socket_ =
-          role_ == Role::kSwitch ? LocalSocket::OpenReceiver() : LocalSocket::OpenSender();
-    }
-    LinkResources resources = reclaimer_ ? reclaimer_->TakeResources() : LinkResources::Create();
-    if (auto link = CreateLink(*offer, message.local_address, doorbell_socket_.address().name,
-                               std::move(resources), now))
+    if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
+    if (auto link = CreateLink(*offer, message.local_address, reclaimer_->TakeResources(), now))
       AddLink(std::move(link));
   }
 }
 
 bool LinkTable::HasRoom(uint32_t tenant_id) const {
   const auto count = link_counts_.find(tenant_id);
-  const uint32_t limit = role_ == Role::kAgent ? kMaxAgentLinksPerUser : kMaxLinksPerTenant;
-  return links_.size() < kMaxLinkCount && (count == link_counts_.end() || count->second < limit);
+  return links_.size() < kMaxLinkCount &&
+         (count == link_counts_.end() || count->second < kMaxAgentLinksPerUser);
 }
 
 void LinkTable::AddLink(std::unique_ptr<Link> link) {
-  if (link->is_writable) {
-    const LinkKey key = MakeKey(link->peer, link->tenant_id);
-    if (Link* previous = FindWritableLink(key)) CloseLink(*previous);
-    writable_links_[key] = last_link_ = link.get();
-  }
+  const LinkKey key = MakeKey(link->peer, link->tenant_id);
+  if (Link* previous = FindWritableLink(key)) CloseLink(*previous);
+  writable_links_[key] = link.get();
   ++link_counts_[link->tenant_id];
   StartPolling(*link);
   links_.push_back(std::move(link));
@@ -259,7 +128,7 @@ void LinkTable::StopPollingIdleLinks() {
 void LinkTable::CheckEveryLink(TimePoint now) {
   next_check_time_ = now + kLinkCheckInterval;
   // Only a UDP doorbell names its link, and a tenant usually gets the other kind.
-  if (ServesTenants()) StopPollingIdleLinks();
+  if (IsAgent()) StopPollingIdleLinks();
   const size_t limit = reclaimer_ == nullptr  ? kMaxInlineRemovalCount
                        : reclaimer_->IsBusy() ? 0
                                               : kMaxLinkCount;
@@ -291,11 +160,8 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
       link.writer.IsConsumed(link.checked_write_count - link.checked_unread_count + 1)) {
     link.reader_progress_time = now;
   } else if (now >= link.reader_progress_time + kStallTimeout ||
-             !IsLocalNameBound(link.peer_name)) {
+             !IsLocalNameBound(link.doorbell_address.name)) {
     link.state = Link::State::kStalled;
-  } else if (link.doorbell_address.name == 0) {
-    // A UDP doorbell may have been dropped.
-    SendDoorbell(link);
   }
   link.checked_unread_count = link.writer.CountUnreadFrames();
   const uint64_t checked_count = link.checked_read_count + link.checked_write_count;
@@ -308,7 +174,6 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
 
 void LinkTable::CloseLink(Link& link) {
   link.Close();
-  last_link_ = nullptr;
   const LinkKey key = MakeKey(link.peer, link.tenant_id);
   if (FindWritableLink(key) == &link) writable_links_.erase(key);
 }

@@ -31,10 +31,7 @@ struct LinkDescription {
   uint64_t offer_id = 0;
   uint64_t first_stamp = 0;
   uint32_t tenant_id = 0;
-  // Whether the acceptor may write too.
-  uint32_t is_duplex = 0;
-  // For IsLocalNameBound. 0: none.
-  uint64_t offerer_name = 0;
+  uint32_t reserved = 0;
 };
 
 struct ReceivedLink {

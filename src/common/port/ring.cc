@@ -22,15 +22,6 @@ RingWriter::Result RingWriter::WriteToNextChunk(std::span<const std::byte> datag
   return result == Result::kWritten ? first_result : result;
 }
 
-size_t RingReader::CountUnreadBytes(size_t limit) const {
-  size_t byte_count = 0;
-  for (RingReader tail = *this; byte_count < limit && tail.HasFrame(); ++tail.next_stamp_) {
-    byte_count += GetFrameBytes(tail.GetFrame().bytes.size());
-    tail.header_ = tail.GetNextHeader();
-  }
-  return byte_count;
-}
-
 void RingReader::Close() const {
   RingReader tail = *this;
   for (uint32_t count = 0;

@@ -85,15 +85,6 @@ class RingWriter {
     return next_offset ? PublishFrame(datagram, *next_offset, send_time_ns) : Result::kRefused;
   }
 
-  // Lets the cache misses of writes to several rings overlap.
-  void PrefetchFrame(size_t datagram_bytes) const {
-    const uint32_t frame_bytes = GetFrameBytes(datagram_bytes);
-    for (uint32_t offset = 0; offset < frame_bytes; offset += kCacheLineBytes) {
-      PrefetchForWrite(memory_.data + offset_ + offset);
-    }
-    if (!HasRoomForNextFrame(frame_bytes)) Prefetch(&memory_.control());
-  }
-
   bool IsClosed() const { return memory_.control().is_closed.load(std::memory_order_relaxed) != 0; }
   // As the reader claims.
   uint32_t CountUnreadFrames() const {
@@ -159,8 +150,6 @@ class RingReader {
 
   bool HasFrame() const { return header_->stamp.load(std::memory_order_acquire) == next_stamp_; }
   void PrefetchHeader() const { Prefetch(header_); }
-  // An upper bound of the room that copies of the unread frames take. Stops at `limit`.
-  size_t CountUnreadBytes(size_t limit) const;
 
   // These require HasFrame().
   Frame GetFrame() const {

@@ -41,8 +41,24 @@ absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role)
 Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll)
     : udp_socket_(std::move(udp_socket)),
       epoll_(std::move(epoll)),
-      links_(*udp_socket_, Role::kClient, epoll_.is_open() ? &agent_link_ : nullptr),
+      links_(*udp_socket_, role),
       agent_link_(*udp_socket_, links_, role) {}
+
+void Socket::Send(std::span<const wire::SendBuffer> buffers) {
+  const TimePoint now = ReadPollingClock();
+  links_.CheckLinks(now);
+  for (size_t first = 0, end = 0; first < buffers.size(); first = ++end) {
+    while (end < buffers.size() && !buffers[end].empty() &&
+           !(epoll_.is_open() &&
+             agent_link_.SendByTunnel({wire::PackAddress(buffers[end].destination())}, buffers[end],
+                                      now))) {
+      ++end;
+    }
+    if (end == first) continue;
+    udp_send_time_ = now;
+    udp_socket_->Send(buffers.subspan(first, end - first));
+  }
+}
 
 std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, TimePoint now) {
   buffer.Clear();

@@ -28,11 +28,7 @@ class Socket final : public wire::DatagramSink {
   // With CAPSULE_TRANSPORT=udp in the environment, the socket uses neither lanes nor the agent.
   static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
 
-  void Send(std::span<const wire::SendBuffer> buffers) override {
-    const TimePoint now = ReadPollingClock();
-    links_.CheckLinks(now);
-    links_.Send(buffers, now);
-  }
+  void Send(std::span<const wire::SendBuffer> buffers) override;
 
   // Returns false if Receive would do nothing.
   bool NeedsReceive(TimePoint now) {
@@ -73,9 +69,7 @@ class Socket final : public wire::DatagramSink {
   // a doorbell for the first frame after each receive, unless event_loop() decides otherwise.
   int GetDescriptor();
   EventLoopPolicy& event_loop() { return event_loop_; }
-  bool WasLastSendByRing() const {
-    return std::max(lane_send_time_, links_.ring_send_time()) > links_.udp_send_time();
-  }
+  bool WasLastSendByRing() const { return lane_send_time_ > udp_send_time_; }
 
   // For a thread that watches many sockets by itself.
 
@@ -99,7 +93,7 @@ class Socket final : public wire::DatagramSink {
   wire::UdpSocket& udp_socket() const { return *udp_socket_; }
   Address local_address() const { return udp_socket_->local_address(); }
   // Of the last send that no ring took.
-  TimePoint udp_send_time() const { return links_.udp_send_time(); }
+  TimePoint udp_send_time() const { return udp_send_time_; }
   TimePoint GetUdpActivityTime() const { return std::max(udp_receive_time_, udp_send_time()); }
 
  private:
@@ -135,6 +129,7 @@ class Socket final : public wire::DatagramSink {
   // Watches the sockets and the doorbells. Closed with CAPSULE_TRANSPORT=udp.
   const FileDescriptor epoll_;
   // Of the last ones.
+  TimePoint udp_send_time_;
   TimePoint udp_receive_time_;
   TimePoint sleep_end_time_;
   std::vector<ReceivedOffer> lane_offers_;
