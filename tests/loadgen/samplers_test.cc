@@ -9,6 +9,20 @@ namespace {
 
 constexpr int kDrawCount = 2'000'000;
 
+TEST(ExponentialSamplerTest, MatchesTheDistributionInItsBodyAndItsTail) {
+  constexpr int kDrawCount = 4'000'000;
+  Random random(1, 0);
+  std::vector<double> values(kDrawCount);
+  for (double& value : values) value = ExponentialSampler::DrawValue(random);
+  for (const double limit : {0.01, 0.1, 0.5, 1.0, 2.0, 4.0, 7.0, 9.0}) {
+    const double probability = std::exp(-limit);
+    EXPECT_NEAR(std::ranges::count_if(values, [&](double value) { return value > limit; }),
+                kDrawCount * probability,
+                4 * std::sqrt(kDrawCount * probability * (1 - probability)))
+        << limit;
+  }
+}
+
 TEST(WeightedSamplerTest, FollowsWeights) {
   const std::vector<double> weights = {1, 0, 6, 3};
   const WeightedSampler sampler(weights);

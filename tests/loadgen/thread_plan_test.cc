@@ -45,6 +45,31 @@ TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
   }
 }
 
+TEST(ThreadPlanTest, PollsOnSeparateCoresAtEveryRateThatSleepingCannotCarry) {
+  Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
+  const ThreadPlan peak_plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);
+  for (const double rate : {1000, 3000, 5000, 12'500, 50'000, 150'000}) {
+    workload.phases[0].traffic.rate_per_switch = rate;
+    const ThreadPlan plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);
+    EXPECT_EQ(plan.dedicates_cores, rate >= 5000) << rate;
+    if (!plan.dedicates_cores) continue;
+    EXPECT_NEAR(plan.worker_count, peak_plan.worker_count, 4) << rate;
+    EXPECT_GT(plan.cluster.control_core_count, 0) << rate;
+  }
+}
+
+TEST(ThreadPlanTest, KeepsOnlyBusyTenantProcessesOffTheCoresOfTheFleet) {
+  Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
+  workload.generator.process_count = 700;
+  const ThreadPlan plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);
+  EXPECT_GE(plan.worker_core_count, 16);
+  EXPECT_EQ(
+      plan.worker_core_count + plan.cluster.switch_core_count + *plan.cluster.control_core_count,
+      32);
+  workload.phases[0].traffic.rate_per_switch = 3000;
+  EXPECT_EQ(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count, 0);
+}
+
 TEST(ThreadPlanTest, UsesTheWholeLoadHostForARunningFleet) {
   const ThreadPlan plan = PlanBundledWorkload("tenants", 8, 0, false);
   EXPECT_EQ(plan.worker_core_count, 7);

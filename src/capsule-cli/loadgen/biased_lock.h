@@ -62,7 +62,7 @@ class alignas(64) LockHolder {
   friend class BiasedLock;
 
   // While two threads use a lock, neither reaches this count, so neither waits for a revocation.
-  static constexpr uint16_t kAcquisitionsBeforeBias = 256;
+  static constexpr uint16_t kAcquisitionsBeforeBias = 64;
 
   [[gnu::noinline]] void AcquireSlowly(BiasedLock& lock) {
     if (unbiased_lock_ == &lock) return;

@@ -41,7 +41,9 @@ class CacheValue {
   CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count)
       : byte_count_(byte_count) {
     const uint64_t hash = GetHash(tenant_salt, key, version);
-    for (size_t index = 0; index < words_.size(); ++index) words_[index] = hash * (2 * index + 1);
+    for (size_t index = 1; index * sizeof(hash) < byte_count; ++index) {
+      words_[index] = hash * (2 * index + 1);
+    }
     words_[0] = GetFirstWord(hash, version);
   }
 

@@ -22,7 +22,7 @@ class ProcessExchange {
 
   // For the leader of their session.
   bool IsReady(uint32_t process_index) const;
-  // Announces that all of them are ready.
+  // Announces that all of them are ready. `pids` is by process index.
   absl::Status AnnounceProcesses(const std::vector<pid_t>& pids) const;
 
   // For the benchmark, in this order.

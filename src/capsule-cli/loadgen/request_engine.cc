@@ -13,6 +13,8 @@ constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Peer));
 constexpr size_t kGroupSize = 64;
 // The same for the completions of several channels.
 constexpr size_t kPollGroupSize = 32;
+// The lag only explains a latency, so a sample is enough.
+constexpr size_t kArrivalsPerLagSample = 8;
 
 Peer& ToPeer(uint64_t address) {
   return *reinterpret_cast<Peer*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -52,6 +54,7 @@ void RequestEngine::SelectPhase(size_t phase_index) {
   phase_ = &state_.workload.phases[phase_index];
   const TrafficConfig& traffic = phase_->traffic;
   key_ranks_ = ZipfSampler(traffic.key_count, traffic.key_zipf);
+  write_threshold_ = traffic.write_fraction * 0x1p32;
   rotated_key_count_ = std::min(traffic.key_count, state_.tracked_key_count);
   // Steps of the golden ratio keep successive sets of hot keys far apart.
   key_offset_ = std::fmod(traffic.key_rotation * 0.381966, 1.0) * rotated_key_count_;
@@ -61,13 +64,8 @@ void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const Tena
                                    uint8_t sample_set, int64_t now_ns) {
   for (size_t begin = 0; begin < arrivals.size(); begin += kGroupSize) {
     const size_t count = std::min(kGroupSize, arrivals.size() - begin);
-    std::array<uint32_t, kGroupSize> ranks;
-    key_ranks_.DrawRanks(random_, std::span(ranks).first(count));
     std::array<uint32_t, kGroupSize> indexes;
-    for (size_t offset = 0; offset < count; ++offset) {
-      indexes[offset] =
-          PrepareRequest(arrivals[begin + offset], tenant_set, ranks[offset], sample_set);
-    }
+    PrepareRequests(arrivals.subspan(begin, count), tenant_set, sample_set, indexes.data());
     for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index, now_ns);
   }
   lock_holder_.Release();
@@ -76,28 +74,37 @@ void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const Tena
 void RequestEngine::RecordLags(std::span<const Arrival> arrivals, size_t phase_index,
                                int64_t now_ns) {
   Histogram& lags = phase_stats_[phase_index].lags;
-  for (const Arrival& arrival : arrivals) lags.Record(now_ns - arrival.time_ns);
+  for (; lag_sample_index_ < arrivals.size(); lag_sample_index_ += kArrivalsPerLagSample) {
+    lags.Record(now_ns - arrivals[lag_sample_index_].time_ns);
+  }
+  lag_sample_index_ -= arrivals.size();
 }
 
-inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set,
-                                              uint32_t rank, uint8_t sample_set) {
-  const uint32_t index = requests_.Acquire();
-  const bool is_rotated = key_offset_ != 0 && rank < rotated_key_count_;
-  const uint32_t key = is_rotated ? (rank + key_offset_) % rotated_key_count_ : rank;
-  const TenantSet::Entry& entry = tenant_set.entries[arrival.entry_index];
-  Prefetch(entry.peer);
-  Prefetch(&entry.peer->own_channel);
+void RequestEngine::PrepareRequests(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
+                                    uint8_t sample_set, uint32_t* request_indexes) {
+  std::array<uint64_t, kGroupSize> draws;
+  key_ranks_.DrawRanks(random_, std::span(draws).first(arrivals.size()));
+  // Local copies stay in registers across the calls.
+  const TenantSet::Entry* const entries = tenant_set.entries.data();
+  const uint32_t rotated_key_count = key_offset_ != 0 ? rotated_key_count_ : 0;
+  const uint64_t* draw = draws.data();
+  for (const Arrival& arrival : arrivals) {
+    const uint32_t rank = *draw >> 32;
+    const uint32_t key = rank < rotated_key_count ? (rank + key_offset_) % rotated_key_count : rank;
+    const TenantSet::Entry& entry = entries[arrival.entry_index];
+    Prefetch(entry.peer);
+    Prefetch(&entry.peer->own_channel);
 
-  PendingRequest& request = requests_[index];
-  request.key_state = entry.driver->PrefetchKey(key, entry.client_index);
-  request.operation.client_index = entry.client_index;
-  request.operation.scheduled_ns = arrival.time_ns;
-  request.operation.key = key;
-  request.operation.is_write = random_.DrawFraction() < phase_->traffic.write_fraction;
-  request.peer = entry.peer;
-  request.phase_index = phase_index_;
-  request.sample_set = sample_set;
-  return index;
+    PendingRequest& request = requests_[*request_indexes++ = requests_.Acquire()];
+    request.operation.client_index = entry.client_index;
+    request.operation.scheduled_ns = arrival.time_ns;
+    request.operation.key = key;
+    request.operation.is_write = static_cast<uint32_t>(*draw++) < write_threshold_;
+    request.peer = entry.peer;
+    request.phase_index = phase_index_;
+    request.sample_set = sample_set;
+    request.key_state = entry.driver->PrefetchKey(key, entry.client_index);
+  }
 }
 
 inline bool RequestEngine::OfferRequest(uint32_t request_index) {
@@ -140,8 +147,27 @@ void RequestEngine::SubmitBacklogs(int64_t now_ns) {
   lock_holder_.Release();
 }
 
-size_t RequestEngine::HandleForwards(EndpointSocket& socket) {
-  const std::span<const Forward> forwards = socket.endpoint->Receive();
+void RequestEngine::PollEndpoints(std::span<EndpointSocket* const> sockets) {
+  for (size_t index = 0; index < sockets.size();) {
+    receive_results_.clear();
+    for (size_t count = 0; index < sockets.size() && count < kPollGroupSize; ++index) {
+      const std::span<const Forward> forwards = sockets[index]->endpoint->Receive();
+      for (const Forward& forward : forwards) {
+        Peer& peer = ToPeer(forward.tag);
+        if (!peer.is_cache) continue;
+        lock_holder_.Acquire(peer.lock);
+        if (peer.driver) peer.driver->PrefetchForward(forward);
+      }
+      receive_results_.emplace_back(sockets[index], forwards);
+      count += forwards.size();
+    }
+    for (const auto& [socket, forwards] : receive_results_) HandleForwards(*socket, forwards);
+    lock_holder_.Release();
+  }
+}
+
+inline void RequestEngine::HandleForwards(EndpointSocket& socket,
+                                          std::span<const Forward> forwards) {
   for (const Forward& forward : forwards) {
     Peer& peer = ToPeer(forward.tag);
     lock_holder_.Acquire(peer.lock);
@@ -149,8 +175,6 @@ size_t RequestEngine::HandleForwards(EndpointSocket& socket) {
     peer.driver->HandleForward(forward, socket.index, sockets_->BeginAnswer(socket),
                                peer.is_cache ? &sockets_->GetChannel(peer, false) : nullptr);
   }
-  lock_holder_.Release();
-  return forwards.size();
 }
 
 void RequestEngine::PrefetchRequests(std::span<const Completion> completions) const {

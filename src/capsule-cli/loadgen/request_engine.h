@@ -66,14 +66,14 @@ class RequestEngine {
                       uint8_t sample_set, int64_t now_ns);
   // Offers the capsules that their channels have refused again, or gives them up.
   void SubmitBacklogs(int64_t now_ns);
-  // For arrivals whose channels have been polled since they were submitted.
+  // Samples arrivals whose channels have been polled since they were submitted.
   void RecordLags(std::span<const Arrival> arrivals, size_t phase_index, int64_t now_ns);
   // Counts scheduled capsules that will not be submitted.
   void RecordSkipped(uint64_t count) {
     phase_stats_[phase_index_][CapsuleResult::kNotSent] += count;
   }
-  // Polls one endpoint once, and returns how many forwards it handled. The answers are only queued.
-  size_t HandleForwards(EndpointSocket& socket);
+  // Handles the forwards of one receive from each. The answers are only queued.
+  void PollEndpoints(std::span<EndpointSocket* const> sockets);
   // Polls each channel once and checks its completions.
   void PollChannels(std::span<Channel* const> channels);
   // Must precede a read of any bystander samples.
@@ -102,13 +102,15 @@ class RequestEngine {
     uint8_t sample_set;
   };
 
-  uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint32_t rank,
-                          uint8_t sample_set);
+  // For at most kGroupSize arrivals. Sets the indexes of their requests.
+  void PrepareRequests(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
+                       uint8_t sample_set, uint32_t* request_indexes);
   void SubmitRequest(uint32_t request_index, int64_t now_ns);
   // Requires the peer's lock. Returns whether the channel has accepted the capsule.
   bool OfferRequest(uint32_t request_index);
   // Requires the peer's lock.
   void FinishRequest(uint32_t request_index, CapsuleResult result, int64_t now_ns);
+  void HandleForwards(EndpointSocket& socket, std::span<const Forward> forwards);
   // Loads what HandleCompletion will read for the first group of `completions` into the CPU cache.
   void PrefetchRequests(std::span<const Completion> completions) const;
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
@@ -126,6 +128,10 @@ class RequestEngine {
   // A rank below rotated_key_count_ is rotated by key_offset_ to give its key.
   uint32_t rotated_key_count_ = 0;
   uint32_t key_offset_ = 0;
+  // An operation is a write if 32 random bits are below this.
+  uint64_t write_threshold_ = 0;
+  // Of the next arrival whose lag is recorded.
+  size_t lag_sample_index_ = 0;
   LockHolder lock_holder_;
 
   // A request's index is the tag of its capsule.
@@ -134,6 +140,7 @@ class RequestEngine {
   absl::flat_hash_map<Peer*, std::deque<uint32_t>> backlogs_;
   // Scratch space.
   std::vector<std::pair<Channel*, std::span<const Completion>>> poll_results_;
+  std::vector<std::pair<EndpointSocket*, std::span<const Forward>>> receive_results_;
 
   std::vector<TrafficStats> phase_stats_;
   std::vector<PooledSamples> samples_;

@@ -16,6 +16,24 @@ double DrawBurstLength(Random& random) { return kMeanBurstNs * (0.5 + random.Dra
 
 }  // namespace
 
+const std::array<double, ExponentialSampler::kLayerCount + 1> ExponentialSampler::kEdges = [] {
+  // With this start of the tail, the last layer ends at 0.
+  constexpr double kTailStart = 7.69711747013104972;
+  const double area = (kTailStart + 1) * std::exp(-kTailStart);
+  std::array<double, kLayerCount + 1> edges = {kTailStart + 1, kTailStart};
+  for (size_t layer = 2; layer < kLayerCount; ++layer) {
+    edges[layer] = -std::log(area / edges[layer - 1] + std::exp(-edges[layer - 1]));
+  }
+  return edges;
+}();
+
+double ExponentialSampler::DrawAtEdge(size_t layer, double value, Random random) {
+  if (layer == 0) return kEdges[1] + random.DrawExponential();
+  const double height =
+      std::lerp(std::exp(-kEdges[layer]), std::exp(-kEdges[layer + 1]), random.DrawFraction());
+  return height < std::exp(-value) ? value : random.DrawExponential();
+}
+
 WeightedSampler::WeightedSampler(std::span<const double> weights) {
   const double total = std::reduce(weights.begin(), weights.end());
   std::vector<double> heights;

@@ -1,6 +1,7 @@
 // Constant-time random samplers for the send path. None is thread-safe unless it is const.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <span>
@@ -40,6 +41,29 @@ class Random {
   uint64_t state_;
 };
 
+// Marsaglia and Tsang's ziggurat: exact, at a third of the instructions of a logarithm.
+class ExponentialSampler {
+ public:
+  // With mean 1.
+  static double DrawValue(Random& random) {
+    const uint64_t bits = random();
+    const size_t layer = bits % kLayerCount;
+    const double value = static_cast<int64_t>(bits >> 11) * 0x1p-53 * kEdges[layer];
+    if (value < kEdges[layer + 1]) [[likely]] {
+      return value;
+    }
+    return DrawAtEdge(layer, value, Random(random(), 0));
+  }
+
+ private:
+  static constexpr size_t kLayerCount = 256;
+
+  static double DrawAtEdge(size_t layer, double value, Random random);
+
+  // The layers have equal areas. Layer i is kEdges[i] wide, and the first stands for the tail too.
+  static const std::array<double, kLayerCount + 1> kEdges;
+};
+
 // Walker's alias method.
 class WeightedSampler {
  public:
@@ -75,17 +99,27 @@ class ZipfSampler {
 
   uint32_t DrawRank(Random& random) const {
     const uint32_t bucket = buckets_.DrawIndex(random);
-    const uint32_t first_rank = first_ranks_[bucket];
-    return first_rank + random.DrawBelow(first_ranks_[bucket + 1] - first_rank);
+    return GetRankInBucket(bucket, random() >> 32);
   }
-  // Faster than single draws between other work, because the loads from the tables overlap.
-  void DrawRanks(Random& random, std::span<uint32_t> ranks) const {
+  // Faster than single draws between other work, because the loads from the tables overlap. The
+  // high half of each result is a rank, and the low half is 32 independent random bits.
+  void DrawRanks(Random& random, std::span<uint64_t> results) const {
     Random local_random = random;
-    for (uint32_t& rank : ranks) rank = DrawRank(local_random);
+    for (uint64_t& result : results) {
+      const uint32_t bucket = buckets_.DrawIndex(local_random);
+      const uint64_t bits = local_random();
+      result = uint64_t{GetRankInBucket(bucket, bits >> 32)} << 32 | static_cast<uint32_t>(bits);
+    }
     random = local_random;
   }
 
  private:
+  // `fraction` is in units of 2^-32.
+  uint32_t GetRankInBucket(uint32_t bucket, uint64_t fraction) const {
+    const uint32_t first_rank = first_ranks_[bucket];
+    return first_rank + (fraction * (first_ranks_[bucket + 1] - first_rank) >> 32);
+  }
+
   WeightedSampler buckets_;
   // One entry for each bucket, then `count`.
   std::vector<uint32_t> first_ranks_;
@@ -100,7 +134,8 @@ class ArrivalProcess {
   double GetNextTime() const { return next_ns_; }
 
   void ScheduleNextArrival(Random& random) {
-    next_ns_ += kind_ == ArrivalKind::kConstant ? gap_ns_ : gap_ns_ * random.DrawExponential();
+    next_ns_ +=
+        kind_ == ArrivalKind::kConstant ? gap_ns_ : gap_ns_ * ExponentialSampler::DrawValue(random);
     if (next_ns_ >= burst_end_ns_) [[unlikely]] {
       SkipSilences(random);
     }

@@ -90,8 +90,32 @@ class TenantProcesses {
     CAPSULE_ASSIGN_OR_RETURN(session_, ChildProcess::Start(options));
     CAPSULE_RETURN_IF_ERROR(WaitUntil([&] { return exchange_.HasProcesses(); }));
     CAPSULE_ASSIGN_OR_RETURN(pids_, exchange_.ReadProcessIds(state_));
+    PlaceProcesses();
     measurements_.setup_s = std::chrono::duration<double>(Clock::now() - start).count();
     return absl::OkStatus();
+  }
+
+  // The kernel does not balance processes that are always runnable by what they do, so each gets
+  // the core with the least traffic, the busiest process first.
+  void PlaceProcesses() const {
+    if (environment_.threads.worker_core_count == 0) return;
+    const std::vector<int>& cores = environment_.reservation->cores;
+    if (pids_.size() < cores.size()) {
+      for (const pid_t pid : pids_) ConfineProcess(pid, cores);
+      return;
+    }
+    const double exponent = state_.workload.phases[0].traffic.tenant_zipf;
+    // A turn costs about as much as the traffic of the median tenant.
+    const double turn_load = GetZipfWeight(state_.tenant_count / 2, exponent);
+    std::vector<double> loads(cores.size());
+    for (uint32_t index = 0; index < pids_.size(); ++index) {
+      const auto load = std::ranges::min_element(loads);
+      *load += turn_load;
+      for (uint32_t rank = index; rank < state_.tenant_count; rank += pids_.size()) {
+        *load += GetZipfWeight(rank, exponent);
+      }
+      ConfineProcess(pids_[index], {&cores[load - loads.begin()], 1});
+    }
   }
 
   absl::Status RunTraffic(Client& client) {

@@ -23,15 +23,16 @@ class TenantSession {
     // The index of a process is the rank of its first tenant.
     CAPSULE_ASSIGN_OR_RETURN(std::vector<uint32_t> indexes, sizer.OrderForPlacement(switch_count));
     std::erase_if(indexes, [&](uint32_t rank) { return rank >= workload.generator.process_count; });
-    std::vector<pid_t> pids;
-    for (const uint32_t index : indexes) {
-      while (processes_.size() < std::min(pids.size() + kMaxStartingProcessCount, indexes.size())) {
+    std::vector<pid_t> pids(indexes.size());
+    for (size_t ready_count = 0; const uint32_t index : indexes) {
+      while (processes_.size() < std::min(ready_count + kMaxStartingProcessCount, indexes.size())) {
         CAPSULE_RETURN_IF_ERROR(StartProcess(indexes[processes_.size()]));
       }
       while (!exchange_.IsReady(index)) {
         CAPSULE_RETURN_IF_ERROR(CheckProcess(index, kParentPollInterval));
       }
-      pids.push_back(processes_[index]->pid());
+      pids[index] = processes_[index]->pid();
+      ++ready_count;
     }
     CAPSULE_RETURN_IF_ERROR(exchange_.AnnounceProcesses(pids));
     while (true) {

@@ -24,6 +24,8 @@ constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
 // The switch sends doorbells, and the tenants receive those and each other's.
 constexpr TrafficCost kEpollWorkerCost = {8e-6, 0, 35e-6};
 constexpr TrafficCost kEpollSwitchCost = {3e-6, 0, 14e-6};
+// For each capsule of tenant processes that sleep, with their switches.
+constexpr double kSleepingProcessCost = 100e-6;
 // Above it a pinned switch with rings polls.
 constexpr double kMaxSleepingSwitchRate = 5000;
 
@@ -32,6 +34,12 @@ constexpr double kIdleSwitchLoad = 0.008;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
+// Of the machine, at least, for threads that poll.
+constexpr double kMinPollingCoreFraction = 0.75;
+// Beside tenant processes.
+constexpr double kMaxSwitchCoreFraction = 0.375;
+constexpr uint32_t kSwitchesPerPollingCore = 6;
+constexpr uint32_t kCoresPerControlCore = 8;
 constexpr double kMinWorkerCoreFraction = 0.85;
 constexpr size_t kMinCoreCountToDedicate = 4;
 constexpr double kMinControlCoreCount = 2;
@@ -44,18 +52,6 @@ constexpr double kMaxLightLoadFraction = 0.25;
 constexpr size_t kMaxSmallMachineCoreCount = 4;
 // On a few cores one change can occupy them all. This load fits one core, with its switches.
 constexpr double kMaxLoadForSmallMachineSplit = 0.3;
-
-// Of the workers and of the switches.
-std::pair<TrafficCost, TrafficCost> GetTrafficCosts(const Workload& workload,
-                                                    bool has_local_cluster) {
-  if (workload.sockets.AreShared()) return {kWorkerCost, kSwitchCost};
-  if (workload.sockets.transport == Transport::kUdp || workload.generator.has_containers ||
-      (!has_local_cluster && workload.generator.wait != WaitMode::kPoll)) {
-    return {kUdpWorkerCost, kUdpSwitchCost};
-  }
-  if (workload.generator.wait == WaitMode::kEpoll) return {kEpollWorkerCost, kEpollSwitchCost};
-  return {kRingWorkerCost, kRingSwitchCost};
-}
 
 // In cores.
 double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, TrafficCost cost) {
@@ -70,6 +66,50 @@ double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, Traffic
              cost.per_wakeup});
   }
   return load;
+}
+
+bool UsesLanes(const Workload& workload, bool has_local_cluster) {
+  return !workload.sockets.AreShared() && workload.sockets.transport != Transport::kUdp &&
+         !workload.generator.has_containers &&
+         (has_local_cluster || workload.generator.wait == WaitMode::kPoll);
+}
+
+// A capsule between threads that sleep costs 30 times as much as one between threads that poll. So
+// there is no plan in between: either sleeping fits a small part of the machine, or all poll.
+bool NeedsPolling(const Workload& workload, uint32_t switch_count, uint32_t core_count) {
+  const GeneratorConfig& config = workload.generator;
+  if (config.wait != WaitMode::kAuto) return config.wait == WaitMode::kPoll;
+  const double rate = GetMaxOverPhases(workload, &TrafficConfig::rate_per_switch) * switch_count;
+  if (config.process_count > 0)
+    return rate * kSleepingProcessCost > kTargetLoadPerWorker * core_count;
+  return rate * (kEpollWorkerCost.per_wakeup + kEpollSwitchCost.per_wakeup) >
+         kMaxLightLoadFraction * core_count;
+}
+
+// In cores.
+struct Loads {
+  double workers;
+  double switches;
+};
+
+Loads EstimateLoads(const Workload& workload, uint32_t switch_count, uint32_t core_count,
+                    bool has_local_cluster) {
+  const auto estimate = [&](TrafficCost worker_cost, TrafficCost switch_cost) {
+    return Loads{EstimatePeakLoad(workload, switch_count, worker_cost),
+                 EstimatePeakLoad(workload, switch_count, switch_cost)};
+  };
+  if (workload.sockets.AreShared()) return estimate(kWorkerCost, kSwitchCost);
+  if (!UsesLanes(workload, has_local_cluster)) return estimate(kUdpWorkerCost, kUdpSwitchCost);
+  if (!NeedsPolling(workload, switch_count, core_count)) {
+    return estimate(kEpollWorkerCost, kEpollSwitchCost);
+  }
+  const Loads loads = estimate(kRingWorkerCost, kRingSwitchCost);
+  if (workload.generator.wait != WaitMode::kAuto || loads.workers + loads.switches == 0)
+    return loads;
+  // Polling fills its cores at any rate, and each further core shortens the rounds.
+  const double factor =
+      std::max(kMinPollingCoreFraction * core_count / (loads.workers + loads.switches), 1.0);
+  return {loads.workers * factor, loads.switches * factor};
 }
 
 // A burst of control work delays every switch that shares its core, and busy switches starve the
@@ -130,20 +170,39 @@ uint32_t CountWorkers(const Workload& workload, double load, uint32_t core_limit
   return std::min(count, (may_double ? 2 : 1) * socket_count);
 }
 
+// Busy tenant processes stay off the fleet's cores. Others get what a user gets who sets nothing.
+ThreadPlan PlanProcesses(const Workload& workload, uint32_t switch_count, uint32_t core_count) {
+  ThreadPlan plan;
+  uint32_t switch_core_count = workload.fleet.switch_core_count;
+  if (switch_core_count == 0 && workload.generator.dedicate_cores &&
+      core_count >= kMinCoreCountToDedicate && UsesLanes(workload, /*has_local_cluster=*/true) &&
+      NeedsPolling(workload, switch_count, core_count)) {
+    const double load = EstimatePeakLoad(workload, switch_count, kRingSwitchCost);
+    switch_core_count = std::min({std::ceil(std::max(load / kTargetLoadPerWorker,
+                                                     1.0 * switch_count / kSwitchesPerPollingCore)),
+                                  core_count * kMaxSwitchCoreFraction, 1.0 * switch_count});
+  }
+  if (switch_core_count == 0) return plan;
+  const uint32_t free_count = core_count - std::min(switch_core_count, core_count);
+  const uint32_t control_count =
+      workload.fleet.control_core_count > 0
+          ? workload.fleet.control_core_count
+          : std::min(std::max(core_count / kCoresPerControlCore, 1U), free_count);
+  plan.cluster = {switch_core_count, control_count, workload.generator.pin_switches};
+  plan.worker_core_count = free_count - std::min(control_count, free_count);
+  return plan;
+}
+
 }  // namespace
 
 ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t core_count,
                        bool has_local_cluster) {
   const GeneratorConfig& config = workload.generator;
-  // Tenant processes get what users get who set nothing but the switch cores.
   if (config.process_count > 0) {
-    const uint32_t count = has_local_cluster ? workload.fleet.switch_core_count : 0;
-    return {.cluster = {count, count > 0 ? CountDefaultControlCores(count, core_count, true) : 0,
-                        config.pin_switches}};
+    return has_local_cluster ? PlanProcesses(workload, switch_count, core_count) : ThreadPlan();
   }
-  const auto [worker_cost, switch_cost] = GetTrafficCosts(workload, has_local_cluster);
-  const double load = EstimatePeakLoad(workload, switch_count, worker_cost);
-  const double switch_load = EstimatePeakLoad(workload, switch_count, switch_cost);
+  const auto [load, switch_load] =
+      EstimateLoads(workload, switch_count, core_count, has_local_cluster);
   ThreadPlan plan;
   // The senders of a flood stand for another machine.
   if (const uint32_t count = workload.flood.GetWorkerCount();
@@ -180,7 +239,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
                                   ? std::max(usable_count - 1, 1U)
                                   : CountWorkerCores(free_count, worker_fraction, switch_count);
   plan.worker_count = CountWorkers(workload, load, core_limit, free_count);
-  plan.dedicates_cores = plan.worker_count < usable_count &&
+  // Workers on cores of their own poll, and would then pay for a wake-up of a switch each time.
+  const bool sleeps = config.wait == WaitMode::kAuto && UsesLanes(workload, has_local_cluster) &&
+                      !NeedsPolling(workload, switch_count, core_count);
+  plan.dedicates_cores = plan.worker_count < usable_count && !sleeps &&
                          CanDedicateCores(config, load, plan.worker_count, free_count);
   if (plan.dedicates_cores || control_count > 0) {
     plan.worker_core_count =

@@ -17,6 +17,7 @@ struct ThreadPlan {
   // The generator's cores. Threads whose count is 0 are not confined.
   // For its threads other than the workers.
   uint32_t client_core_count = 0;
+  // For its workers, or for the tenant processes.
   uint32_t worker_core_count = 0;
   // 0, or one for each host.
   uint32_t agent_core_count = 0;

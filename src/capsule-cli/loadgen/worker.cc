@@ -2,6 +2,8 @@
 
 #include <sys/prctl.h>
 
+#include <thread>
+
 #include "base/status.h"
 #include "fleet/cores.h"
 
@@ -11,6 +13,8 @@ namespace {
 // By quarter of the warm-up, from the last. Until the links exist, a capsule costs ten times as
 // much.
 constexpr std::array kWarmupRateFractions = {1.0, 1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 32};
+// From one endpoint.
+constexpr size_t kMaxReceivesPerRound = 16;
 constexpr int64_t kMaxWaitNs = 100'000'000;
 
 }  // namespace
@@ -49,6 +53,7 @@ void Worker::DetachPeer(Peer& peer) {
 void Worker::PrepareThread(std::optional<int> dedicated_core) {
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
+  has_dedicated_core_ = dedicated_core.has_value();
   if (dedicated_core) ConfineThread(0, {&*dedicated_core, 1});
 }
 
@@ -62,8 +67,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     const auto readable_endpoints =
         sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
-    for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
-    for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
+    ServeEndpoints(readable_endpoints);
     // Also the acknowledgements of writes, which the last round's completions have queued.
     sockets_->FlushAnswers();
     // UpdateRate releases peers to other threads, so `readable_endpoints` is invalid from here on.
@@ -97,11 +101,13 @@ void Worker::Run(const std::stop_token& stop_token) {
 
 Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
   const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
-  int64_t now_ns = state_.GetNowNs();
   if (sockets_->IsPolling()) {
-    while (now_ns < next_round_ns) now_ns = state_.GetNowNs();
+    do {
+      if (!has_dedicated_core_) std::this_thread::yield();
+    } while (state_.GetNowNs() < next_round_ns);
     return Duration::zero();
   }
+  const int64_t now_ns = state_.GetNowNs();
   int64_t wake_ns = std::min<double>(GetNextArrivalNs(), now_ns + kMaxWaitNs);
   if (schedule_ns_ < phase_end_ns_) wake_ns = std::min(wake_ns, phase_end_ns_);
   if (is_warming_up_) wake_ns = std::min<int64_t>(wake_ns, 0);
@@ -224,12 +230,15 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
   return std::span(sorted_arrivals_).first(count);
 }
 
-void Worker::ServeEndpoint(EndpointSocket& socket) {
-  size_t forward_count = 0;
-  do {
-    // A receive of nothing but rejected datagrams counts too.
-    forward_count += std::max<size_t>(requests_.HandleForwards(socket), 1);
-  } while (socket.endpoint->MayHaveMoreForwards() && forward_count < drawn_arrivals_.size());
+void Worker::ServeEndpoints(std::span<EndpointSocket* const> sockets) {
+  for (const EndpointSocket* socket : sockets) socket->endpoint->PrefetchPoll();
+  requests_.PollEndpoints(sockets);
+  for (EndpointSocket* const& socket : sockets) {
+    for (size_t count = 1; count < kMaxReceivesPerRound && socket->endpoint->MayHaveMoreForwards();
+         ++count) {
+      requests_.PollEndpoints({&socket, 1});
+    }
+  }
 }
 
 }  // namespace capsule::loadgen

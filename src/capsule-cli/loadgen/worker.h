@@ -62,11 +62,12 @@ class Worker {
   }
   // Returns how long the next round may wait for a datagram.
   Duration WaitForNextRound(int64_t round_start_ns) const;
-  void ServeEndpoint(EndpointSocket& socket);
+  void ServeEndpoints(std::span<EndpointSocket* const> sockets);
 
   RunState& state_;
   std::unique_ptr<SocketGroup> sockets_;
   Random random_;
+  bool has_dedicated_core_ = false;
   int64_t busy_ns_ = 0;
 
   size_t phase_index_ = 0;
