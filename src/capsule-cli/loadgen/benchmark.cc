@@ -117,10 +117,7 @@ std::optional<int> Benchmark::GetDedicatedCore(size_t worker_index) const {
 bool Benchmark::ShouldPoll(size_t worker_index) const {
   const Workload& workload = state_.workload;
   if (workload.generator.wait != WaitMode::kAuto) return workload.generator.wait == WaitMode::kPoll;
-  // Polling hundreds of UDP sockets costs a system call for each.
-  const bool has_rings = workload.sockets.transport == Transport::kAuto && environment_.cluster &&
-                         !workload.generator.has_containers;
-  return GetDedicatedCore(worker_index) && (workload.sockets.AreShared() || has_rings);
+  return GetDedicatedCore(worker_index).has_value();
 }
 
 absl::Status Benchmark::OpenWorkers() {

@@ -43,7 +43,7 @@ absl::Status Population::OpenOwnSockets(Tenant& tenant) const {
     const HostScope scope(host);
     // An origin has a channel for its fills and invalidations.
     if (index < client_count || peer.is_cache) {
-      CAPSULE_ASSIGN_OR_RETURN(peer.own_channel.channel, Channel::Open(options));
+      CAPSULE_ASSIGN_OR_RETURN(peer.own_channel, Channel::Open(options));
     }
     if (index < client_count) continue;
     peer.own_endpoint.index = index - client_count;
@@ -160,7 +160,7 @@ void Population::StopTenant(Tenant& tenant) {
   if (!state_.workload.sockets.AreShared()) {
     if (has_started) DetachPeers(tenant);
     for (Peer& peer : tenant.peers) {
-      peer.own_channel.channel.reset();
+      peer.own_channel.reset();
       peer.own_endpoint.endpoint.reset();
     }
   } else {
@@ -245,7 +245,8 @@ void Population::AddToWorkers(Tenant& tenant) {
     assigned.switch_indexes.insert(
         assigned.switch_indexes.begin() + offset,
         switch_index == switch_indexes_.end() ? share_.switches.size() : switch_index->second);
-    assigned.entries.insert(position, {&peer, tenant.driver.get(), kind, client_index++});
+    assigned.entries.insert(
+        position, {&peer, tenant.driver.get(), peer.own_channel.get(), kind, client_index++});
     PublishTenantSet(peer.worker_index);
   }
 }

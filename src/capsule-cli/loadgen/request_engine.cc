@@ -93,7 +93,7 @@ void RequestEngine::PrepareRequests(std::span<const Arrival> arrivals, const Ten
     const uint32_t key = rank < rotated_key_count ? (rank + key_offset_) % rotated_key_count : rank;
     const TenantSet::Entry& entry = entries[arrival.entry_index];
     Prefetch(entry.peer);
-    Prefetch(&entry.peer->own_channel);
+    if (entry.own_channel != nullptr) entry.own_channel->PrefetchSubmit();
 
     PendingRequest& request = requests_[*request_indexes++ = requests_.Acquire()];
     request.operation.client_index = entry.client_index;
@@ -172,7 +172,7 @@ inline void RequestEngine::HandleForwards(EndpointSocket& socket,
     Peer& peer = ToPeer(forward.tag);
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) continue;
-    peer.driver->HandleForward(forward, socket.index, sockets_->BeginAnswer(socket),
+    peer.driver->HandleForward(forward, socket.index, *socket.endpoint,
                                peer.is_cache ? &sockets_->GetChannel(peer, false) : nullptr);
   }
 }
@@ -188,6 +188,7 @@ void RequestEngine::PrefetchRequests(std::span<const Completion> completions) co
   for (const PendingRequest* request : std::span(requests).first(count)) {
     Prefetch(request->key_state);
     Prefetch(request->peer);
+    Prefetch(&request->peer->samples);
   }
 }
 
@@ -230,7 +231,7 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) return;
     peer.driver->HandleOwnCompletion(
-        completion, peer.is_cache ? &sockets_->BeginOriginAnswer(peer) : nullptr, channel);
+        completion, peer.is_cache ? &sockets_->GetOriginEndpoint(peer) : nullptr, channel);
     return;
   }
   const PendingRequest& request = requests_[completion.tag];

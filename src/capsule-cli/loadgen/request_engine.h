@@ -22,6 +22,8 @@ struct TenantSet {
   struct Entry {
     Peer* peer;
     const Driver* driver;
+    // Null with shared sockets.
+    const Channel* own_channel = nullptr;
     // Equal for tenants that run the same programs.
     uint32_t kind = 0;
     uint8_t client_index = 0;
@@ -66,7 +68,7 @@ class RequestEngine {
                       uint8_t sample_set, int64_t now_ns);
   // Offers the capsules that their channels have refused again, or gives them up.
   void SubmitBacklogs(int64_t now_ns);
-  // Samples arrivals whose channels have been polled since they were submitted.
+  // Samples arrivals that have been submitted.
   void RecordLags(std::span<const Arrival> arrivals, size_t phase_index, int64_t now_ns);
   // Counts scheduled capsules that will not be submitted.
   void RecordSkipped(uint64_t count) {

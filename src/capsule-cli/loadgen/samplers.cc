@@ -85,7 +85,9 @@ void ArrivalProcess::SetRate(ArrivalKind kind, double rate_per_s, double now_ns,
                                                                 : random.DrawExponential());
   if (!is_bursty) return;
   const bool starts_in_burst = random.DrawFraction() < 1 / kBurstRateFactor;
-  burst_end_ns_ = now_ns + (starts_in_burst ? DrawBurstLength(random) * random.DrawFraction() : 0);
+  // A given time falls into a burst with a probability that is proportional to its length.
+  const double burst_ns = kMeanBurstNs * std::sqrt(0.25 + 2 * random.DrawFraction());
+  burst_end_ns_ = now_ns + (starts_in_burst ? burst_ns * random.DrawFraction() : 0);
   SkipSilences(random);
 }
 

@@ -20,23 +20,7 @@ namespace capsule::loadgen {
 // Of the flooding tenant, and of a tenant that has not started.
 inline constexpr uint32_t kNoRank = UINT32_MAX;
 
-// An entry of a worker's epoll instance.
-struct Socket {
-  bool is_endpoint = false;
-};
-
-struct ChannelSocket : Socket {
-  // In the worker's list of channels that may have pending capsules.
-  bool is_active = false;
-  bool is_readable = false;
-  std::unique_ptr<Channel> channel;
-};
-
-struct EndpointSocket : Socket {
-  EndpointSocket() : Socket{.is_endpoint = true} {}
-
-  // In the worker's list of endpoints to flush.
-  bool has_answers = false;
+struct EndpointSocket {
   // Among the endpoint sockets of the tenant, or of the worker if tenants share them.
   uint32_t index = 0;
   std::unique_ptr<Endpoint> endpoint;
@@ -62,22 +46,23 @@ struct alignas(64) Peer {
   Driver* driver = nullptr;
   // By GapKind: the first send since the last correct answer.
   std::array<int64_t, 2> waiting_since_ns = {kNotWaiting, kNotWaiting};
-  // By phase. Null when the tenant sends too little for a comparison of its own.
-  absl::InlinedVector<std::unique_ptr<BystanderSamples>, 2> samples;
 
-  // A fault of its switch may delay the capsules that are scheduled before this time.
-  SharedValue<int64_t> fault_end_ns;
+  // Only the worker uses this and own_endpoint while they are attached to it. They stay closed if
+  // the peer's role does not need them, or if it uses the worker's sockets.
+  std::unique_ptr<Channel> own_channel;
   SharedValue<uint32_t> rack;
   // The index of its switch among those of its worker, for shared sockets.
   SharedValue<uint16_t> lane;
   // A change is in progress, so the tenant is not a bystander.
   SharedValue<bool> is_changing;
-
-  // Constant once the tenant has joined.
+  // Constant once the tenant has joined, as is `tenant`.
   bool is_cache = false;
-  // Only the worker uses these while they are attached to it. They stay closed if the peer's role
-  // does not need them, or if it uses the worker's sockets.
-  ChannelSocket own_channel;
+
+  // A submission needs only the fields above, which fill one cache line.
+  // A fault of its switch may delay the capsules that are scheduled before this time.
+  SharedValue<int64_t> fault_end_ns;
+  // Guarded by `lock`. By phase. Null when the tenant sends too little for a comparison of its own.
+  absl::InlinedVector<std::unique_ptr<BystanderSamples>, 2> samples;
   EndpointSocket own_endpoint;
   Tenant* tenant = nullptr;
 

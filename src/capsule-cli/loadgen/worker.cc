@@ -60,26 +60,9 @@ void Worker::PrepareThread(std::optional<int> dedicated_core) {
 void Worker::Run(const std::stop_token& stop_token) {
   const std::stop_callback wake_on_stop(stop_token, [this] { sockets_->Wake(); });
   UpdateRate(false);
-  int64_t round_start_ns = state_.GetWarmupStartNs();
-  state_.SleepUntil(round_start_ns);
-  bool is_behind = true;
+  state_.SleepUntil(state_.GetWarmupStartNs());
   while (!stop_token.stop_requested()) {
-    const auto readable_endpoints =
-        sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
-    round_start_ns = state_.GetNowNs();
-    ServeEndpoints(readable_endpoints);
-    // Also the acknowledgements of writes, which the last round's completions have queued.
-    sockets_->FlushAnswers();
-    // UpdateRate releases peers to other threads, so `readable_endpoints` is invalid from here on.
-    if (is_warming_up_ && round_start_ns >= 0) EndWarmup();
-    const size_t phase_index = phase_index_;
-    is_behind = SendDueCapsules(state_.GetNowNs());
-    // Poll also sends. Flush may wait for a switch, which would delay the other tenants.
-    requests_.PollChannels(sockets_->CollectDueChannels(Clock::now()));
-    const int64_t round_end_ns = state_.GetNowNs();
-    requests_.RecordLags(submitted_arrivals_, phase_index, round_end_ns);
-    requests_.SubmitBacklogs(round_end_ns);
-    if (round_start_ns < state_.GetEndNs()) busy_ns_ += round_end_ns - round_start_ns;
+    RunRound();
     round_count_.Add(1);
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests() && !is_drained_) {
@@ -87,6 +70,30 @@ void Worker::Run(const std::stop_token& stop_token) {
     }
   }
   requests_.FlushSamples();
+}
+
+void Worker::RunRound() {
+  const int64_t start_ns = state_.GetNowNs();
+  const int64_t next_round_ns = start_ns + state_.workload.generator.poll_interval_us * 1000;
+  if (is_warming_up_ && start_ns >= 0) EndWarmup();
+  const size_t phase_index = phase_index_;
+  // It may release peers to other threads, so it must not come between the wait and the polls.
+  const bool is_behind = SendDueCapsules(start_ns);
+  const int64_t submit_end_ns = state_.GetNowNs();
+  requests_.RecordLags(submitted_arrivals_, phase_index, submit_end_ns);
+
+  const int64_t wake_ns = GetWakeTimeNs(submit_end_ns);
+  const bool waits = !is_behind && !sockets_->IsPolling() && wake_ns > next_round_ns;
+  const auto [endpoints, channels] =
+      sockets_->WaitForSockets(Duration(waits ? wake_ns - submit_end_ns : 0));
+  const int64_t wait_ns = waits ? state_.GetNowNs() - submit_end_ns : 0;
+  ServeEndpoints(endpoints);
+  requests_.PollChannels(channels);
+  sockets_->FlushSharedEndpoints();
+  const int64_t end_ns = state_.GetNowNs();
+  requests_.SubmitBacklogs(end_ns);
+  if (start_ns < state_.GetEndNs()) busy_ns_ += end_ns - start_ns - wait_ns;
+  if (!is_behind && !waits) WaitForNextRound(end_ns, next_round_ns);
 }
 
 // bench/instructions counts from this call to MarkDrained, so both must keep their symbols.
@@ -99,24 +106,19 @@ void Worker::Run(const std::stop_token& stop_token) {
 
 [[gnu::noinline]] void Worker::MarkDrained() { is_drained_ = true; }
 
-Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
-  const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
-  if (sockets_->IsPolling()) {
-    do {
-      if (!has_dedicated_core_) std::this_thread::yield();
-    } while (state_.GetNowNs() < next_round_ns);
-    return Duration::zero();
-  }
-  const int64_t now_ns = state_.GetNowNs();
+int64_t Worker::GetWakeTimeNs(int64_t now_ns) const {
   int64_t wake_ns = std::min<double>(GetNextArrivalNs(), now_ns + kMaxWaitNs);
   if (schedule_ns_ < phase_end_ns_) wake_ns = std::min(wake_ns, phase_end_ns_);
-  if (is_warming_up_) wake_ns = std::min<int64_t>(wake_ns, 0);
-  if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
-    wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
+  return is_warming_up_ ? std::min<int64_t>(wake_ns, 0) : wake_ns;
+}
+
+void Worker::WaitForNextRound(int64_t now_ns, int64_t next_round_ns) const {
+  if (!sockets_->IsPolling()) {
+    if (now_ns < next_round_ns) state_.SleepUntil(next_round_ns);
+    return;
   }
-  if (wake_ns > next_round_ns && !sockets_->HasQueuedAnswers()) return Duration(wake_ns - now_ns);
-  if (next_round_ns > now_ns) state_.SleepUntil(next_round_ns);
-  return Duration::zero();
+  if (!has_dedicated_core_) std::this_thread::yield();
+  while (now_ns < next_round_ns) now_ns = state_.GetNowNs();
 }
 
 void Worker::EnterPhase(size_t phase_index) {
@@ -231,7 +233,6 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
 }
 
 void Worker::ServeEndpoints(std::span<EndpointSocket* const> sockets) {
-  for (const EndpointSocket* socket : sockets) socket->endpoint->PrefetchPoll();
   requests_.PollEndpoints(sockets);
   for (EndpointSocket* const& socket : sockets) {
     for (size_t count = 1; count < kMaxReceivesPerRound && socket->endpoint->MayHaveMoreForwards();

@@ -47,6 +47,8 @@ class Worker {
   int64_t GetBusyNs() const { return busy_ns_; }
 
  private:
+  // Submits the capsules that are due, and then handles the sockets that have input.
+  void RunRound();
   void EndWarmup();
   void MarkDrained();
   void EnterPhase(size_t phase_index);
@@ -60,8 +62,9 @@ class Worker {
   double GetNextArrivalNs() const {
     return std::min(arrivals_.GetNextTime(), client_arrivals_.GetNextTime());
   }
-  // Returns how long the next round may wait for a datagram.
-  Duration WaitForNextRound(int64_t round_start_ns) const;
+  // When the schedule next needs a round.
+  int64_t GetWakeTimeNs(int64_t now_ns) const;
+  void WaitForNextRound(int64_t now_ns, int64_t next_round_ns) const;
   void ServeEndpoints(std::span<EndpointSocket* const> sockets);
 
   RunState& state_;
