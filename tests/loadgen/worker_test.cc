@@ -59,9 +59,12 @@ TEST(WorkerTest, DoesNotReadAnEndpointThatItReleasedAtTheEndOfTheWarmup) {
     const std::jthread thread([&](const std::stop_token& stop) { worker.Run(stop); });
     ASSERT_TRUE(WaitUntil([&] { return worker.GetTenantSetVersion() == 2; }));
   }
-  on_receive = nullptr;
+  EXPECT_FALSE(versions_at_receive.contains(2));
 
-  EXPECT_EQ(versions_at_receive, std::set<uint64_t>{1});
+  // A read would have been seen.
+  endpoint.Receive();
+  on_receive = nullptr;
+  EXPECT_TRUE(versions_at_receive.contains(2));
 }
 
 }  // namespace
