@@ -284,9 +284,9 @@ TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
 
 TEST_F(AgentClusterTest, FaultyTenantCostsItsNeighborNoCapsule) {
   for (const char* fault : {"frames", "garbage"}) {
-    ProcessOptions command =
-        MakeHostCommand(kClientHost, {CAPSULE_BINARY_DIRECTORY "/faulty_tenant", profile_path_,
-                                      client_->CreateTenant(fault).value().credential, fault});
+    ProcessOptions command = MakeHostCommand(
+        kClientHost, {CAPSULE_BINARY_DIRECTORY "/faulty_agent_tenant", profile_path_,
+                      client_->CreateTenant(fault).value().credential, fault});
     command.log_path = directory_.path() / fault;
     const auto process = ChildProcess::Start(command).value();
     ASSERT_TRUE(WaitUntil(

@@ -14,6 +14,7 @@ namespace capsule {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AnyOf;
 using testing::HasSubstr;
 
 constexpr const char* kMessage = "inherited through fork";
@@ -81,12 +82,14 @@ TEST_F(ForkTest, InheritedObjectsFailNewOnesWorkAndTheParentCarriesOn) {
       endpoint.reset();
       channel.reset();
       own_client.reset();
-      EXPECT_EQ(Increment(*new_channel, new_allocation), total + 1);
+      // The parent's pending capsule may execute before or after this one.
+      EXPECT_THAT(Increment(*new_channel, new_allocation), AnyOf(total + 1, total + 2));
     });
     const std::span<const Completion> completions = channel->Poll(15s);
     ASSERT_EQ(completions.size(), 1);
+    EXPECT_THAT(completions[0].results[0], AnyOf(total + 1, total + 2));
     total += 2;
-    EXPECT_EQ(completions[0].results[0], total);
+    EXPECT_EQ(Increment(*channel, allocation), ++total);
     EXPECT_OK(own_client->GetAllocation(allocation.GetId()).status());
   }
 }

@@ -147,6 +147,14 @@ TEST_F(LaneEndpointTest, RepliesWaitForRoomInTheRing) {
   EXPECT_FALSE(client_->WaitUntilReadable({}));
 }
 
+TEST_F(LaneEndpointTest, DrainedRingHasRoomWithoutAnotherReceive) {
+  size_t count = 0;
+  for (; lane_.HasRoom(); ++count)
+    lane_.WriteToEndpoint(FrameType::kForward, 0, MakeFields(count), std::vector<Word>(32));
+  while (count > 0) count -= endpoint_->Receive().size();
+  EXPECT_TRUE(lane_.HasRoom(lane::kChunkCount / 2));
+}
+
 TEST_F(LaneEndpointTest, EdgeTriggeredEventLoopDrainsMoreThanOneReceive) {
   const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   epoll_event event{EPOLLIN | EPOLLET, {}};

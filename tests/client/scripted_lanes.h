@@ -113,6 +113,8 @@ class ScriptedLane {
     WakeTenant();
   }
 
+  bool HasRoom(uint32_t frame_count = 1) { return writer_.HasRoom(frame_count); }
+
   void StartClosing() const { mapping_.memory().to_switch_control.is_closing = 1; }
   // The frames that have not been consumed stay unread.
   void Close() {

@@ -128,14 +128,16 @@ inline void EndpointLanes::FillForward(const EndpointLane& lane, const lane::End
 
 template <typename Function>
 bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
-  constexpr uint32_t kMaxFrameCount = 1024;
+  // The chunks stay in use until the next call, which only unread frames cause. So they must not
+  // fill a ring.
+  constexpr uint32_t kMaxChunkCount = lane::kChunkCount / 4;
   if (has_ended_lanes_) [[unlikely]] {
     RemoveEndedLanes();
   }
   if (IsRetryDue(now)) [[unlikely]] {
     RetryHeldReplies();
   }
-  uint32_t frame_count = 0;
+  uint32_t chunk_count = 0;
   for (size_t count = lanes_.size(), index = first_index_; count > 0; --count, ++index) {
     if (index >= lanes_.size()) index = 0;
     EndpointLane& lane = *lanes_[index];
@@ -146,11 +148,12 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
         if (lane.is_disconnected) EndLane(lane);
         break;
       }
-      if (++frame_count > kMaxFrameCount) {
+      if (chunk_count == kMaxChunkCount) {
         first_index_ = index + 1;
         return true;
       }
-      lane.reader.PrefetchFrame(header);
+      Prefetch(lane.reader.GetNextFrame(header));
+      chunk_count += header.next_line() % lane::kChunkLines == 0 ? 1 : 0;
       const auto view =
           lane::ParseEndpointFrame(lane::FrameType::kForward, header, lane.reader.frame());
       if (!view) [[unlikely]] {
@@ -158,7 +161,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
       } else if (lane.accepted.route->IsCurrent(lane.accepted.route_generation, view->frame->epoch))
           [[likely]] {
         ++counters_.accepted;
-        lane.writer.PrefetchFrame(2 * lane::kLineWords);
+        PrefetchForWrite(lane.writer.GetFrame());
         FillForward(lane, *view, add_forward());
       } else {
         ++counters_.rejected;

@@ -234,7 +234,7 @@ void LaneTransport::Receive(Function handle_reply) {
         RemoveLaneAtFrame(lane, header);
         break;
       }
-      lane.reader.PrefetchFrame(header);
+      Prefetch(lane.reader.GetNextFrame(header));
       handle_reply(capsules_.arena().AddReply(*reply), lane);
       lane.reader.Consume(header);
     }
