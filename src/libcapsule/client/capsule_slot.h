@@ -81,6 +81,8 @@ struct alignas(64) CapsuleSlot {
     // Bypass::kIfUnavailable.
     bool may_bypass : 1 = false;
     bool has_extension : 1 = false;
+    // As in Progress.
+    bool unused : 1 = false;
   };
 
   struct Progress {
@@ -91,6 +93,8 @@ struct alignas(64) CapsuleSlot {
     uint16_t unanswered_count : 2 = 0;
     // How many refusals allowed a resend without a delay, up to kMaxSmallCount.
     uint16_t redirect_count : 2 = 0;
+    // Lets a reset be one store, which does not wait for the slot's cache line.
+    uint16_t unused : 2 = 0;
     // The last refusal.
     ReplyStatus status = ReplyStatus::kOk;
     Stage stage = Stage::kNotWaiting;

@@ -76,9 +76,9 @@ uint32_t Channel::Impl::AddCapsule(client::Flow& flow, const Program& program,
     // Records the use of an allocation that has no switch.
     flow.route.GetUsableAddress();
     dispatcher_.Dispatch(slot_index);
-  } else if (lanes_.SendAttempt(slot_index)) {
-    return;
-  } else if (auto* destination = datagrams_.QueueNewCapsule(slot_index, flow.switch_address)) {
+  } else if (!lanes_.SendAttempt(slot_index)) {
+    auto* const destination = datagrams_.QueueNewCapsule(slot_index, flow.switch_address);
+    if (destination == nullptr) return;
     const TimePoint now = ReadPollingClock();
     ReceiveOneWayAnswers(now);
     datagrams_.SendFullBatch(*destination, now);

@@ -201,6 +201,8 @@ inline void LaneTransport::WriteAttempt(ChannelLane& lane, uint32_t slot_index,
                      capsules_.MaskRequestId(slot.GetRequestId(slot_index, attempt_count)),
                      slot.flow->target, segment, contents.arguments, contents.payload,
                      segment == lane::kInlineProgram ? program.bytes() : std::span<std::byte>());
+  // The next write reads the line after its frame.
+  Prefetch(lane.writer.GetFrame() + lane::kLineWords);
   if (!options.expect_reply) lane.one_way_slots.push_back(slot_index);
   ++lane.unsignaled_count;
   ++attempt_count_;
