@@ -4,39 +4,49 @@
 
 namespace capsule::dataplane {
 
-FairScheduler::FairScheduler() {
+FairScheduler::FairScheduler() : storage_(kReservedTenantCount) {
+  for (Account& account : storage_) free_accounts_.push_back(&account);
   accounts_.reserve(kReservedTenantCount);
-  turn_ids_.reserve(kReservedTenantCount);
+  turn_accounts_.reserve(kReservedTenantCount);
   backlogged_ids_.reserve(kReservedTenantCount);
+}
+
+FairScheduler::Account* FairScheduler::CreateAccount(uint32_t tenant_id) {
+  if (free_accounts_.empty()) free_accounts_.push_back(&storage_.emplace_back());
+  Account* const account = free_accounts_.back();
+  free_accounts_.pop_back();
+  *account = {};
+  account->tenant_id = tenant_id;
+  return account;
 }
 
 void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram,
                                     bool is_lone_request) {
-  Account& account = accounts_[tenant_id];
+  Account& account = GetAccount(tenant_id);
   while (!pool_.HasRoom(account.queue, datagram.bytes.size())) {
     const uint32_t longest_id = std::ranges::max(
-        backlogged_ids_, {}, [&](uint32_t id) { return accounts_[id].queue.block_count; });
-    pool_.PopFront(accounts_[longest_id].queue);
+        backlogged_ids_, {}, [&](uint32_t id) { return GetAccount(id).queue.block_count; });
+    pool_.PopFront(GetAccount(longest_id).queue);
     ++drop_count_;
   }
-  MarkBacklogged(tenant_id, account);
+  MarkBacklogged(account);
   pool_.PushBack(account.queue, datagram);
   account.lone_tail_count =
       is_lone_request ? std::min(account.lone_tail_count + 1, account.queue.size) : 0;
 }
 
 void FairScheduler::EndTurn(Duration shared_cost) {
-  for (const uint32_t tenant_id : turn_ids_) {
-    Account& account = accounts_[tenant_id];
+  for (Account* const entry : turn_accounts_) {
+    Account& account = *entry;
     if (account.shared_bytes > 0)
       ChargeAccount(account, shared_cost * account.shared_bytes / shared_bytes_);
     if (!account.is_backlogged) account.debt = std::max(account.debt - kQuantum, Duration::zero());
     account.debt = std::min(account.debt, kMaxDebt);
-    if (account.debt > Duration::zero()) MarkBacklogged(tenant_id, account);
+    if (account.debt > Duration::zero()) MarkBacklogged(account);
     account.shared_bytes = account.pending_send_count = 0;
     account.is_in_turn = account.is_idle = false;
   }
-  turn_ids_.clear();
+  turn_accounts_.clear();
   shared_bytes_ = 0;
 }
 
@@ -44,7 +54,7 @@ FairScheduler::Slice FairScheduler::StartSlice(bool includes_fanout) {
   while (true) {
     if (next_index_ >= backlogged_ids_.size()) next_index_ = 0;
     const uint32_t tenant_id = backlogged_ids_[next_index_++];
-    Account& account = accounts_[tenant_id];
+    Account& account = GetAccount(tenant_id);
     if (account.has_fanout && !includes_fanout) continue;
     account.debt = std::clamp(account.debt, Duration::zero(), kMaxDebt) - kQuantum;
     if (account.debt < Duration::zero()) {
@@ -54,7 +64,7 @@ FairScheduler::Slice FairScheduler::StartSlice(bool includes_fanout) {
 }
 
 size_t FairScheduler::DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer) {
-  DatagramPool::Queue& queue = accounts_[slice.tenant_id].queue;
+  DatagramPool::Queue& queue = GetAccount(slice.tenant_id).queue;
   size_t byte_count = 0;
   while (queue.size > 0 && byte_count < slice.max_bytes) {
     const wire::Datagram datagram = pool_.PopFront(queue);
@@ -65,7 +75,7 @@ size_t FairScheduler::DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& 
 }
 
 void FairScheduler::EndSlice(const Slice& slice, size_t byte_count, Duration cost) {
-  Account& account = accounts_[slice.tenant_id];
+  Account& account = GetAccount(slice.tenant_id);
   if (byte_count > 0) {
     const int64_t quantum_bytes = kQuantum * byte_count / std::max(cost, Duration(1));
     account.quantum_bytes = std::clamp<int64_t>(quantum_bytes, 1, kMaxQuantumBytes);
@@ -81,14 +91,19 @@ void FairScheduler::EndSlice(const Slice& slice, size_t byte_count, Duration cos
 Duration FairScheduler::TakeUsedTime(uint32_t tenant_id) {
   recent_used_time_ = {};
   const auto entry = accounts_.find(tenant_id);
-  return entry == accounts_.end() ? Duration::zero() : std::exchange(entry->second.used_time, {});
+  return entry == accounts_.end() ? Duration::zero() : std::exchange(entry->second->used_time, {});
 }
 
 void FairScheduler::RemoveIdleAccounts() {
-  absl::erase_if(accounts_, [](auto& entry) {
-    Account& account = entry.second;
+  absl::erase_if(accounts_, [this](auto& entry) {
+    Account& account = *entry.second;
     account.has_fanout = std::exchange(account.has_recent_fanout, false);
-    return !account.is_backlogged && !account.is_in_turn && std::exchange(account.is_idle, true);
+    if (account.is_backlogged || account.is_in_turn || !std::exchange(account.is_idle, true) ||
+        account.reference_count > 0) {
+      return false;
+    }
+    free_accounts_.push_back(&account);
+    return true;
   });
 }
 

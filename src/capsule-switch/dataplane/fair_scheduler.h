@@ -15,6 +15,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -44,14 +45,49 @@ class FairScheduler {
     bool has_fanout;
   };
 
+  // Only the scheduler uses the fields.
+  struct Account {
+    uint32_t tenant_id = 0;
+    // See AcquireAccount.
+    uint32_t reference_count = 0;
+    // The time that the tenant has used beyond its quanta.
+    Duration debt{0};
+    Duration used_time{0};
+    uint32_t quantum_bytes = kInitialQuantumBytes;
+    uint32_t shared_bytes = 0;
+    uint32_t pending_send_count = 0;
+    DatagramPool::Queue queue;
+    // The lone requests queued since the last other datagram, up to the size of `queue` at the
+    // time.
+    uint32_t lone_tail_count = 0;
+    // In `backlogged_ids_` and in `turn_accounts_`.
+    bool is_backlogged = false;
+    bool is_in_turn = false;
+    bool is_idle = false;
+    bool has_fanout = false;
+    // Since the last RemoveIdleAccounts.
+    bool has_recent_fanout = false;
+  };
+
   FairScheduler();
+
+  // The account stays valid, and saves its holder a lookup, until ReleaseAccount.
+  Account& AcquireAccount(uint32_t tenant_id) {
+    Account& account = GetAccount(tenant_id);
+    ++account.reference_count;
+    return account;
+  }
+  static void ReleaseAccount(Account& account) { --account.reference_count; }
 
   // Returns whether a datagram may join the shared batch. If not, the tenant is backlogged.
   bool AdmitToSharedBatch(uint32_t tenant_id, size_t byte_count) {
-    Account& account = GetAccountOfTurn(tenant_id);
+    return AdmitToSharedBatch(GetAccount(tenant_id), byte_count);
+  }
+  bool AdmitToSharedBatch(Account& account, size_t byte_count) {
+    AddToTurn(account);
     if (account.is_backlogged || account.has_fanout ||
         account.shared_bytes >= account.quantum_bytes) {
-      MarkBacklogged(tenant_id, account);
+      MarkBacklogged(account);
       return false;
     }
     account.shared_bytes += GetChargedBytes(byte_count);
@@ -77,7 +113,7 @@ class FairScheduler {
   }
   bool HasFanout(uint32_t tenant_id) const {
     const auto entry = accounts_.find(tenant_id);
-    return entry != accounts_.end() && entry->second.has_fanout;
+    return entry != accounts_.end() && entry->second->has_fanout;
   }
   // A lone request is the only one in its datagram. With fan-out, such requests share their sends
   // in a slice, unless a long queue shows that they do not. One also must not overtake queued
@@ -85,7 +121,7 @@ class FairScheduler {
   bool ShouldQueueLoneRequest(uint32_t tenant_id) const {
     const auto entry = accounts_.find(tenant_id);
     if (entry == accounts_.end()) return false;
-    const Account& account = entry->second;
+    const Account& account = *entry->second;
     return account.queue.size > account.lone_tail_count ||
            (account.has_fanout && account.queue.size < kMaxQueueSizeForLoneRequest);
   }
@@ -118,29 +154,20 @@ class FairScheduler {
   uint64_t drop_count() const { return drop_count_; }
 
  private:
-  struct Account {
-    // The time that the tenant has used beyond its quanta.
-    Duration debt{0};
-    Duration used_time{0};
-    uint32_t quantum_bytes = kInitialQuantumBytes;
-    uint32_t shared_bytes = 0;
-    uint32_t pending_send_count = 0;
-    DatagramPool::Queue queue;
-    // The lone requests queued since the last other datagram, up to the size of `queue` at the
-    // time.
-    uint32_t lone_tail_count = 0;
-    // In `backlogged_ids_` and in `turn_ids_`.
-    bool is_backlogged = false;
-    bool is_in_turn = false;
-    bool is_idle = false;
-    bool has_fanout = false;
-    // Since the last RemoveIdleAccounts.
-    bool has_recent_fanout = false;
-  };
-
+  Account& GetAccount(uint32_t tenant_id) {
+    Account*& account = accounts_[tenant_id];
+    if (account == nullptr) [[unlikely]] {
+      account = CreateAccount(tenant_id);
+    }
+    return *account;
+  }
+  Account* CreateAccount(uint32_t tenant_id);
+  void AddToTurn(Account& account) {
+    if (!std::exchange(account.is_in_turn, true)) turn_accounts_.push_back(&account);
+  }
   Account& GetAccountOfTurn(uint32_t tenant_id) {
-    Account& account = accounts_[tenant_id];
-    if (!std::exchange(account.is_in_turn, true)) turn_ids_.push_back(tenant_id);
+    Account& account = GetAccount(tenant_id);
+    AddToTurn(account);
     return account;
   }
   void ChargeAccount(Account& account, Duration cost) {
@@ -148,13 +175,16 @@ class FairScheduler {
     account.used_time += cost;
     recent_used_time_ += cost;
   }
-  void MarkBacklogged(uint32_t tenant_id, Account& account) {
-    if (!std::exchange(account.is_backlogged, true)) backlogged_ids_.push_back(tenant_id);
+  void MarkBacklogged(Account& account) {
+    if (!std::exchange(account.is_backlogged, true)) backlogged_ids_.push_back(account.tenant_id);
   }
 
-  absl::flat_hash_map<uint32_t, Account> accounts_;
-  // The tenants that were admitted or charged in this turn.
-  std::vector<uint32_t> turn_ids_;
+  // Each element is either in `accounts_` or in `free_accounts_`.
+  std::deque<Account> storage_;
+  absl::flat_hash_map<uint32_t, Account*> accounts_;
+  std::vector<Account*> free_accounts_;
+  // Those that were admitted or charged in this turn.
+  std::vector<Account*> turn_accounts_;
   uint64_t shared_bytes_ = 0;
   Duration recent_used_time_{0};
   // In round-robin order, which continues at `next_index_`.

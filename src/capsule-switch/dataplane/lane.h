@@ -1,6 +1,7 @@
 // One lane of a switch, with its descriptors and its place in the packet thread's schedule.
 #pragma once
 
+#include "dataplane/fair_scheduler.h"
 #include "lane/mapping.h"
 #include "pipeline/lane_table.h"
 
@@ -26,7 +27,10 @@ struct Lane : pipeline::SwitchLane {
   Lane(const lane::Ticket& ticket, LaneResources lane_resources)
       : SwitchLane(ticket, lane_resources.mapping.memory()), resources(std::move(lane_resources)) {}
 
-  LaneResources resources;
+  // Of the tenant.
+  FairScheduler::Account* account = nullptr;
+  // Since when frames have waited for a slice.
+  std::optional<TimePoint> backlog_time;
   Schedule schedule = Schedule::kIdle;
   // Its next frame is malformed. The lane is blocked until it has been closed.
   bool is_malformed = false;
@@ -36,10 +40,9 @@ struct Lane : pipeline::SwitchLane {
   uint32_t checked_count = 0;
   // Of the last idle check that found a new frame, or of the start of State::kClosing.
   TimePoint activity_time;
-  // Since when frames have waited for a slice.
-  std::optional<TimePoint> backlog_time;
   // For Schedule::kBlocked.
   TimePoint retry_time;
+  LaneResources resources;
 };
 
 }  // namespace capsule::dataplane

@@ -14,6 +14,8 @@ using State = Lane::State;
 
 // A batch costs two clock readings and a fence, and until its end the tenants see no output.
 constexpr size_t kMinFullBatchSize = 64;
+// In frames. Enough to hide a transfer between cores.
+constexpr size_t kRelayPrefetchDistance = 6;
 // With this, a frame weighs about as much as its capsule would in a datagram.
 constexpr size_t kFrameOverheadBytes = 160;
 
@@ -43,8 +45,9 @@ void LanePort::AddLane(std::unique_ptr<Lane> new_lane) {
     list->reserve(lanes_.capacity());
   }
   cursors_.resize(lanes_.capacity() + 1);
-  listed_frames_.resize(lanes_.capacity() + kMinFullBatchSize);
+  listed_frames_.resize(lanes_.capacity() + kMinFullBatchSize + kRelayPrefetchDistance);
   table_.Add(lane);
+  lane.account = &scheduler_.AcquireAccount(lane.tenant_id);
   lane.activity_time = scan_time_;
   StartPolling(lane);
   const auto watch = [&](const FileDescriptor& descriptor, uint32_t events) {
@@ -90,13 +93,14 @@ void LanePort::Block(Lane& lane) {
   next_check_time_ = std::min(next_check_time_, lane.retry_time);
 }
 
-// Without a branch, so that the cache misses overlap.
+// Without a branch on the header, so that the cache misses overlap.
 template <typename Predicate>
 void LanePort::ListReadyLanes(Predicate is_eligible) {
   Cursor* next = cursors_.data();
   for (Lane* lane : polled_lanes_) {
+    if (!is_eligible(*lane)) continue;
     *next = {lane, lane->reader.frame(), lane->reader.stamp()};
-    next += is_eligible(*lane) && lane->reader.HasFrame() ? 1 : 0;
+    next += lane->reader.HasFrame() ? 1 : 0;
   }
   cursor_count_ = next - cursors_.data();
 }
@@ -120,13 +124,15 @@ std::span<const LanePort::ListedFrame> LanePort::ListFrames(Function admit) {
     Cursor* kept = cursors.data();
     for (const auto [lane, frame, stamp] : cursors) {
       const lane::FrameHeader header = lane::LoadHeader(frame);
-      if (header.stamp() != stamp || !admit(*lane, kFrameOverheadBytes + header.payload_size())) {
+      if (header.stamp() != stamp) {
+        lane->backlog_time.reset();
         continue;
       }
+      if (!admit(*lane, kFrameOverheadBytes + header.payload_size())) continue;
       const Word* const next = lane->reader.GetNextFrame(header);
       lane::PrefetchFrames(frame, next);
       Prefetch(&lane->writer);
-      *end++ = {lane, header};
+      *end++ = {lane, frame, header};
       *kept++ = {lane, next, static_cast<uint8_t>(stamp + 2)};
     }
     cursors = {cursors.data(), kept};
@@ -149,11 +155,17 @@ uint32_t LanePort::SubmitFrames(Function admit) {
       table_.ReleaseHeldLanes();
     }
     pipeline_.SetTime(now);
-    for (const auto [lane, header] : frames) {
+    for (const ListedFrame& listed : frames) {
+      if (const ListedFrame* later = &listed + kRelayPrefetchDistance;
+          later < frames.data() + frames.size() &&
+          later->header.type() == lane::FrameType::kEndpointReply) {
+        table_.PrefetchRelay(later->frame, later->header);
+      }
+      Lane* const lane = listed.lane;
       if (lane->schedule != Schedule::kPolled) [[unlikely]] {
         continue;
       }
-      const FrameResult result = pipeline_.SubmitFrame(*lane, header);
+      const FrameResult result = pipeline_.SubmitFrame(*lane, listed.header);
       if (result != FrameResult::kConsumed) [[unlikely]] {
         Block(*lane);
         lane->is_malformed = result == FrameResult::kMalformed;
@@ -197,7 +209,7 @@ void LanePort::SignalWrittenLanes() {
 
 void LanePort::SubmitSharedBatch() {
   const uint32_t frame_count = SubmitFrames([&](Lane& lane, size_t byte_count) {
-    if (scheduler_.AdmitToSharedBatch(lane.tenant_id, byte_count)) [[likely]] {
+    if (scheduler_.AdmitToSharedBatch(*lane.account, byte_count)) [[likely]] {
       return true;
     }
     if (!lane.backlog_time) lane.backlog_time = previous_scan_time_;
@@ -223,9 +235,6 @@ size_t LanePort::SubmitSlice(const FairScheduler::Slice& slice) {
   });
   if (frame_count == 0) return total_bytes;
   residences_.Record((Clock::now() - backlog_time) / 2, frame_count);
-  for (Lane* lane : polled_lanes_) {
-    if (lane->tenant_id == slice.tenant_id && !lane->reader.HasFrame()) lane->backlog_time.reset();
-  }
   return total_bytes;
 }
 
@@ -299,6 +308,7 @@ void LanePort::FinishClosing(TimePoint now) {
     }
     std::erase(lane->schedule == Schedule::kPolled ? polled_lanes_ : blocked_lanes_, lane);
     table_.Remove(*lane);
+    FairScheduler::ReleaseAccount(*lane->account);
     const auto owner = std::ranges::find(lanes_, lane, &std::unique_ptr<Lane>::get);
     server_.ReleaseLane(std::move(*owner));
     lanes_.erase(owner);

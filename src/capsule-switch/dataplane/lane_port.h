@@ -57,6 +57,7 @@ class LanePort {
   };
   struct ListedFrame {
     Lane* lane;
+    const Word* frame;
     lane::FrameHeader header{0};
   };
 

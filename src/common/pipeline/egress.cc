@@ -43,8 +43,10 @@ namespace capsule::pipeline {
   });
 }
 
-[[gnu::flatten]] void Pipeline::Emit(const LoneCapsules::Element& element, ReplyStatus status) {
-  const auto& [request, capsule] = element;
+[[gnu::flatten]] void Pipeline::Emit(const LoneCapsules::Element& element) {
+  const AdmittedRequest& request = element.request;
+  const LoneCapsule& capsule = element.capsule;
+  ReplyStatus status = element.status;
   if (status == ReplyStatus::kDropped) return;
   if (status == ReplyStatus::kForwarded) {
     if (EmitForward(request, capsule, 0)) return;

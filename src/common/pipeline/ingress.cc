@@ -277,7 +277,7 @@ Pipeline::InFlightGroup* Pipeline::StartCapsule(const wire::RequestView& request
 void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
                                 AllocationEntry& entry, Address client) {
   LoneCapsules& lone = lone_capsules_;
-  auto& [admitted, capsule] = lone.elements[lone.size++];
+  auto& [admitted, capsule, status] = lone.elements[lone.size++];
   admitted = {request.header, &entry, wire::PackAddress(client), origin_};
   capsule.program = program.header;
   capsule.bounds = {&entry.bounds};

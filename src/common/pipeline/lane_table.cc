@@ -155,8 +155,7 @@ LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, 
     return FrameResult::kMalformed;
   }
   const Word client = __atomic_load_n(&view->frame->client, __ATOMIC_RELAXED);
-  const size_t index = client >> lane::kClientLaneShift;
-  SwitchLane* const channel = index < lanes_.size() ? lanes_[index] : nullptr;
+  SwitchLane* const channel = FindLane(client);
   const bool is_open = channel != nullptr && channel->client == client &&
                        channel->tenant_id == source.tenant_id &&
                        channel->role == lane::Role::kChannel && channel->state != State::kClosed;

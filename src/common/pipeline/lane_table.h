@@ -35,6 +35,15 @@ struct alignas(lane::kLineBytes) SwitchLane {
   SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory);
 
   Address peer() const { return wire::UnpackAddress(client); }
+  // For a frame of `word_count` words, after those that earlier calls have announced. Without it a
+  // write waits for the lines, which the tenant's core holds.
+  void PrefetchOutput(uint32_t word_count) {
+    const Word* line = writer.GetFrame() + prefetched_line_count * lane::kLineWords;
+    const Word* const end = line + word_count;
+    prefetched_line_count += lane::CountLines(word_count);
+    for (; line < end; line += lane::kLineWords) PrefetchForWrite(line);
+    Prefetch(line);
+  }
   // Stays true, whatever the tenant writes.
   bool IsAttached() { return was_attached |= memory.to_tenant_control.is_attached != 0; }
 
@@ -55,6 +64,8 @@ struct alignas(lane::kLineBytes) SwitchLane {
   // The first frame that waits for Commit, or null. It hides all later ones from the tenant.
   Word* staged_frame = nullptr;
   Word staged_header = 0;
+  // Those after the writer's position, since the last write.
+  uint32_t prefetched_line_count = 0;
 
   // Of an endpoint's lane.
   const AllocationId allocation_id;
@@ -125,6 +136,7 @@ class LaneTable {
   void Stage(SwitchLane& lane, lane::FrameHeader header, uint32_t word_count) {
     Word* const frame = lane.writer.GetFrame();
     const Word header_word = lane.writer.Advance(header, word_count);
+    lane.prefetched_line_count = 0;
     if (lane.staged_frame != nullptr) return lane::StoreHeader(frame, header_word);
     lane.staged_frame = frame;
     lane.staged_header = header_word;
@@ -134,6 +146,14 @@ class LaneTable {
   enum class EndpointState : uint8_t { kReady, kFull, kUnavailable };
   // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints.
   EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
+  // Prefetches what RelayReply writes for `frame`, which may be malformed.
+  void PrefetchRelay(const Word* frame, lane::FrameHeader header) const {
+    const Word client = __atomic_load_n(
+        &reinterpret_cast<const lane::EndpointFrame*>(frame)->client, __ATOMIC_RELAXED);
+    if (SwitchLane* channel = FindLane(client)) {
+      channel->PrefetchOutput(lane::kFrameWords<lane::ReplyFrame> + header.result_count());
+    }
+  }
   // Passes an endpoint's reply to its channel, or returns it. Requires CanRead(source).
   FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
 
@@ -145,7 +165,14 @@ class LaneTable {
  private:
   using EndpointLanes = absl::InlinedVector<SwitchLane*, 2>;
 
+  // By the index in `client` alone. Returns null for an unused one.
+  SwitchLane* FindLane(Word client) const {
+    const size_t index = client >> lane::kClientLaneShift;
+    return index < lanes_.size() ? lanes_[index] : nullptr;
+  }
   void RecordWrite(SwitchLane& lane) {
+    lane.prefetched_line_count = 0;
+    Prefetch(&lane.memory.to_tenant_control);
     if (!std::exchange(lane.is_written, true)) written_lanes_.push_back(&lane);
   }
   static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);

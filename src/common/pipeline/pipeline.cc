@@ -163,14 +163,34 @@ void Pipeline::TraceAccesses(InFlightGroup& group) {
   }
 }
 
+inline void Pipeline::PrefetchLaneOutput(const LoneCapsules::Element& element) {
+  const auto& [request, capsule, status] = element;
+  const isa::Instruction& last = *capsule.instruction;
+  if (status == ReplyStatus::kOk) {
+    request.origin.lane->PrefetchOutput(lane::kFrameWords<lane::ReplyFrame> + last.immediate);
+  } else if (status == ReplyStatus::kForwarded) {
+    const size_t index = capsule.frame[last.sources[0]][0] % kMaxEndpoints;
+    // The lane of an unused index may have been removed.
+    if (request.entry->bounds.endpoints[index] == Address{}) return;
+    if (SwitchLane* endpoint = request.entry->endpoint_lanes[index]) {
+      endpoint->PrefetchOutput(lane::kFrameWords<lane::EndpointFrame> + last.immediate +
+                               request.header->argument_count +
+                               lane::CountWords(request.header->payload_size));
+    }
+  }
+}
+
 void Pipeline::CompleteLoneCapsules() {
   LoneCapsules& lone = lone_capsules_;
   for (const auto& [bounds, row, arrays] : std::span(lone.rows).first(lone.row_count)) {
     PrefetchRow(memory_, *bounds, row, arrays);
   }
-  for (LoneCapsules::Element& element : std::span(lone.elements).first(lone.size)) {
-    Emit(element, RunStages(element.capsule, memory_));
+  const std::span elements = std::span(lone.elements).first(lone.size);
+  for (LoneCapsules::Element& element : elements) {
+    element.status = RunStages(element.capsule, memory_);
+    if (element.request.origin.lane != nullptr) PrefetchLaneOutput(element);
   }
+  for (const LoneCapsules::Element& element : elements) Emit(element);
   lone.size = lone.register_count = lone.row_count = 0;
 }
 

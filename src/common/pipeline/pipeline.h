@@ -213,6 +213,8 @@ class Pipeline {
     struct Element {
       AdmittedRequest request;
       LoneCapsule capsule;
+      // After the stages.
+      ReplyStatus status;
     };
 
     uint32_t size = 0;
@@ -310,7 +312,9 @@ class Pipeline {
   }
 
   void Emit(const InFlightGroup& group);
-  void Emit(const LoneCapsules::Element& element, ReplyStatus status);
+  void Emit(const LoneCapsules::Element& element);
+  // Requires a capsule of a lane.
+  static void PrefetchLaneOutput(const LoneCapsules::Element& element);
   // In these, `Capsules` is CapsuleGroup or LoneCapsule.
   // Returns false if the endpoint is not registered.
   template <typename Capsules>
