@@ -56,7 +56,8 @@ struct OpenLane {
   OpenLane(wire::UdpSocket& socket, Address switch_address, const Tenant& tenant, lane::Role role) {
     wire::SendBuffer request(switch_address);
     request.AppendControlRequest(
-        {.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag}, tenant.target, {});
+        {.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag | wire::kEndpointFlag},
+        tenant.target, {});
     for (wire::ReceiveBuffer buffer; lane == nullptr;) {
       socket.Send(request);
       socket.WaitUntilReadable(std::chrono::milliseconds(10));

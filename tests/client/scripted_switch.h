@@ -131,7 +131,7 @@ class ScriptedSwitch {
 
   void Parse(const wire::Datagram& datagram, std::vector<ReceivedRequest>& requests) {
     const auto probe = wire::RecordReader(datagram.bytes).ReadRequest();
-    if (probe && probe->header->flags == wire::kLaneRequestFlag) {
+    if (probe && (probe->header->flags & wire::kLaneRequestFlag) != 0) {
       lane_secret = probe->header->request_id;
       return;
     }

@@ -76,8 +76,9 @@ class LanePortTest : public PacketThreadTest {
 
   lane::Offer RequestOffer(lane::Role role = lane::Role::kChannel) {
     wire::SendBuffer buffer(thread_->local_address());
-    buffer.AppendControlRequest({.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag},
-                                target_, {});
+    buffer.AppendControlRequest(
+        {.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag | wire::kEndpointFlag},
+        target_, {});
     client_->Send(buffer);
     while (client_->WaitUntilReadable(kTimeout)) {
       for (const wire::Datagram& datagram : client_->Receive(receive_buffer_)) {

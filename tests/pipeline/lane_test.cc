@@ -286,11 +286,11 @@ TEST_F(PipelineLaneTest, ClosesTheLaneOfAReplacedOrRemovedEndpoint) {
 }
 
 TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {
-  const auto request_lane = [&](const wire::Target& target) {
+  const auto request_lane = [&](const wire::Target& target,
+                                uint8_t flags = wire::kLaneRequestFlag | wire::kEndpointFlag) {
     wire::SendBuffer buffer;
     buffer.AppendControlRequest(
-        {.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag, .request_id = 77},
-        target, {});
+        {.type = wire::RecordType::kProbe, .flags = flags, .request_id = 77}, target, {});
     switch_.SubmitBuffer(buffer);
     return switch_.TakeOutput().replies;
   };
@@ -298,6 +298,10 @@ TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {
   ++wrong_token.token[0];
   request_lane(wrong_token);
   EXPECT_THAT(offers_, IsEmpty());
+  request_lane(target_, wire::kLaneRequestFlag);
+  ASSERT_THAT(offers_, SizeIs(1));
+  EXPECT_EQ(offers_[0].ticket.role, Role::kChannel);
+  offers_.clear();
   EXPECT_THAT(request_lane(target_), IsEmpty());
   ASSERT_THAT(offers_, SizeIs(2));
   EXPECT_EQ(offers_[0].ticket.role, Role::kEndpoint);

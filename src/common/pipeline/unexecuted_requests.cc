@@ -189,8 +189,10 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
 
 void Pipeline::HandleLaneRequest(const wire::RequestHeader& probe, AllocationEntry& entry,
                                  Address client) {
-  // The endpoints come first, so that their lanes are ready for the channel's first frame.
-  if (lanes_.UpdateEndpointLanes(entry, now_) == LaneTable::EndpointState::kUnavailable) {
+  // The endpoints come first, so that their lanes are ready for the channel's first frame. Those
+  // of an allocation that never forwards may be plain UDP servers, which must get no offer.
+  if ((probe.flags & wire::kEndpointFlag) != 0 &&
+      lanes_.UpdateEndpointLanes(entry, now_) == LaneTable::EndpointState::kUnavailable) {
     OfferEndpointLanes(entry);
   }
   OfferLane(entry, lane::Role::kChannel, client, {probe.request_id, probe.request_id});

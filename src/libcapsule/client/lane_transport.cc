@@ -35,7 +35,7 @@ bool IsInLane(const CapsuleSlot& slot, const ChannelLane& lane) {
 [[gnu::noinline]] bool LaneTransport::SendAttemptSlowly(uint32_t slot_index) {
   const CapsuleSlot& slot = capsules_[slot_index];
   Flow& flow = *slot.flow;
-  if (flow.lane == nullptr) FindLane(flow);
+  if (flow.lane == nullptr) FindLane(flow, *slot.program);
   if (flow.lane == nullptr) return false;
   const TimePoint now = ReadPollingClock();
   flow.forwards_need_udp = now < flow.udp_end_time;
@@ -61,7 +61,7 @@ void LaneTransport::WriteQueuedAttempt(ChannelLane& lane, uint32_t slot_index, T
   WriteAttempt(lane, slot_index, capsules_.GetContents(slot), now);
 }
 
-void LaneTransport::FindLane(Flow& flow) {
+void LaneTransport::FindLane(Flow& flow, const Program& program) {
   if (!tenant_id_) tenant_id_ = flow.target.tenant_id;
   flow.lane_request_countdown = INT32_MAX;
   if (tenant_id_ != flow.target.tenant_id || !socket_.lanes().is_enabled()) return;
@@ -84,12 +84,12 @@ void LaneTransport::FindLane(Flow& flow) {
   }
   const auto [secret, is_new] = request_secrets_.try_emplace(flow.switch_address);
   if (is_new) secret->second = wire::IdGenerator().GenerateId();
+  const uint8_t flags = wire::kLaneRequestFlag | (program.can_forward() ? wire::kEndpointFlag : 0);
   StagedSend(socket_.udp_socket())
       .OpenBuffer(address)
-      .AppendControlRequest({.type = wire::RecordType::kProbe,
-                             .flags = wire::kLaneRequestFlag,
-                             .request_id = secret->second},
-                            flow.target, {});
+      .AppendControlRequest(
+          {.type = wire::RecordType::kProbe, .flags = flags, .request_id = secret->second},
+          flow.target, {});
 }
 
 void LaneTransport::CompleteOneWayCapsules(ChannelLane& lane, TimePoint now) {

@@ -139,7 +139,7 @@ class LaneTransport {
                     TimePoint now);
   bool SendAttemptSlowly(uint32_t slot_index);
   // Sets flow.lane, or asks its switch for a lane.
-  void FindLane(Flow& flow);
+  void FindLane(Flow& flow, const Program& program);
   // Also for a repeated attempt. Requires room in the ring.
   void WriteQueuedAttempt(ChannelLane& lane, uint32_t slot_index, TimePoint now);
   // Dispatches a capsule whose frame the switch has not executed and never will.
