@@ -43,10 +43,6 @@ class VersionStore : public services::CacheStore {
     return absl::OkStatus();
   }
 
-  void Prefetch(std::string_view key_bytes) override {
-    capsule::Prefetch(model_.GetKeyState(ParseKey(key_bytes).value_or(0)));
-  }
-
   std::chrono::milliseconds GetTtl(std::string_view /*key*/) override {
     return services::kMaxCacheAge;
   }
@@ -112,8 +108,6 @@ class CacheDriver : public Driver {
     return MakeJudgement(model_.CheckRead(operation.key, operation.version, read->value),
                          completion.bypassed ? Verdict::kBypassed : verdict);
   }
-
-  void PrefetchForward(const Forward& forward) const override { origin_->PrefetchForward(forward); }
 
   void HandleForward(const Forward& forward, uint32_t /*socket_index*/, Endpoint& endpoint,
                      Channel* origin_channel) override {

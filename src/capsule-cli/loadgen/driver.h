@@ -75,8 +75,6 @@ class Driver {
   // For a capsule of the current epoch that is known not to have executed.
   virtual void HandleNotExecuted(const Operation& /*operation*/) {}
 
-  // Only for a cache. Loads what HandleForward will read into the CPU cache.
-  virtual void PrefetchForward(const Forward& /*forward*/) const {}
   // `origin_channel` is null unless the tenant is a cache.
   virtual void HandleForward(const Forward& /*forward*/, uint32_t /*socket_index*/,
                              Endpoint& /*endpoint*/, Channel* /*origin_channel*/) {}

@@ -152,12 +152,6 @@ void RequestEngine::PollEndpoints(std::span<EndpointSocket* const> sockets) {
     receive_results_.clear();
     for (size_t count = 0; index < sockets.size() && count < kPollGroupSize; ++index) {
       const std::span<const Forward> forwards = sockets[index]->endpoint->Receive();
-      for (const Forward& forward : forwards) {
-        Peer& peer = ToPeer(forward.tag);
-        if (!peer.is_cache) continue;
-        lock_holder_.Acquire(peer.lock);
-        if (peer.driver) peer.driver->PrefetchForward(forward);
-      }
       receive_results_.emplace_back(sockets[index], forwards);
       count += forwards.size();
     }
