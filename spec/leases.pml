@@ -1,27 +1,26 @@
-/* One switch, its witnesses and the leader that fences it, in discrete time.
+/* One switch, its grantors and the leaders that fence it, in discrete time.
  *
- * The leader may replace the witness set {0, 1, 2} with {1, 2, 3}, and may declare the switch down,
- * at any time. Every message can be delayed without limit or lost. The switch's clock can lose one
- * tick and the leader's clock can gain one. The fence counts from each witness's last grant, first on
- * that witness's clock and then on the leader's, which together gain that tick. A witness may
- * restart, and the switch may exit.
+ * The switch is one of its own grantors. The old set is {switch, 0, 1, 2} with a quorum of 3, and the
+ * leader may replace it with {switch, 0} and a quorum of 2. The leader may exclude the switch at any
+ * time, reverse that once after an answer, and fail. Any message can be lost, and the grants and
+ * Configures of grantor 0 can be delayed without limit. The switch's clock can lose one tick, and the others can gain one. A
+ * grantor may restart.
  *
- * The cell lease is left out, because it can only stop the switch earlier.
- *
- * Property: the switch has exited or holds no lease once the successor epoch serves.
+ * Property: a switch that is declared down holds no lease.
  *
  * Each of these macros removes one safeguard, and must produce a violation:
- *   NO_DRIFT_MARGIN      the fence delay equals the lease duration
- *   NO_OLD_WITNESS_SET   the old set stops counting before the switch confirms the new one
- *   NO_REQUEST_TIME      a lease counts from the arrival of its grant
- *   NO_FENCE_MAJORITY    one witness of a set is enough to fence
- *   NO_RETIRED_SET_WAIT  a lease from the old set is ignored once that set is retired
- *   NO_RESTART_AGE       a restarted witness assumes that its predecessor's grants are old
- *   NO_ADDRESS_CHECK     a supervisor reports an exit without holding the switch's address
+ *   NO_DRIFT_MARGIN        the fence delay equals the lease duration
+ *   NO_REQUEST_TIME        a lease counts from the arrival of its grant
+ *   NO_OLD_SET             the old set stops counting before the switch confirms the new one
+ *   NO_FENCE_QUORUM        one refusal too few is enough
+ *   NO_EXCLUSION_SEQUENCE  the confirmation of an earlier exclusion counts
+ *   NO_UPTIME              a restarted grantor assumes that its predecessor's grants are old
+ *   NO_COMMIT_BEFORE_GRANT a leader grants a request that its successor need not know of
  */
 
-#define WITNESS_COUNT 4
+#define GRANTOR_COUNT 3
 #define LEASE_TICKS 2
+#define MAX_SEQUENCE 3
 
 #ifdef NO_DRIFT_MARGIN
 #define FENCE_TICKS LEASE_TICKS
@@ -29,121 +28,122 @@
 #define FENCE_TICKS (LEASE_TICKS + 2)
 #endif
 
-#ifdef NO_FENCE_MAJORITY
-#define FENCE_QUORUM 1
-#else
-#define FENCE_QUORUM 2
-#endif
-
-/* The switch. Times are the ticks that remain on its own clock. */
-bool uses_new_set, has_exited;
-byte lease_ticks;
-byte grant_ticks[WITNESS_COUNT];
-bool switch_clock_lost_tick;
-
-/* One grant at a time can be delayed in the network; the others arrive at once or never. */
-bool has_delayed_grant;
-byte delayed_witness, delayed_ticks;
-
-/* The witness has confirmed a Configure that omits the switch, and the fence delay has passed since
- * its last grant. An earlier refusal needs no state, because it is like lost requests. */
-bool refuses[WITNESS_COUNT];
-/* What remains of the fence delay since the last grant of the witness. */
-byte fence_ticks[WITNESS_COUNT];
-
-/* The leader. */
-bool proposed_new_set, confirmed_new_set, declared_down, successor_serves;
-byte retired_set_ticks;
-bool leader_clock_gained_tick;
-
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define DECREMENT(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
-/* The second newest grant of three, when the other two are from witnesses 1 and 2. */
-#define QUORUM_TICKS(third) \
-  MAX(MIN(grant_ticks[1], grant_ticks[2]), MIN(third, MAX(grant_ticks[1], grant_ticks[2])))
+#define IS_EXCLUDED(sequence) ((sequence) % 2 == 1)
 
-inline receive_grant(witness, ticks) {
-  grant_ticks[witness] = MAX(grant_ticks[witness], ticks);
-  lease_ticks = MAX(lease_ticks, QUORUM_TICKS(grant_ticks[(uses_new_set -> 3 : 0)]))
+/* The switch. Times are the ticks that remain on its own clock. */
+bool uses_new_set, switch_clock_lost_tick;
+byte lease_ticks, grant_ticks[GRANTOR_COUNT];
+
+/* One grant of grantor 0 at a time can be delayed; the others arrive at once or never. */
+bool has_delayed_grant;
+byte delayed_ticks;
+
+/* Each grantor's newest Configure, and what remains of the fence delay since its last grant. */
+byte known_sequence[GRANTOR_COUNT], fence_ticks[GRANTOR_COUNT];
+
+/* The ledger. `head_ticks` is the `leader_ticks` that a successor inherits. */
+byte sequence, head_ticks;
+bool has_new_set, has_dropped_old_set, is_down;
+
+/* The leader. `leader_ticks` remain of the fence delay since the last heartbeat, and `request_ticks`
+ * of the lease that it asked for. Refusals are not stored, but read when the leader decides: a grantor
+ * that has confirmed the current exclusion grants nothing until the next one. */
+byte leader_ticks, request_ticks;
+bool has_confirmed_new_set, fence_clock_gained_tick;
+
+#define SECOND_NEWEST \
+  MAX(MIN(grant_ticks[1], grant_ticks[2]), MIN(grant_ticks[0], MAX(grant_ticks[1], grant_ticks[2])))
+
+inline receive_grant(grantor, ticks) {
+  grant_ticks[grantor] = MAX(grant_ticks[grantor], ticks);
+  lease_ticks = MAX(lease_ticks, (uses_new_set -> grant_ticks[0] : SECOND_NEWEST))
 }
 
-inline receive_delayed_grant(remaining_ticks) {
-  receive_grant(delayed_witness, remaining_ticks);
-  has_delayed_grant = false; delayed_witness = 0; delayed_ticks = 0
-}
-
-active [WITNESS_COUNT] proctype Witness() provided (!has_exited) {
+active [GRANTOR_COUNT] proctype Grantor() {
 end:
   do
-  :: d_step { !refuses[_pid] -> receive_grant(_pid, LEASE_TICKS); fence_ticks[_pid] = FENCE_TICKS }
-  :: d_step { !refuses[_pid] && !has_delayed_grant ->
-       has_delayed_grant = true; delayed_witness = _pid; delayed_ticks = LEASE_TICKS;
-       fence_ticks[_pid] = FENCE_TICKS }
-  /* A restarted witness counts from its start, which is like a grant that never arrives. */
-#ifdef NO_RESTART_AGE
+  :: d_step { known_sequence[_pid] < sequence -> known_sequence[_pid]++ }
+  :: d_step { !IS_EXCLUDED(known_sequence[_pid]) && (_pid == 0 || !uses_new_set) ->
+       receive_grant(_pid, LEASE_TICKS); fence_ticks[_pid] = FENCE_TICKS }
+  :: d_step { _pid == 0 && !IS_EXCLUDED(known_sequence[_pid]) && !has_delayed_grant ->
+       has_delayed_grant = true; delayed_ticks = LEASE_TICKS; fence_ticks[_pid] = FENCE_TICKS }
+  /* A restarted grantor counts from its start, which is like a grant that never arrives. */
+#ifdef NO_UPTIME
   :: fence_ticks[_pid] = 0
 #endif
-  :: d_step { declared_down && fence_ticks[_pid] == 0 -> refuses[_pid] = true }
   od
 }
 
 active proctype Switch() {
 end:
   do
-  :: d_step { proposed_new_set && !uses_new_set -> uses_new_set = true }
+  :: d_step { has_new_set && !uses_new_set -> uses_new_set = true;
+       grant_ticks[1] = 0; grant_ticks[2] = 0; receive_grant(0, 0) }
+  :: d_step { has_delayed_grant ->
 #ifdef NO_REQUEST_TIME
-  :: d_step { has_delayed_grant -> receive_delayed_grant(LEASE_TICKS) }
-#else
-  :: d_step { has_delayed_grant -> receive_delayed_grant(delayed_ticks) }
+       delayed_ticks = LEASE_TICKS;
 #endif
-  :: d_step { successor_serves -> assert(has_exited || lease_ticks == 0) }
+       receive_grant(0, delayed_ticks); has_delayed_grant = false; delayed_ticks = 0 }
+  :: d_step { is_down -> assert(lease_ticks == 0) }
   od
 }
 
-#ifdef NO_OLD_WITNESS_SET
-#define OLD_SET_IS_RETIRED proposed_new_set
+#ifdef NO_EXCLUSION_SEQUENCE
+#define REFUSES(grantor) (IS_EXCLUDED(known_sequence[grantor]) && fence_ticks[grantor] == 0)
 #else
-#define OLD_SET_IS_RETIRED confirmed_new_set
+#define REFUSES(grantor) (known_sequence[grantor] == sequence && fence_ticks[grantor] == 0)
 #endif
-#define SET_HAS_EXPIRED(third) (refuses[1] + refuses[2] + refuses[third] >= FENCE_QUORUM)
+#ifdef NO_FENCE_QUORUM
+#define OLD_SET_IS_FENCED (REFUSES(0) + REFUSES(1) + REFUSES(2) >= 1)
+#else
+#define OLD_SET_IS_FENCED (REFUSES(0) + REFUSES(1) + REFUSES(2) >= 2)
+#endif
+#ifdef NO_OLD_SET
+#define OLD_SET_IS_UNUSED has_new_set
+#else
+#define OLD_SET_IS_UNUSED (has_confirmed_new_set || has_dropped_old_set)
+#endif
 
-active proctype Leader() provided (!has_exited) {
+active proctype Leader() provided (!is_down) {
 end:
   do
-  :: d_step { !declared_down && !proposed_new_set -> proposed_new_set = true }
-  :: d_step { uses_new_set && !confirmed_new_set -> confirmed_new_set = true;
-#ifndef NO_RETIRED_SET_WAIT
-       retired_set_ticks = FENCE_TICKS
+  /* A heartbeat. */
+  :: d_step { leader_ticks = FENCE_TICKS; request_ticks = LEASE_TICKS;
+#ifdef NO_COMMIT_BEFORE_GRANT
+       lease_ticks = LEASE_TICKS;
 #endif
-     }
-  :: d_step { !declared_down -> declared_down = true }
-  :: d_step { declared_down && retired_set_ticks == 0 && (OLD_SET_IS_RETIRED || SET_HAS_EXPIRED(0)) &&
-       (!proposed_new_set || SET_HAS_EXPIRED(3)) -> successor_serves = true }
-#ifdef NO_ADDRESS_CHECK
-  :: successor_serves = true
-#else
-  :: d_step { has_exited = true; successor_serves = true }
-#endif
+       has_confirmed_new_set = uses_new_set }
+  /* A commit, after which the request may be granted. */
+  :: d_step { head_ticks = leader_ticks; has_dropped_old_set = OLD_SET_IS_UNUSED;
+       lease_ticks = MAX(lease_ticks, request_ticks); request_ticks = 0 }
+  /* A failover. */
+  :: d_step { leader_ticks = head_ticks; request_ticks = 0; has_confirmed_new_set = false }
+  :: d_step { sequence < MAX_SEQUENCE -> sequence++; known_sequence[1] = sequence;
+       known_sequence[2] = sequence }
+  :: d_step { !has_new_set -> has_new_set = true }
+  :: d_step { IS_EXCLUDED(sequence) && leader_ticks == 0 && (OLD_SET_IS_UNUSED || OLD_SET_IS_FENCED) &&
+       (!has_new_set || REFUSES(0)) -> is_down = true }
   od
 }
 
 inline tick_switch_clock() {
-  DECREMENT(lease_ticks); DECREMENT(delayed_ticks);
-  DECREMENT(grant_ticks[0]); DECREMENT(grant_ticks[1]);
-  DECREMENT(grant_ticks[2]); DECREMENT(grant_ticks[3])
+  DECREMENT(lease_ticks); DECREMENT(delayed_ticks); DECREMENT(request_ticks);
+  DECREMENT(grant_ticks[0]); DECREMENT(grant_ticks[1]); DECREMENT(grant_ticks[2])
 }
 
 inline tick_fence_clock() {
-  DECREMENT(fence_ticks[0]); DECREMENT(fence_ticks[1]);
-  DECREMENT(fence_ticks[2]); DECREMENT(fence_ticks[3]); DECREMENT(retired_set_ticks)
+  DECREMENT(fence_ticks[0]); DECREMENT(fence_ticks[1]); DECREMENT(fence_ticks[2]);
+  DECREMENT(leader_ticks); DECREMENT(head_ticks)
 }
 
-active proctype Time() provided (!has_exited) {
+active proctype Time() {
 end:
   do
   :: d_step { tick_switch_clock(); tick_fence_clock() }
   :: d_step { !switch_clock_lost_tick -> switch_clock_lost_tick = true; tick_fence_clock() }
-  :: d_step { !leader_clock_gained_tick -> leader_clock_gained_tick = true; tick_fence_clock() }
+  :: d_step { !fence_clock_gained_tick -> fence_clock_gained_tick = true; tick_fence_clock() }
   od
 }

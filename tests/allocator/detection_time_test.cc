@@ -41,7 +41,7 @@ TEST(DetectionTimeTest, ExitsAreAnnouncedAndFencedAtOnceHoweverManySwitchesEnd) 
   }
 }
 
-TEST(DetectionTimeTest, AnExitReportFencesASwitchWhoseWitnessesAreSilent) {
+TEST(DetectionTimeTest, AnExitReportFencesASwitchWhoseGrantorsAreSilent) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = fleet.CreateOn(1, 100);
   fleet.RunFor(seconds(1));
@@ -49,7 +49,7 @@ TEST(DetectionTimeTest, AnExitReportFencesASwitchWhoseWitnessesAreSilent) {
   fleet.RunFor(kMaxPauseDuration);
   fleet.KillSwitch(2);
   fleet.RunFor(seconds(4));
-  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  ASSERT_EQ(GetWatchedEpoch(fleet, allocation), 1);
   fleet.KillSupervisedSwitch(1);
   EXPECT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 3);
 }

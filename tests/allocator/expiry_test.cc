@@ -52,6 +52,10 @@ TEST(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = CreateWithTtl(fleet, 3);
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    // The fleet sends this same object.
+    if (message.heartbeat().switch_id() == allocation.switch_id()) {
+      const_cast<proto::NodeMessage&>(message).mutable_heartbeat()->clear_lease_request();
+    }
     return message.lease_request().switch_id() != allocation.switch_id();
   };
   fleet.RunFor(seconds(8));

@@ -2,7 +2,6 @@
 #include <set>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/witness_manager.h"
 
 namespace capsule::allocator {
 namespace {
@@ -110,32 +109,7 @@ TEST(FailureTest, AnIsolatedSwitchNeverAnswersOnceTheNextEpochServes) {
   }
 }
 
-TEST(FailureTest, ALeaseFromAReplacedWitnessSetEndsBeforeTheNextEpochServes) {
-  RunningFleet fleet({.switches_per_cell = 2});
-  const proto::Allocation allocation = fleet.CreateOn(1, 100);
-  fleet.KillSupervisedSwitch(2);
-  fleet.RunFor(seconds(2));
-  // Switch 2 becomes the witness long before switch 1 hears of that, and never gets a request.
-  const uint64_t incarnation = fleet.GetSwitch(1).process->peer().incarnation();
-  proto::NodeMessage configure;
-  const TimePoint silence_time = fleet.now() + seconds(1);
-  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
-    if (message.configure().incarnation() == incarnation &&
-        !message.configure().membership().witnesses().empty()) {
-      configure = message;
-      return false;
-    }
-    return message.lease_request().switch_id() != 1 &&
-           (message.heartbeat().switch_id() != 1 || fleet.now() < silence_time);
-  };
-  fleet.RestartSwitch(2);
-  fleet.RunFor(milliseconds(1200));
-  fleet.GetSwitch(1).process->Deliver(*Address::Parse(configure.sender()), configure);
-  ASSERT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 2);
-  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
-}
-
-TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) {
+TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsGrantors) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const std::string address = fleet.GetSwitch(allocation.switch_id()).spec.node_address();
@@ -145,7 +119,7 @@ TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) 
     return message.configure().incarnation() != incarnation &&
            (message.sender() != address || (!message.has_heartbeat() && !message.has_report()));
   };
-  // Its witnesses hear it, so the fault may be the leader's.
+  // Its grantors hear it, so the fault may be the leader's.
   EXPECT_FALSE(WaitForNotice(fleet, allocation, seconds(4)));
   EXPECT_EQ(fleet.Increment(allocation), 1);
   ASSERT_TRUE(
@@ -212,7 +186,7 @@ TEST(FailureTest, NothingIsDestroyedWhileMostSwitchesAreSilentOrAsTheyReturn) {
   for (const proto::Allocation& allocation : allocations) EXPECT_TRUE(fleet.Increment(allocation));
 }
 
-TEST(FailureTest, SurvivorsKeepServingAsTheirWitnessesDieOneAfterAnother) {
+TEST(FailureTest, SurvivorsKeepServingAsTheirGrantorsDieOneAfterAnother) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.CreateInRack(5, 100);
   for (SwitchId switch_id = 1; switch_id <= 5; ++switch_id) {
@@ -280,20 +254,6 @@ TEST(FailureTest, AGrowthThatWaitsForANeighborEndsWhenTheirSwitchRestarts) {
   fleet.ExpectConsistent();
 }
 
-TEST(WitnessTest, WitnessesAreInOtherRacksAndEvenlyLoaded) {
-  std::vector<WitnessCandidate> candidates(48);
-  for (SwitchId id = 0; id < 48; ++id) candidates[id] = {id, id / 4};
-  std::map<SwitchId, int> subject_counts;
-  for (const WitnessCandidate subject : candidates) {
-    std::set<uint32_t> racks = {subject.rack};
-    for (const SwitchId witness_id : ChooseWitnesses(subject, candidates)) {
-      racks.insert(witness_id / 4);
-      EXPECT_LE(++subject_counts[witness_id], 15);
-    }
-    EXPECT_EQ(racks.size(), 6);
-  }
-}
-
 TEST(FailureTest, MergedResizesReportTheLossOfTheirSwitch) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
@@ -317,23 +277,18 @@ TEST(FailureTest, MergedResizesReportTheLossOfTheirSwitch) {
   }
 }
 
-TEST(FailureTest, OnlyADeletionWaitsForASwitchThatCannotBeFenced) {
+TEST(FailureTest, NoChangeOfALostAllocationWaitsForItsSilentSwitch) {
   RunningFleet fleet;
-  const proto::Allocation allocation = fleet.Create(100);
+  const proto::Allocation allocation = fleet.CreateInRack(0, 100);
   fleet.KillSwitch(allocation.switch_id());
-  ASSERT_TRUE(
-      fleet.RunUntil([&] { return fleet.watched_allocations.at(allocation.id()).epoch() == 2; }));
-  for (SwitchId id = 1; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
+  ASSERT_TRUE(WaitForNotice(fleet, allocation, kSilenceNoticeTimeout));
+  const TimePoint notice_time = fleet.now();
   proto::CellRequest rotation = MakeUpdate(allocation);
   rotation.mutable_update()->set_rotate_token(true);
-  for (const auto& request : {MakeResize(allocation, {200}), rotation}) {
-    EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kFailedPrecondition, "cannot be fenced"));
+  for (const auto& request : {MakeResize(allocation, {50}), rotation, MakeDelete(allocation)}) {
+    EXPECT_OK(GetStatus(fleet.Run(request)));
   }
-  const auto deletion = fleet.Submit(MakeDelete(allocation));
-  fleet.RunFor(seconds(1));
-  EXPECT_FALSE(deletion->response);
-  for (SwitchId id = 1; id <= fleet.switch_count(); ++id) fleet.RestartSwitch(id);
-  EXPECT_OK(GetStatus(fleet.Wait(deletion)));
+  EXPECT_LT(fleet.now() - notice_time, seconds(1));
 }
 
 }  // namespace

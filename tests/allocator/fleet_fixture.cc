@@ -11,7 +11,7 @@ absl::Status GetStatus(const proto::CellResponse& response) {
 
 RunningFleet::RunningFleet(FleetShape shape) : TestFleet(shape) {
   WaitUntilSwitchesAreUp();
-  // The witness sets settle.
+  // The grantor sets settle.
   RunFor(milliseconds(100));
 }
 

@@ -28,26 +28,5 @@ TEST(KnownIssueTest, ATenantsOwnResultsDisplaceNoRecentOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
 }
 
-void PowerOffInTurn(RunningFleet& fleet, std::initializer_list<SwitchId> switch_ids) {
-  for (const SwitchId switch_id : switch_ids) {
-    fleet.KillSwitch(switch_id);
-    fleet.RunFor(seconds(3));
-  }
-}
-
-// B255.
-TEST(KnownIssueTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
-  RunningFleet fleet;
-  const proto::Allocation allocation = fleet.CreateOn(1, 100);
-  PowerOffInTurn(fleet, {6, 5, 4, 3});
-  fleet.KillSwitch(2);
-  PowerOffInTurn(fleet, {1});
-  for (const SwitchId switch_id : {3, 4, 5, 6}) fleet.RestartSwitch(switch_id);
-  fleet.RunFor(seconds(30));
-  fleet.Create(100);
-  const uint32_t epoch = fleet.Get(allocation).epoch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(epoch, 2), "Which is: 1");
-}
-
 }  // namespace
 }  // namespace capsule::allocator

@@ -74,6 +74,16 @@ TEST_F(LeaseEndTest, TheNoticeOfARejectedPlacementFollowsItsRemoval) {
   ExpectNoAnswerAfterLoss(seconds(1));
 }
 
+TEST_F(LeaseEndTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
+  for (SwitchId id = kSwitchCount; id > 2; --id) {
+    fleet_.KillSwitch(id);
+    fleet_.RunFor(seconds(2));
+  }
+  fleet_.KillSwitch(2);
+  fleet_.KillSwitch(1);
+  EXPECT_TRUE(WaitForLoss(milliseconds(1500)));
+}
+
 class SoleSwitchLeaseTest : public LeaseEndTest {
  protected:
   SoleSwitchLeaseTest() : LeaseEndTest(1) {}

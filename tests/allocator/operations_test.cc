@@ -118,13 +118,13 @@ TEST(OperationsTest, ASwitchThatCannotBeFencedIsRemovedOnlyByForce) {
   fleet.KillSwitch(1);
   fleet.KillSwitch(4);
   fleet.RunFor(seconds(5));
-  EXPECT_EQ(fleet.Get(allocation).switch_id(), 0);
+  EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
   EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),
               FailsWith(StatusCode::kFailedPrecondition, "force"));
-  fleet.node_message_filter = nullptr;
   proto::CellRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, 1);
   removal.mutable_change_switch()->set_force(true);
   EXPECT_OK(GetStatus(fleet.Run(removal)));
+  fleet.node_message_filter = nullptr;
   const TimePoint removal_time = fleet.now();
   fleet.WaitUntilServing(allocation, 2);
   EXPECT_LT(fleet.now() - removal_time, kLeaseDuration);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/witness_manager.h"
 
 namespace capsule::allocator {
 
@@ -20,21 +19,10 @@ class PartitionTest : public testing::Test {
 
   void SetUp() override { fleet_.RunFor(seconds(2)); }
 
-  // The first `count` witnesses of switch 1.
-  NodeSet ListWitnesses(size_t count) {
-    std::vector<WitnessCandidate> candidates;
-    for (SwitchId id = 1; id <= fleet_.switch_count(); ++id) candidates.push_back({id, id - 1});
+  // The switches from 1 to `switch_count`.
+  NodeSet ListSide(SwitchId switch_count) {
     NodeSet nodes;
-    for (const SwitchId id : ChooseWitnesses(candidates.front(), candidates)) {
-      if (nodes.size() < count) nodes.insert(&fleet_.GetSwitch(id));
-    }
-    return nodes;
-  }
-
-  // Switch 1, three of its witnesses, and further switches up to `switch_count`.
-  NodeSet ListSide(size_t switch_count) {
-    NodeSet nodes = ListWitnesses(3);
-    for (SwitchId id = 1; nodes.size() < switch_count; ++id) nodes.insert(&fleet_.GetSwitch(id));
+    for (SwitchId id = 1; id <= switch_count; ++id) nodes.insert(&fleet_.GetSwitch(id));
     return nodes;
   }
 

@@ -1,6 +1,4 @@
-// Partitions between switches: which side serves, and with which witnesses.
-#include <gtest/gtest-spi.h>
-
+// Partitions between switches: which side serves.
 #include <set>
 #include <vector>
 
@@ -9,7 +7,7 @@
 namespace capsule::allocator {
 namespace {
 
-TEST_F(PartitionTest, ALostEpochStopsAlthoughMostOfItsWitnessesAreOnItsSide) {
+TEST_F(PartitionTest, ALostEpochStopsAlthoughSomeGrantorsAreOnItsSide) {
   CutOff(ListSide(4));
   ExpectLossWithoutLateAnswer();
 }
@@ -24,7 +22,13 @@ TEST_F(PartitionTest, ALostEpochStopsWithHalfOfTheCellAndTheFormerLeaderOnItsSid
 }
 
 TEST_F(PartitionTest, ALostEpochStopsAlthoughProbesStillReachIt) {
-  fleet_.node_message_filter = [](const auto& message) { return !message.has_configure(); };
+  std::set<uint64_t> incarnations;
+  for (SwitchId id = 1; id <= 4; ++id) {
+    incarnations.insert(fleet_.GetSwitch(id).process->peer().incarnation());
+  }
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !incarnations.contains(message.configure().incarnation());
+  };
   CutLinks([side = ListSide(4)](auto* from, auto* to) {
     return side.contains(from) && !side.contains(to);
   });
@@ -43,7 +47,7 @@ TEST_F(PartitionTest, ALostEpochDoesNotResumeWhileItsRemovalIsPending) {
 }
 
 TEST_F(PartitionTest, SwitchesThatReturnDuringAPartitionDoNotOutvoteTheSideThatServes) {
-  const NodeSet side = ListSide(5);
+  const NodeSet side = ListSide(kSwitchCount / 2 + 1);
   std::vector<SwitchId> stopped_ids;
   for (SwitchId id = 1; stopped_ids.size() < 4; ++id) {
     if (!side.contains(&fleet_.GetSwitch(id))) stopped_ids.push_back(id);
@@ -152,7 +156,6 @@ TEST_P(AllocatorIsolationTest, ALostEpochStopsAlthoughItsSwitchReachesEveryPeer)
 
 INSTANTIATE_TEST_SUITE_P(Delays, AllocatorIsolationTest, testing::Range(800, 1400, 50));
 
-// An expected failure for the known issue B332.
 TEST_F(PartitionTest, ASwitchServesIfTheAllocatorsAndAPeerFailAsItsPauseEnds) {
   fleet_.GetSwitch(1).is_paused = true;
   fleet_.RunFor(milliseconds(900));
@@ -160,16 +163,15 @@ TEST_F(PartitionTest, ASwitchServesIfTheAllocatorsAndAPeerFailAsItsPauseEnds) {
   fleet_.KillSwitch(2);
   fleet_.GetSwitch(1).is_paused = false;
   fleet_.RunFor(seconds(5));
-  const bool is_served = fleet_.Increment(allocation_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  EXPECT_EQ(fleet_.Increment(allocation_), 1);
 }
 
-TEST(SmallCellPartitionTest, ACrashJustBeforeAnotherIsDeclaredGetsALossNotice) {
+TEST(SmallCellPartitionTest, ACrashJustAfterAnotherIsDeclaredGetsALossNotice) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = fleet.CreateOn(2, 100);
   fleet.RunFor(seconds(2));
   fleet.KillSwitch(3);
-  fleet.RunFor(milliseconds(1000));
+  fleet.RunFor(kFenceDelay + 2 * kHeartbeatInterval);
   fleet.KillSwitch(2);
   fleet.RunFor(seconds(2));
   EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), 2);
@@ -177,10 +179,10 @@ TEST(SmallCellPartitionTest, ACrashJustBeforeAnotherIsDeclaredGetsALossNotice) {
 
 class LargeCellPartitionTest : public PartitionTest {
  protected:
-  LargeCellPartitionTest() : PartitionTest(kMaxCellLeaseSwitches + 1) {}
+  LargeCellPartitionTest() : PartitionTest(257) {}
 };
 
-TEST_F(LargeCellPartitionTest, ASwitchServesWithoutAnAllocatorButNotWithItsWitnessesAlone) {
+TEST_F(LargeCellPartitionTest, ASwitchServesWithoutAnAllocatorButNotWithAFewPeersAlone) {
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
   EXPECT_TRUE(ServesThroughout(seconds(2)));
   fleet_.RestartReplica(1);
@@ -189,29 +191,28 @@ TEST_F(LargeCellPartitionTest, ASwitchServesWithoutAnAllocatorButNotWithItsWitne
   ExpectLossWithoutLateAnswer();
 }
 
-TEST_F(PartitionTest, TheNextEpochWaitsForTheLeaseOfTheWitnesses) {
+TEST_F(PartitionTest, TheNoticeWaitsUntilEnoughGrantorsHaveConfirmedTheExclusion) {
   NodeSet replicas;
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
     replicas.insert(&fleet_.GetReplica(id));
   }
   CutLinks([&](auto* from, auto* to) { return replicas.contains(from) && to == host_; });
-  // Only the witnesses hear of the declaration, so the other switches keep granting the cell lease.
+  // These are a quorum together with switch 1, and never hear of its exclusion.
   std::set<uint64_t> incarnations;
-  for (const TestFleet::Node* witness : ListWitnesses(5)) {
-    incarnations.insert(
-        static_cast<const TestFleet::Switch*>(witness)->process->peer().incarnation());
+  for (SwitchId id = 2; id <= kSwitchCount / 2 + 1; ++id) {
+    incarnations.insert(fleet_.GetSwitch(id).process->peer().incarnation());
   }
   fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
-    return !message.has_configure() || incarnations.contains(message.configure().incarnation()) ||
-           std::ranges::count(message.configure().membership().cell_peers(), 1U,
-                              &proto::Peer::switch_id) > 0 ||
-           !message.configure().has_membership();
+    return !incarnations.contains(message.configure().incarnation());
   };
-  EXPECT_NE(fleet_.WaitUntilServing(allocation_, 2).switch_id(), 1);
+  EXPECT_TRUE(ServesThroughout(seconds(9)));
+  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
+  incarnations.erase(incarnations.begin());
+  ASSERT_TRUE(
+      fleet_.RunUntil([&] { return fleet_.watched_allocations[allocation_.id()].epoch() == 2; }));
   EXPECT_EQ(fleet_.Increment(allocation_), std::nullopt);
 }
 
-// Every other switch is a witness.
 class FourSwitchPartitionTest : public PartitionTest {
  protected:
   FourSwitchPartitionTest() : PartitionTest(4) {}
@@ -257,52 +258,23 @@ TEST_F(PartitionTest, FewSwitchesServeWithALeaderAndAcrossItsFailover) {
   EXPECT_TRUE(ServesThroughout(seconds(3)));
 }
 
-TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayReplaced) {
-  CutLinks([this, witnesses = ListWitnesses(3)](auto* from, auto* to) {
-    return witnesses.contains(from) && to == host_;
-  });
-  EXPECT_TRUE(ServesThroughout(seconds(3)));
-  // A read commits the deferred writes.
-  fleet_.GetCellStatus();
-  const auto read_switch_records = [this] {
-    std::string values;
-    for (SwitchId id = 1; id <= kSwitchCount; ++id) {
-      values += fleet_.store.Apply(StoreRead{0, GetSwitchKey(id), false}).entries.at(0).value;
-    }
-    return values;
-  };
-  const std::string records = read_switch_records();
-  const uint32_t first_leader_id = *fleet_.FindLeader();
-  fleet_.KillReplica(first_leader_id);
-  const auto has_refused_or_changed = [&] {
-    return !fleet_.Increment(allocation_) || read_switch_records() != records;
-  };
-  EXPECT_FALSE(fleet_.RunUntil(has_refused_or_changed, seconds(3)));
-
-  // Capsules make the leader store usage counts. Without them, a failover stores only the new term.
-  fleet_.RestartReplica(first_leader_id);
-  fleet_.RunFor(seconds(3));
-  fleet_.GetCellStatus();
-  const uint64_t sequence = fleet_.GetCellStatus().sequence();
+TEST_F(PartitionTest, ASwitchThatReachesOnlyTheAllocatorsServesAcrossAFailover) {
+  const NodeSet switches = ListSide(kSwitchCount);
+  CutLinks([&](auto* from, auto* to) { return from == host_ && switches.contains(to); });
+  EXPECT_TRUE(ServesThroughout(seconds(4)));
+  EXPECT_EQ(fleet_.Run(MakeResize(allocation_, {200})).change().allocation().epoch(), 1);
   fleet_.KillReplica(*fleet_.FindLeader());
-  fleet_.RunFor(seconds(3));
-  fleet_.GetCellStatus();
-  EXPECT_EQ(fleet_.GetCellStatus().sequence(), sequence + 1);
-  EXPECT_EQ(read_switch_records(), records);
-  EXPECT_TRUE(ServesThroughout(seconds(1)));
+  EXPECT_TRUE(ServesThroughout(seconds(3)));
 }
 
-TEST_F(PartitionTest, AResizeWaitsUntilItsSwitchReachesOneOtherAndServes) {
-  NodeSet others;
-  for (SwitchId id = 2; id <= kSwitchCount; ++id) others.insert(&fleet_.GetSwitch(id));
-  CutLinks([&](auto* from, auto* to) { return from == host_ && others.contains(to); });
-  fleet_.RunFor(seconds(4));
-  const auto resize = fleet_.Submit(MakeResize(allocation_, {200}));
-  fleet_.RunFor(seconds(1));
-  EXPECT_FALSE(resize->response.has_value());
-  others.erase(&fleet_.GetSwitch(kSwitchCount));
-  EXPECT_EQ(fleet_.Wait(resize).change().allocation().epoch(), 1);
+TEST_F(PartitionTest, SwitchesSendNoLeaseRequestWhileALeaderWorks) {
+  size_t request_count = 0;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    request_count += message.has_lease_request();
+    return true;
+  };
   EXPECT_TRUE(ServesThroughout(seconds(3)));
+  EXPECT_EQ(request_count, 0);
 }
 
 TEST_F(PartitionTest, APauseOfTheLeaderDoesNotLengthenThatOfASwitch) {
@@ -321,8 +293,8 @@ TEST_F(PartitionTest, APauseOfTheLeaderDoesNotLengthenThatOfASwitch) {
   }
 }
 
-TEST_F(PartitionTest, OneWitnessThatSharesTheLeadersFaultDoesNotShortenTheTimeout) {
-  NodeSet others = ListWitnesses(1);
+TEST_F(PartitionTest, OneGrantorThatSharesTheLeadersFaultDoesNotShortenTheTimeout) {
+  NodeSet others = {&fleet_.GetSwitch(2)};
   others.insert(&fleet_.GetReplica(*fleet_.FindLeader()));
   CutLinks([&](auto* from, auto* to) { return from == host_ && others.contains(to); });
   EXPECT_TRUE(ServesThroughout(seconds(4)));

@@ -169,7 +169,7 @@ TEST(RecoveryTest, ASlowWallClockReusesNoEpochOrId) {
   EXPECT_GT(fleet.Create(100).id(), lost_id);
 }
 
-// Switch 1 is cut off with most of its witnesses, so only the cell lease stops its lost epoch.
+// Switch 1 is cut off with a few of its grantors.
 class RestoreDuringPartitionTest : public PartitionTest {
  protected:
   bool AnswersAfterPartition() {

@@ -188,7 +188,7 @@ TEST(RelocationTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
     const proto::Allocation lost = fleet.Fill(1, 60);
     for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
     fleet.KillSwitch(1);
-    ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["switch_fenced"] > 0; }));
+    ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["switch_down"] > 0; }));
     fleet.RunFor(step_count * kStepDuration);
     fleet.KillReplica(*fleet.FindLeader());
 

@@ -78,13 +78,15 @@ TEST_F(TokenTest, ARotationThatACrashInterruptsWaitsForTheForwardingLeasesAcross
 TEST_F(TokenTest, ARotationIsNotConfirmedWhileItsSwitchCannotBeFenced) {
   fleet_.KillSwitch(1);
   const auto rotation = fleet_.Submit(MakeRotation(seconds(0)));
-  ASSERT_TRUE(
-      fleet_.RunUntil([&] { return fleet_.watched_allocations[first_.id()].epoch() == 2; }));
-  for (const SwitchId id : {2, 3}) fleet_.KillSwitch(id);
-  fleet_.RunFor(kFencingTimeout + seconds(1));
-  ASSERT_TRUE(rotation->response);
-  EXPECT_THAT(*rotation->response, FailsWith(StatusCode::kUnknown, "cannot be fenced"));
-  for (const SwitchId id : {1, 2, 3}) fleet_.RestartSwitch(id);
+  // Switch 2 never hears that it must stop granting leases.
+  fleet_.node_message_filter = [incarnation = fleet_.GetSwitch(2).process->peer().incarnation()](
+                                   const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation;
+  };
+  fleet_.RunFor(seconds(4));
+  EXPECT_FALSE(rotation->response);
+  fleet_.node_message_filter = nullptr;
+  EXPECT_OK(GetStatus(fleet_.Wait(rotation)));
   EXPECT_NE(fleet_.WaitUntilServing(first_, 2).token(), first_.token());
 }
 

@@ -13,8 +13,6 @@ constexpr Micros kFailoverLimit = 1000 * kMillisecond;
 constexpr Micros kHarmlessPause = 1000 * kMillisecond;
 // How long a healthy switch may queue a capsule or answer it with "busy".
 constexpr Micros kMaxExecutionDelay = 200 * kMillisecond;
-// Three silent peers are a majority of a switch's five witnesses.
-constexpr size_t kWitnessMajority = 3;
 
 bool EndsProcess(const Fault& fault) { return fault.kind == "power_off" || fault.kind == "kill"; }
 
@@ -224,8 +222,7 @@ bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
          std::ranges::none_of(epoch->second.switch_ids, [&](uint32_t switch_id) {
            const CellHealth health =
                GetCellHealth(context, switch_id, capsule.invoked, capsule.completed);
-           return faulty_ids.contains(switch_id) ||
-                  health.faulty_count >= std::min(kWitnessMajority, health.switch_count / 2);
+           return faulty_ids.contains(switch_id) || health.faulty_count >= health.switch_count / 2;
          });
 }
 

@@ -2,100 +2,113 @@
 
 #include <bit>
 #include <initializer_list>
+#include <numeric>
 
+#include "membership/lease_grantor.h"
 #include "membership/lease_holder.h"
-#include "membership/witness.h"
+#include "switch_limits/limits.h"
 
 namespace capsule {
 namespace {
 
 using namespace std::chrono_literals;
-using Peers = google::protobuf::RepeatedPtrField<proto::Peer>;
 
 constexpr SwitchId kHolderId = 100;
 constexpr uint64_t kIncarnation = 77;
 constexpr TimePoint kStart{1000s};
 
-Peers MakePeers(std::initializer_list<SwitchId> switch_ids, uint64_t incarnation = kIncarnation) {
-  Peers peers;
+// Has `switch_ids` as grantors, of which a majority is the quorum, and as subjects.
+proto::Membership MakeMembership(const std::vector<SwitchId>& switch_ids,
+                                 uint64_t incarnation = kIncarnation) {
+  proto::Membership membership;
   for (const SwitchId switch_id : switch_ids) {
-    proto::Peer* peer = peers.Add();
-    peer->set_switch_id(switch_id);
-    peer->set_incarnation(incarnation);
+    proto::Peer& peer = *membership.add_grantors();
+    peer.set_switch_id(switch_id);
+    peer.set_incarnation(incarnation);
   }
-  return peers;
+  *membership.mutable_subjects() = membership.grantors();
+  membership.set_quorum(switch_ids.size() / 2 + 1);
+  return membership;
 }
 
-proto::LeaseGrant MakeGrant(SwitchId witness_id, const proto::LeaseRequest& request) {
+proto::LeaseGrant MakeGrant(SwitchId grantor_id, const proto::LeaseRequest& request) {
   proto::LeaseGrant grant;
-  grant.set_witness_id(witness_id);
+  grant.set_grantor_id(grantor_id);
   *grant.mutable_request() = request;
   return grant;
 }
 
 class LeaseHolderTest : public testing::Test {
  protected:
-  void GrantAt(TimePoint time, std::initializer_list<SwitchId> witness_ids) {
-    for (const SwitchId witness_id : witness_ids) {
-      holder_.HandleGrant(time, MakeGrant(witness_id, holder_.MakeRequest(time)));
+  void GrantAt(TimePoint time, std::initializer_list<SwitchId> grantor_ids) {
+    for (const SwitchId grantor_id : grantor_ids) {
+      holder_.HandleGrant(time, MakeGrant(grantor_id, holder_.MakeRequest(time)));
     }
   }
 
   LeaseHolder holder_{kHolderId, kIncarnation};
 };
 
-TEST_F(LeaseHolderTest, HoldsNoLeaseBeforeTheFirstWitnessSet) {
+TEST_F(LeaseHolderTest, HoldsNoLeaseWithoutAnotherGrantor) {
+  EXPECT_FALSE(holder_.HoldsLease(kStart));
+  holder_.SetGrantors(kStart, {});
+  EXPECT_FALSE(holder_.HoldsLease(kStart));
+  holder_.SetGrantors(kStart, MakeMembership({kHolderId}));
   EXPECT_FALSE(holder_.HoldsLease(kStart));
 }
 
-TEST_F(LeaseHolderTest, NeedsNoLeaseWithoutWitnesses) {
-  holder_.SetWitnesses(kStart, {});
-  EXPECT_TRUE(holder_.HoldsLease(kStart + 1000h));
-}
-
-TEST(LeaseQuorumTest, HoldsTheLeaseExactlyWhenTheOtherWitnessesCannotFence) {
-  for (uint32_t witness_count = 1; witness_count <= 5; ++witness_count) {
-    Peers peers;
-    for (SwitchId id = 0; id < witness_count; ++id) peers.Add()->set_switch_id(id);
-    for (uint32_t granting_mask = 0; granting_mask < 1U << witness_count; ++granting_mask) {
+TEST(LeaseQuorumTest, HoldsTheLeaseExactlyWithAQuorumThatCountsTheHolder) {
+  for (const SwitchId last_id : {SwitchId{4}, kHolderId}) {
+    for (uint32_t granting_mask = 0; granting_mask < 16; ++granting_mask) {
       LeaseHolder holder(kHolderId, kIncarnation);
-      holder.SetWitnesses(kStart, peers);
-      for (SwitchId id = 0; id < witness_count; ++id) {
+      holder.SetGrantors(kStart, MakeMembership({0, 1, 2, 3, last_id}));
+      for (SwitchId id = 0; id < 4; ++id) {
         if (granting_mask >> id & 1) {
           holder.HandleGrant(kStart, MakeGrant(id, holder.MakeRequest(kStart)));
         }
       }
-      const bool others_can_fence =
-          witness_count - std::popcount(granting_mask) >= witness_count / 2 + 1;
-      EXPECT_NE(holder.HoldsLease(kStart), others_can_fence)
-          << "witness_count " << witness_count << ", granting_mask " << granting_mask;
+      EXPECT_EQ(holder.HoldsLease(kStart),
+                std::popcount(granting_mask) + (last_id == kHolderId) >= 3)
+          << "last_id " << last_id << ", granting_mask " << granting_mask;
     }
   }
 }
 
+TEST_F(LeaseHolderTest, AsksNoGrantorThenAFewAndThenAll) {
+  std::vector<SwitchId> grantor_ids(64);
+  std::iota(grantor_ids.begin(), grantor_ids.end(), 1);
+  holder_.SetGrantors(kStart, MakeMembership(grantor_ids));
+  proto::Probe probe;
+  *probe.mutable_granted_request() = holder_.MakeRequest(kStart);
+  holder_.HandleProbe(kStart, probe);
+  EXPECT_EQ(holder_.TakeDueGrantors(kStart + kHeartbeatInterval).size(), 0);
+  EXPECT_EQ(holder_.TakeDueGrantors(kStart + control::kMaxProbeAge).size(), 4);
+  EXPECT_EQ(holder_.TakeDueGrantors(kStart + control::kLeaseRenewalAge).size(), 64);
+}
+
 TEST_F(LeaseHolderTest, MeasuresADelayedGrantFromItsRequest) {
-  holder_.SetWitnesses(kStart, MakePeers({1}));
+  holder_.SetGrantors(kStart, MakeMembership({1}));
   holder_.HandleGrant(kStart + 1s, MakeGrant(1, holder_.MakeRequest(kStart)));
   EXPECT_EQ(holder_.expiry(), kStart + kLeaseDuration);
   EXPECT_FALSE(holder_.HoldsLease(kStart + kLeaseDuration));
 }
 
 TEST_F(LeaseHolderTest, ExpiresWithTheOldestGrantOfTheQuorum) {
-  holder_.SetWitnesses(kStart, MakePeers({1, 2, 3}));
+  holder_.SetGrantors(kStart, MakeMembership({1, 2, 3}));
   GrantAt(kStart, {1});
   GrantAt(kStart + 100ms, {2});
   GrantAt(kStart + 900ms, {3});
   EXPECT_EQ(holder_.expiry(), kStart + 100ms + kLeaseDuration);
 }
 
-TEST_F(LeaseHolderTest, CountsARepeatedWitnessOnce) {
-  holder_.SetWitnesses(kStart, MakePeers({1, 1, 2, 3}));
+TEST_F(LeaseHolderTest, CountsARepeatedGrantorOnce) {
+  holder_.SetGrantors(kStart, MakeMembership({1, 1, 2, 3}));
   GrantAt(kStart, {1, 1, 1});
   EXPECT_FALSE(holder_.HoldsLease(kStart));
 }
 
 TEST_F(LeaseHolderTest, IgnoresForeignAndFutureGrants) {
-  holder_.SetWitnesses(kStart, MakePeers({1}));
+  holder_.SetGrantors(kStart, MakeMembership({1}));
   GrantAt(kStart, {2});
   holder_.HandleGrant(kStart, MakeGrant(1, LeaseHolder(kHolderId, 78).MakeRequest(kStart)));
   holder_.HandleGrant(kStart, MakeGrant(1, LeaseHolder(101, kIncarnation).MakeRequest(kStart)));
@@ -103,73 +116,54 @@ TEST_F(LeaseHolderTest, IgnoresForeignAndFutureGrants) {
   EXPECT_FALSE(holder_.HoldsLease(kStart));
 }
 
-TEST_F(LeaseHolderTest, KeepsTheLeaseAcrossAWitnessChangeButOnlyTheNewSetExtendsIt) {
-  holder_.SetWitnesses(kStart, MakePeers({1, 2, 3}));
+TEST_F(LeaseHolderTest, KeepsTheLeaseAcrossAGrantorChangeButOnlyTheNewSetExtendsIt) {
+  holder_.SetGrantors(kStart, MakeMembership({1, 2, 3}));
   GrantAt(kStart, {1, 2, 3});
-  holder_.SetWitnesses(kStart + 500ms, MakePeers({3, 4, 5}));
+  holder_.SetGrantors(kStart + 500ms, MakeMembership({3, 4, 5}));
   GrantAt(kStart + 600ms, {1, 2, 3});
   EXPECT_EQ(holder_.expiry(), kStart + kLeaseDuration);
   GrantAt(kStart + 700ms, {4});
   EXPECT_EQ(holder_.expiry(), kStart + 600ms + kLeaseDuration);
 }
 
-TEST_F(LeaseHolderTest, LimitsAnUnboundedLeaseWhenWitnessesAreAdded) {
-  holder_.SetWitnesses(kStart, {});
-  holder_.SetWitnesses(kStart + 5s, MakePeers({1}));
-  holder_.SetWitnesses(kStart + 6s, MakePeers({1}));
-  EXPECT_EQ(holder_.expiry(), kStart + 5s + kLeaseDuration);
-}
-
 TEST_F(LeaseHolderTest, ResumesAfterALapse) {
-  holder_.SetWitnesses(kStart, MakePeers({1}));
+  holder_.SetGrantors(kStart, MakeMembership({1}));
   GrantAt(kStart, {1});
   EXPECT_FALSE(holder_.HoldsLease(kStart + 10s));
   GrantAt(kStart + 10s, {1});
   EXPECT_TRUE(holder_.HoldsLease(kStart + 10s));
 }
 
-TEST(WitnessTest, GrantsOnlyToTheCurrentSubjects) {
-  Witness witness(1);
+TEST(LeaseGrantorTest, GrantsOnlyToTheCurrentSubjects) {
+  LeaseGrantor grantor(1);
   const proto::LeaseRequest request = LeaseHolder(kHolderId, kIncarnation).MakeRequest(kStart);
-  EXPECT_FALSE(witness.HandleRequest(kStart, request));
+  EXPECT_FALSE(grantor.HandleRequest(kStart, request));
 
-  witness.SetSubjects(kStart, MakePeers({kHolderId}));
-  const std::optional<proto::LeaseGrant> grant = witness.HandleRequest(kStart, request);
+  grantor.SetSubjects(kStart, MakeMembership({kHolderId}));
+  const std::optional<proto::LeaseGrant> grant = grantor.HandleRequest(kStart, request);
   ASSERT_TRUE(grant);
-  EXPECT_EQ(grant->witness_id(), 1U);
+  EXPECT_EQ(grant->grantor_id(), 1U);
   EXPECT_EQ(grant->request().sent_at_ns(), request.sent_at_ns());
 
-  witness.SetSubjects(kStart, MakePeers({kHolderId}, kIncarnation + 1));
-  EXPECT_FALSE(witness.HandleRequest(kStart, request));
+  grantor.SetSubjects(kStart, MakeMembership({kHolderId}, kIncarnation + 1));
+  EXPECT_FALSE(grantor.HandleRequest(kStart, request));
 }
 
-TEST(WitnessTest, ListsSubjectsThatHaveStoppedRequesting) {
-  Witness witness(9);
-  witness.SetSubjects(kStart, MakePeers({1, 2}));
-  const TimePoint later = kStart + 300ms;
-  witness.HandleRequest(later, LeaseHolder(1, kIncarnation + 1).MakeRequest(later));
-  witness.HandleRequest(later, LeaseHolder(2, kIncarnation).MakeRequest(later));
-  witness.SetSubjects(later, MakePeers({1, 2, 3}));
-  EXPECT_TRUE(witness.ListSilentSubjects(kStart + 500ms - 1ns, 500ms).empty());
-  EXPECT_EQ(witness.ListSilentSubjects(kStart + 500ms, 500ms), std::vector<SwitchId>{1});
-  EXPECT_EQ(witness.ListSilentSubjects(later + 500ms, 500ms), std::vector<SwitchId>({1, 2, 3}));
-
-  witness.ExcludeOwnPause(later + 5s, 5s);
-  EXPECT_TRUE(witness.ListSilentSubjects(later + 5s, 500ms).empty());
-  EXPECT_EQ(witness.ListSilentSubjects(kStart + 5500ms, 500ms), std::vector<SwitchId>{1});
-}
-
-TEST(WitnessTest, ARevokedGrantIsAsOldAsItsRequestOrAsTheFirstSubjects) {
-  Witness witness(9);
-  EXPECT_EQ(witness.GetRevokedGrantAge(kStart), 0s);
-  witness.SetSubjects(kStart + 1s, MakePeers({1, 2}));
-  witness.HandleRequest(kStart + 2s, LeaseHolder(1, kIncarnation).MakeRequest(kStart));
-  witness.HandleRequest(kStart + 3s, LeaseHolder(2, kIncarnation).MakeRequest(kStart));
-  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 3s);
-  witness.SetSubjects(kStart + 4s, MakePeers({2}));
-  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 2s);
-  witness.SetSubjects(kStart + 4s, MakePeers({1}));
-  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 1s);
+TEST(LeaseGrantorTest, ReportsTheAgesOfItsGrantsAlsoToFormerSubjects) {
+  LeaseGrantor grantor(9);
+  const auto list_ages_ms = [&grantor](TimePoint now) {
+    proto::Heartbeat heartbeat;
+    for (const SwitchId id : {1, 2}) heartbeat.mutable_probe()->add_suspected_switch_ids(id);
+    grantor.AddGrantAges(now, heartbeat);
+    return std::tuple(heartbeat.grant_ages_ms(0), heartbeat.grant_ages_ms(1),
+                      heartbeat.uptime_ms());
+  };
+  EXPECT_EQ(list_ages_ms(kStart), std::tuple(1344U, 1344U, 0U));
+  grantor.SetSubjects(kStart, MakeMembership({1, 2}));
+  grantor.HandleRequest(kStart + 300ms, LeaseHolder(1, kIncarnation).MakeRequest(kStart));
+  grantor.SetSubjects(kStart + 400ms, MakeMembership({2}));
+  grantor.HandleRequest(kStart + 500ms, LeaseHolder(1, kIncarnation).MakeRequest(kStart));
+  EXPECT_EQ(list_ages_ms(kStart + 1s), std::tuple(700U, 1344U, 1000U));
 }
 
 }  // namespace

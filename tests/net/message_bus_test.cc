@@ -122,27 +122,6 @@ TEST_F(MessageBusTest, DeliversDatagramsWithTheSender) {
   EXPECT_EQ(node.inbox[0].sender(), allocator.address.ToString());
 }
 
-TEST_F(MessageBusTest, HoldsADeferredDatagramOnceALeaseMessageHasNamedThePort) {
-  Node& node = AddNode(NodeRole::kSwitch);
-  Node& peer = AddNode(NodeRole::kSwitch);
-  NodeMessage message;
-  message.set_deferred(true);
-  message.mutable_lease_request();
-  node.bus->Send(peer.address, message);
-  ASSERT_TRUE(RunUntilReceived(peer, 1));
-
-  message.mutable_lease_grant();
-  peer.bus->Send(node.address, message);
-  peer.bus->Send(node.address, MakeProbe(1));
-  ASSERT_TRUE(RunUntilReceived(node, 1));
-  ASSERT_EQ(node.inbox.size(), 1);
-  ASSERT_TRUE(RunUntil([&] {
-    node.bus->ReceiveDeferredMessages();
-    return node.inbox.size() == 2;
-  }));
-  EXPECT_TRUE(node.inbox[1].has_lease_grant());
-}
-
 TEST_F(MessageBusTest, DeliversMessagesFromAnotherThreadInOrder) {
   constexpr size_t kMessageCount = 20000;
   Node& allocator = AddNode(NodeRole::kAllocator);

@@ -2,35 +2,36 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "allocator_limits/limits.h"
 #include "switch/simulated_fleet.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Switch 1 serves an allocation, with the witnesses 2, 3 and 4.
+// Switch 1 serves an allocation, and needs two of the grantors 2, 3 and 4.
 class LivenessTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (const SwitchId witness_id : {2, 3, 4, 5, 6}) ConfigureWitness(witness_id, true);
+    for (const SwitchId grantor_id : {2, 3, 4, 5, 6}) ConfigureGrantor(grantor_id, true);
     ConfigureSubject({2, 3, 4});
     fleet_.RunUntilIdle();
   }
 
-  void ConfigureSubject(const std::vector<SwitchId>& witness_ids) {
+  void ConfigureSubject(const std::vector<SwitchId>& grantor_ids) {
     proto::Configure configure = subject_.MakeConfigure({{placement_}});
-    for (const SwitchId witness_id : witness_ids) {
-      *configure.mutable_membership()->add_witnesses() = fleet_.GetSwitch(witness_id).peer();
+    for (const SwitchId grantor_id : grantor_ids) {
+      *configure.mutable_membership()->add_grantors() = fleet_.GetSwitch(grantor_id).peer();
     }
+    configure.mutable_membership()->set_quorum(2);
     subject_.Configure(configure);
   }
 
-  void ConfigureWitness(SwitchId witness_id, bool has_subject) {
-    proto::Configure configure = fleet_.GetSwitch(witness_id).MakeConfigure({});
+  void ConfigureGrantor(SwitchId grantor_id, bool has_subject) {
+    proto::Configure configure = fleet_.GetSwitch(grantor_id).MakeConfigure({});
     if (has_subject) *configure.mutable_membership()->add_subjects() = subject_.peer();
-    fleet_.GetSwitch(witness_id).Configure(configure);
+    fleet_.GetSwitch(grantor_id).Configure(configure);
   }
 
   TestReply AddToCounter() { return subject_.Execute(MakeTarget(placement_), program_, {}); }
@@ -41,20 +42,6 @@ class LivenessTest : public testing::Test {
     return subject_.TakeAllocatorMessages();
   }
 
-  // One interval of a leader that probes every switch. The subject is last, so that its requests
-  // wait longest.
-  void RunProbeInterval() {
-    fleet_.RunFor(kHeartbeatInterval);
-    proto::NodeMessage message;
-    message.mutable_probe()->set_term(1);
-    message.mutable_probe()->set_counter(++probe_counter_);
-    for (const SwitchId switch_id : {2, 3, 4, 5, 6, 1}) {
-      fleet_.GetSwitch(switch_id).Deliver(kAllocatorAddress, message);
-      fleet_.RunUntilIdle();
-    }
-  }
-
-  uint64_t probe_counter_ = 0;
   SimulatedFleet fleet_{6};
   SimulatedSwitch& subject_ = fleet_.GetSwitch(1);
   const proto::Placement placement_ =
@@ -63,9 +50,9 @@ class LivenessTest : public testing::Test {
       *Program::Assemble(".array counter\n.result total\nadd_fetch total, counter[0], 1");
 };
 
-TEST_F(LivenessTest, ServesWithoutAnAllocatorAndWithoutOneWitness) {
+TEST_F(LivenessTest, ServesWithoutAnAllocatorAndWithoutOneGrantor) {
   EXPECT_TRUE(subject_.report().holds_lease());
-  ConfigureWitness(2, false);
+  ConfigureGrantor(2, false);
   for (int step = 0; step < 1000; ++step) {
     fleet_.RunFor(10ms);
     ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
@@ -74,103 +61,27 @@ TEST_F(LivenessTest, ServesWithoutAnAllocatorAndWithoutOneWitness) {
 
 TEST_F(LivenessTest, StopsWithinTheLeaseDurationOnceFencedAndResumesIntact) {
   EXPECT_THAT(AddToCounter().results, testing::ElementsAre(1));
-  ConfigureWitness(2, false);
-  ConfigureWitness(3, false);
+  ConfigureGrantor(2, false);
+  ConfigureGrantor(3, false);
   fleet_.RunFor(kLeaseDuration);
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kNoLease);
   fleet_.RunFor(kHeartbeatInterval);
   EXPECT_FALSE(subject_.report().holds_lease());
 
-  ConfigureWitness(3, true);
-  fleet_.RunFor(kHeartbeatInterval);
+  ConfigureGrantor(3, true);
+  fleet_.RunFor(kLeaseRequestInterval);
   EXPECT_TRUE(subject_.report().holds_lease());
   EXPECT_THAT(AddToCounter().results, testing::ElementsAre(2));
 }
 
-TEST_F(LivenessTest, ServesThroughTheReplacementOfDeadWitnesses) {
-  ConfigureWitness(2, false);
-  ConfigureWitness(3, false);
-  fleet_.RunFor(allocator::kWitnessReplacementTimeout + kHeartbeatInterval);
+TEST_F(LivenessTest, ServesThroughAChangeOfItsGrantors) {
+  ConfigureGrantor(2, false);
+  ConfigureGrantor(3, false);
+  fleet_.RunFor(kLeaseDuration / 3);
   ConfigureSubject({4, 5});
   for (int step = 0; step < 300; ++step) {
     ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
     fleet_.RunFor(10ms);
-  }
-}
-
-TEST_F(LivenessTest, RenewsHalfAsOftenWithFiveWitnessesUnlessARenewalFails) {
-  const auto count_renewals_over_20_probes = [&] {
-    int renewal_count = 0;
-    fleet_.set_filter([&](const OutgoingMessage& outgoing) {
-      renewal_count += outgoing.recipient == fleet_.GetSwitch(2).node_address();
-      return true;
-    });
-    proto::NodeMessage message;
-    message.mutable_probe();
-    for (int probe_index = 0; probe_index < 20; ++probe_index) {
-      fleet_.RunFor(kHeartbeatInterval);
-      Ask(message);
-    }
-    fleet_.set_filter({});
-    return renewal_count;
-  };
-  EXPECT_EQ(count_renewals_over_20_probes(), 20);
-  ConfigureSubject({2, 3, 4, 5, 6});
-  fleet_.RunUntilIdle();
-  EXPECT_EQ(count_renewals_over_20_probes(), 10);
-
-  // The lease that remains outlasts the replacement of a dead quorum.
-  for (const SwitchId witness_id : {4, 5, 6}) ConfigureWitness(witness_id, false);
-  fleet_.RunFor(allocator::kWitnessReplacementTimeout + 2 * kHeartbeatInterval);
-  EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk);
-  EXPECT_GT(count_renewals_over_20_probes(), 20);
-}
-
-TEST_F(LivenessTest, DefersEveryLeaseMessageWhileProbesArriveAndNoneAfterThat) {
-  ConfigureSubject({2, 3, 4, 5, 6});
-  RunProbeInterval();
-  std::map<bool, int> counts_by_deferral;
-  fleet_.set_filter([&](const OutgoingMessage& outgoing) {
-    ++counts_by_deferral[outgoing.message.deferred()];
-    return true;
-  });
-  for (int index = 0; index < 20; ++index) RunProbeInterval();
-  // Five requests and five grants for every second probe.
-  EXPECT_THAT(counts_by_deferral, testing::ElementsAre(std::pair(true, 100)));
-
-  fleet_.RunFor(kLeaseDuration);
-  counts_by_deferral.clear();
-  for (int step = 0; step < 300; ++step) {
-    ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
-    fleet_.RunFor(10ms);
-  }
-  EXPECT_FALSE(counts_by_deferral.contains(true));
-}
-
-TEST_F(LivenessTest, ServesWhileDeferredMessagesAreBlocked) {
-  ConfigureSubject({2, 3, 4, 5, 6});
-  fleet_.set_filter([](const OutgoingMessage& outgoing) { return !outgoing.message.deferred(); });
-  for (int index = 0; index < 50; ++index) {
-    RunProbeInterval();
-    ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
-    ASSERT_THAT(fleet_.GetSwitch(2).TakeAllocatorMessages().back().heartbeat().silent_subject_ids(),
-                testing::IsEmpty());
-  }
-}
-
-TEST_F(LivenessTest, ADeferredLeaseOutlastsTheReplacementOfADeadQuorum) {
-  for (const int interval_count : {4, 5}) {
-    for (const SwitchId witness_id : {4, 5, 6}) ConfigureWitness(witness_id, true);
-    ConfigureSubject({2, 3, 4, 5, 6});
-    for (int index = 0; index < interval_count; ++index) RunProbeInterval();
-    // The leader last heard the three at this probe.
-    fleet_.set_filter([](const OutgoingMessage& outgoing) {
-      return outgoing.message.lease_grant().witness_id() < 4;
-    });
-    for (int index = 0; index < 9; ++index) RunProbeInterval();
-    fleet_.RunFor(50ms);
-    EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk) << interval_count;
-    fleet_.set_filter({});
   }
 }
 
@@ -195,10 +106,11 @@ TEST_F(LivenessTest, FallsSilentWhileThePacketThreadHangs) {
   EXPECT_TRUE(Ask(message).empty());
   fleet_.RunFor(kLeaseDuration);
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kNoLease);
+  message.mutable_probe()->add_suspected_switch_ids(1);
   fleet_.GetSwitch(2).Deliver(kAllocatorAddress, message);
   fleet_.RunUntilIdle();
-  EXPECT_THAT(fleet_.GetSwitch(2).TakeAllocatorMessages().at(0).heartbeat().silent_subject_ids(),
-              testing::ElementsAre(1));
+  EXPECT_THAT(fleet_.GetSwitch(2).TakeAllocatorMessages().at(0).heartbeat().grant_ages_ms(),
+              testing::ElementsAre(testing::Ge(kLeaseDuration / 1ms)));
 
   subject_.set_packet_thread_hangs(false);
   EXPECT_EQ(Ask(message).size(), 1U);

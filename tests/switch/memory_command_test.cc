@@ -237,7 +237,8 @@ TEST_F(MemoryCommandTest, ReportsDataLossOnlyForAnEarlierEpoch) {
 
 TEST_F(MemoryCommandTest, GivesNoSnapshotWithoutALease) {
   proto::Configure configure = node_->MakeConfigure({{placement_}});
-  *configure.mutable_membership()->add_witnesses() = fleet_.GetSwitch(2).peer();
+  *configure.mutable_membership()->add_grantors() = fleet_.GetSwitch(2).peer();
+  configure.mutable_membership()->set_quorum(1);
   node_->Configure(configure);
   node_->set_packet_thread_hangs(true);
   SendCommand(MakeRequest("", true, false));

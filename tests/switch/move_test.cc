@@ -281,7 +281,7 @@ TEST_F(RedirectTest, ARemovalIsCompleteOnceEveryRedirectHasEnded) {
 TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
   SimulatedSwitch& source = fleet_.GetSwitch(2);
   proto::Configure configure = source.MakeConfigure({});
-  *configure.mutable_membership()->add_cell_peers() = current_.peer();
+  *configure.mutable_membership()->add_grantors() = current_.peer();
   source.Configure(configure);
   fleet_.RunUntilIdle();
   ASSERT_NE(source.pipeline().FindBounds(1), nullptr);

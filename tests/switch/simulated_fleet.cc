@@ -36,8 +36,8 @@ proto::Configure SimulatedSwitch::MakeConfigure(std::span<const proto::Placement
 }
 
 void SimulatedSwitch::Configure(const proto::Configure& configure) {
-  is_led_by_test_ = true;
-  GrantCellLease();
+  is_led_by_test_ = configure.membership().quorum() == 0;
+  if (is_led_by_test_) GrantLease();
   proto::NodeMessage message;
   *message.mutable_configure() = configure;
   Deliver(kAllocatorAddress, std::move(message));
@@ -50,34 +50,22 @@ void SimulatedSwitch::Deliver(Address sender, proto::NodeMessage message) {
     pipeline_.Process({{{sender, std::as_bytes(std::span(message.replica_message()))}}});
     return;
   }
-  if (message.deferred()) {
-    deferred_messages_.emplace_back(sender, std::move(message));
-    return;
-  }
   if (!core_.liveness().HandleMessage(now_, sender, message)) {
     core_.HandleMessage(now_, sender, std::move(message));
   }
-  ReceiveDeferredMessages();
   Poll();
 }
 
-void SimulatedSwitch::ReceiveDeferredMessages() {
-  for (auto& [sender, message] : std::exchange(deferred_messages_, {})) {
-    core_.liveness().HandleMessage(now_, sender, message);
-  }
-}
-
-void SimulatedSwitch::GrantCellLease() {
+void SimulatedSwitch::GrantLease() {
   proto::NodeMessage message;
   message.mutable_lease_grant()->set_is_from_leader(true);
   *message.mutable_lease_grant()->mutable_request() =
-      CellLease(peer_.switch_id(), peer_.incarnation()).MakeRequest(now_);
+      LeaseHolder(peer_.switch_id(), peer_.incarnation()).MakeRequest(now_);
   core_.liveness().HandleMessage(now_, kAllocatorAddress, message);
 }
 
 void SimulatedSwitch::Poll() {
-  if (is_led_by_test_) GrantCellLease();
-  if (now_ >= next_poll_time_) ReceiveDeferredMessages();
+  if (is_led_by_test_) GrantLease();
   Effects effects = core_.Poll(now_);
   Liveness::Output liveness = core_.liveness().Poll(now_, !packet_thread_hangs_);
   std::ranges::move(liveness.messages, std::back_inserter(effects.messages));

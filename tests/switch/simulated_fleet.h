@@ -42,7 +42,7 @@ class SimulatedSwitch {
   Address data_address() const { return {node_address().ip, 1}; }
   pipeline::Pipeline& pipeline() { return pipeline_; }
 
-  // A complete Configure for term 1 at the next sequence, with no witnesses.
+  // A complete Configure for term 1 at the next sequence, with no grantors.
   proto::Configure MakeConfigure(std::span<const proto::Placement> placements);
   void Configure(const proto::Configure& configure);
   void Configure(std::span<const proto::Placement> placements) {
@@ -78,8 +78,7 @@ class SimulatedSwitch {
   size_t CountStrayWords(std::span<const proto::Layout> layouts);
 
  private:
-  void ReceiveDeferredMessages();
-  void GrantCellLease();
+  void GrantLease();
 
   const TimePoint& now_;
   const int64_t slice_words_;
@@ -103,7 +102,6 @@ class SimulatedSwitch {
   std::vector<proto::NodeMessage> allocator_messages_;
   std::vector<OutgoingMessage> peer_messages_;
   // They wait for another message or for the timer.
-  std::vector<std::pair<Address, proto::NodeMessage>> deferred_messages_;
 
   friend class SimulatedFleet;
 };

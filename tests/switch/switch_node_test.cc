@@ -87,7 +87,7 @@ class SwitchNodeTest : public testing::Test {
     return peer;
   }
 
-  // Each switch is the other's witness.
+  // Each switch is the other's grantor.
   void Configure(SwitchId switch_id, const std::vector<proto::Placement>& placements) {
     proto::NodeMessage message;
     proto::Configure& configure = *message.mutable_configure();
@@ -96,9 +96,9 @@ class SwitchNodeTest : public testing::Test {
     configure.set_sequence(++sequences_[switch_id]);
     configure.set_complete(true);
     configure.mutable_placements()->Add(placements.begin(), placements.end());
-    *configure.mutable_membership()->add_witnesses() = GetPeer(3 - switch_id);
+    *configure.mutable_membership()->add_grantors() = GetPeer(3 - switch_id);
     *configure.mutable_membership()->add_subjects() = GetPeer(3 - switch_id);
-    *configure.mutable_membership()->add_cell_peers() = GetPeer(3 - switch_id);
+    configure.mutable_membership()->set_quorum(1);
     bus_->Send(GetNodeAddress(switch_id), message);
   }
 

@@ -8,5 +8,5 @@ capsule_add_library(capsule_allocator
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           report_barrier.cc rollback_detector.cc scheduler.cc switch_filler.cc switch_monitor.cc
           switch_session.cc traffic.cc usage_meter.cc validation.cc verifier.cc voter_set.cc
-          retired_switches.cc voter_config.cc witness_manager.cc cell_leases.cc
+          retired_switches.cc voter_config.cc grantor_sets.cc leases.cc
   DEPENDS capsule_base capsule_fleet capsule_placement capsule_proto capsule_requests)

@@ -25,12 +25,6 @@ bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
 }
 
-bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
-  return std::ranges::any_of(record.witness_sets(), [&](const proto::WitnessSet& set) {
-    return std::ranges::count(set.switch_ids(), witness_id) > 0;
-  });
-}
-
 }  // namespace
 
 Administration::Administration(Context& context, Ledger& ledger, CellState& state,
@@ -126,7 +120,6 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == SwitchRequest::ACTION_REMOVE) {
     context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
-    monitor_.PrepareRemoval(*record, request.force(), mutation);
     proto::CellRecord cell = state_.cell();
     cell.set_known_cell_count(std::max(cell.known_cell_count(), record->spec().cell() + 1));
     state_.StoreCell(std::move(cell));
@@ -212,8 +205,7 @@ void Administration::RecoverSwitch(const proto::SwitchSpec& spec) {
   }
   *record.mutable_spec() = spec;
   record.clear_unregistered_data_address();
-  // Its witnesses may have changed since the backup, so only its own confirmation fences it.
-  record.clear_witness_sets();
+  // Its grantors may have changed since the backup, so only its own confirmation fences it.
   if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
   monitor_.DeclareDown(std::move(record));
 }
@@ -273,7 +265,7 @@ std::vector<SwitchId> Administration::ListUnclearedSwitches() const {
   return ids;
 }
 
-// A switch that neither the store nor the fleet file knows serves until its witnesses' grants end.
+// A switch that neither the store nor the fleet file knows serves until its grantors' grants end.
 bool Administration::IsFenced() const {
   return recovery_.cleared_time && context_.now >= *recovery_.cleared_time + kFenceDelay;
 }
@@ -321,15 +313,12 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
       return MakeError(absl::StatusCode::kAlreadyExists, "switch {} has an address of switch {}",
                        spec.id(), other_id);
     }
-    // The removed process may still grant leases, and this one would confirm in its name.
-    const bool may_hold_lease =
-        other.state() == proto::SWITCH_STATE_UP || other.unfenced_generation() != 0;
-    if (may_hold_lease && HasWitness(other, spec.id())) {
-      return MakeError(absl::StatusCode::kUnavailable,
-                       "the removed switch {} is still a witness of switch {}; retry, or use a new "
-                       "ID",
-                       spec.id(), other_id);
-    }
+  }
+  // The removed process may still grant leases, and this one would refuse them in its name.
+  if (monitor_.IsGrantor(spec.id())) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "the removed switch {} is still a grantor of leases; retry, or use a new ID",
+                     spec.id());
   }
   proto::SwitchRecord record;
   *record.mutable_spec() = spec;

@@ -75,6 +75,13 @@ void CellState::StoreCell(proto::CellRecord record, Mutation mutation) {
   ledger_.Append(std::move(mutation));
 }
 
+void CellState::StoreGrantorHistories(GrantorHistories histories) {
+  *cell_.mutable_grantor_histories() = std::move(histories);
+  Mutation mutation;
+  mutation.commit_callbacks.emplace_back([this, record = cell_] { publisher_.ApplyCell(record); });
+  StoreCell(cell_, std::move(mutation));
+}
+
 void CellState::StoreSwitch(proto::SwitchRecord record, Mutation mutation) {
   const SwitchId switch_id = record.spec().id();
   ReplaceSwitch(switch_id, std::move(record), std::move(mutation));

@@ -28,6 +28,7 @@ class CellState {
 
   // Each of these appends `mutation`, with its own write added, to the ledger.
   void StoreCell(proto::CellRecord record, Mutation mutation = {});
+  void StoreGrantorHistories(GrantorHistories histories);
   void StoreSwitch(proto::SwitchRecord record, Mutation mutation = {});
   void EraseSwitch(SwitchId switch_id, Mutation mutation = {});
   // Stores the record with the revision that it has, and with its tenant's newest policy. Aborts if

@@ -294,8 +294,8 @@ AttemptResult ChangeHandler::WaitForFencing(const Record& record) const {
   const Duration remaining_time = GetRemainingFencingTime(context_, record);
   if (remaining_time <= Duration::zero()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "allocation {:016x} is lost, and its switch cannot be fenced until it or its "
-                     "witnesses return or the operator removes it",
+                     "allocation {:016x} is lost, and its switch cannot be fenced until it "
+                     "returns or the operator removes it",
                      record.id());
   }
   AttemptResult result = WaitFor(record.id());

@@ -1,4 +1,4 @@
-// Passes the times of a leader's last cell lease grants on to its successor.
+// Passes the times of a leader's last grants on to its successor.
 //
 // A leader grants a request only after the commit of a head that it built later. So no grant is
 // newer than the last head, which also lists the switches whose last grant is older than that. A
@@ -30,6 +30,9 @@ class GrantTimes {
     const auto entry = times_.find(switch_id);
     return entry == times_.end() ? observation_time_ : entry->second;
   }
+
+  // The last leader had probed the switch in vain. Valid until the first ClearTimes.
+  bool IsInheritedSilent(SwitchId switch_id) const { return times_.contains(switch_id); }
 
   void SetTime(SwitchId switch_id, TimePoint time) { times_[switch_id] = time; }
   // Required before a later request of the switch is granted.

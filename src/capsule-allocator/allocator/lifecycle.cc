@@ -151,8 +151,7 @@ std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const 
   const char* cause = "stopped answering";
   if (host != nullptr && host->incarnation() != residency.host().incarnation()) {
     cause = "restarted";
-  } else if (host != nullptr && state_.IsFenced(residency)) {
-    // Only an exit report fences a switch together with its declaration.
+  } else if (host != nullptr && !host->is_excluded() && state_.IsFenced(residency)) {
     cause = "exited";
   }
   return fmt::format("switch {} {}", switch_id, cause);

@@ -1,8 +1,6 @@
 #include "allocator/publisher.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 #include <utility>
 
 #include "allocator_limits/limits.h"
@@ -63,6 +61,8 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
 }
 
 void Publisher::ApplyCell(const proto::CellRecord& record) {
+  grantor_histories_ = record.grantor_histories();
+  have_switches_changed_ = true;
   if (record.recovering() || !record.halt_reason().empty()) {
     if (!withheld_allocations_) withheld_allocations_.emplace();
   } else if (auto allocations = std::exchange(withheld_allocations_, std::nullopt)) {
@@ -97,49 +97,12 @@ SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
 }
 
 void Publisher::UpdateMemberships() {
-  std::map<SwitchId, proto::Membership> memberships;
-  google::protobuf::RepeatedPtrField<proto::Peer> cell_subjects;
-  for (const auto& [switch_id, session] : sessions_) {
-    const proto::SwitchRecord& subject = session.record();
-    if (subject.witness_sets().empty()) continue;
-    for (const SwitchId witness_id : subject.witness_sets().rbegin()->switch_ids()) {
-      // A removed witness stays in the list: without it, the majority would be a smaller one.
-      proto::Peer& peer = *memberships[switch_id].add_witnesses();
-      peer.set_switch_id(witness_id);
-      if (const SwitchSession* witness = FindSession(witness_id))
-        peer = MakePeer(witness->record());
-    }
-    if (subject.state() != proto::SWITCH_STATE_UP) continue;
-    std::set<SwitchId> witness_ids;
-    for (const proto::WitnessSet& set : subject.witness_sets()) {
-      witness_ids.insert(set.switch_ids().begin(), set.switch_ids().end());
-    }
-    for (const SwitchId witness_id : witness_ids) {
-      *memberships[witness_id].add_subjects() = MakePeer(subject);
-    }
-    proto::Peer peer = MakePeer(subject);
-    peer.clear_data_address();
-    if (sessions_.size() > kMaxCellLeaseSwitches) {
-      proto::Peer& cell_subject = *cell_subjects.Add();
-      cell_subject.set_switch_id(switch_id);
-      cell_subject.set_incarnation(subject.incarnation());
-    }
-    if (!IsCellLeaseGrantor(switch_id, sessions_.size())) continue;
-    for (const auto& [other_id, other] : sessions_) {
-      if (other_id != switch_id) *memberships[other_id].add_cell_peers() = peer;
-    }
-  }
+  SwitchRecords records;
+  for (const auto& [switch_id, session] : sessions_) records.push_back(&session.record());
+  auto memberships = EncodeMemberships(grantor_histories_, records);
   for (auto& [switch_id, session] : sessions_) {
-    if (IsCellLeaseGrantor(switch_id, sessions_.size())) {
-      *memberships[switch_id].mutable_cell_subjects() = cell_subjects;
-    }
     session.SetMembership(std::move(memberships[switch_id]), ledger_.head().sequence());
   }
-}
-
-bool IsCellLeaseGrantor(SwitchId switch_id, size_t switch_count) {
-  // Fibonacci hashing spreads the sample evenly over consecutive IDs, and so over the racks.
-  return switch_count <= kMaxCellLeaseSwitches || (switch_id * 0x9e3779b9U) >> 28 == 0;
 }
 
 proto::Peer MakePeer(const proto::SwitchRecord& record) {

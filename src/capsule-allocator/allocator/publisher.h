@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "allocator/grantor_sets.h"
 #include "allocator/ledger.h"
 #include "allocator/records.h"
 #include "allocator/switch_session.h"
@@ -41,6 +42,7 @@ class Publisher {
   placement::SwitchTable<SwitchSession> sessions_;
   // The sessions that have a Configure to send.
   std::vector<SwitchId> due_switch_ids_;
+  GrantorHistories grantor_histories_;
   bool have_switches_changed_ = false;
   proto::ChangeBatch batch_;
   // Present from a halt to the end of its recovery, until which the earlier epochs may answer.
@@ -48,9 +50,5 @@ class Publisher {
 };
 
 proto::Peer MakePeer(const proto::SwitchRecord& record);
-
-// Whether the switch is among the others' Membership.cell_peers while it is up. Above
-// kMaxCellLeaseSwitches, one switch in 16 is.
-bool IsCellLeaseGrantor(SwitchId switch_id, size_t switch_count);
 
 }  // namespace capsule::allocator

@@ -17,11 +17,7 @@ bool IsFenced(const proto::SwitchRecord& record) {
 
 SwitchMonitor::SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher,
                              CellState& state)
-    : context_(context),
-      ledger_(ledger),
-      publisher_(publisher),
-      state_(state),
-      witnesses_(context, state) {}
+    : context_(context), ledger_(ledger), publisher_(publisher), state_(state) {}
 
 void SwitchMonitor::Tick() {
   if (context_.now - std::exchange(tick_time_, context_.now) > kProbeRoundMargin) {
@@ -30,15 +26,14 @@ void SwitchMonitor::Tick() {
   if (context_.now >= probe_time_) StartProbeRound();
   if (probe_counter_ == 1 && context_.now >= probe_retry_time_) ScheduleProbes();
   SendProbes();
-  if (state_.IsHalted() || !HasFinishedFirstProbeRound() ||
-      steady_change_count_ == state_.switch_change_count()) {
-    return;
+  if (state_.IsHalted() || !HasFinishedFirstProbeRound()) return;
+  if (steady_change_count_ != state_.switch_change_count()) {
+    steady_change_count_ = state_.switch_change_count();
+    DetectEndedProcesses();
+    DetectFailures();
+    if (!UpdateSwitches()) steady_change_count_.reset();
   }
-  steady_change_count_ = state_.switch_change_count();
-  DetectEndedProcesses();
-  DetectFailures();
-  DetectEndedLeases();
-  if (!UpdateSwitches()) steady_change_count_.reset();
+  UpdateGrantorSets();
 }
 
 void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
@@ -49,46 +44,49 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   const uint64_t counter = heartbeat.probe().counter();
   const bool is_new_incarnation = record->state() == proto::SWITCH_STATE_JOINING ||
                                   heartbeat.incarnation() != record->incarnation();
+  // Also the second answer in one round has news.
+  if (!state_.IsHalted() && IsProbeAfter(heartbeat.probe(), 0)) HandleGrantAges(heartbeat);
   if (!IsProbeAfter(heartbeat.probe(),
                     is_new_incarnation ? GetSupersededCounter(contact) : contact.probe_counter)) {
     return;
   }
   contact.has_answered = true;
   contact.exit_time.reset();
-  contact.awaits_lease_end = false;
-  contact.is_exclusion_due = false;
+  contact.grant_times.clear();
+  contact.grantor_set_version =
+      heartbeat.term() == ledger_.head().term() ? heartbeat.grantor_set_version() : 0;
   contact.probe_counter = counter;
   contact.time = context_.now;
   contact.unanswered_probe_time.reset();
+  // A leader that cannot commit grants no lease and may send no Configure, which no switch causes.
+  const bool is_ledger_current = context_.now - ledger_.last_commit_time() < kSuspicionTimeout;
   contact.leaseless_heartbeat_count =
-      heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
+      heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + (is_ledger_current ? 1 : 0);
   contact.heartbeat = heartbeat;
   HandleLeaseRequest(switch_id);
-  RecordExclusionConfirmations(heartbeat);
   if (state_.IsHalted()) return;
   if (record->state() != proto::SWITCH_STATE_UP) steady_change_count_.reset();
+  if (record->state() == proto::SWITCH_STATE_UP && record->is_excluded()) {
+    SetExcluded(*record, false);
+  }
   RecordDataAddress(*record, heartbeat.data_address());
 
   SwitchSession* session = publisher_.FindSession(switch_id);
-  if (session != nullptr) session->HandleHeartbeat(heartbeat);
+  if (session != nullptr) session->HandleHeartbeat(heartbeat, is_ledger_current);
   const bool is_stalled = session != nullptr && session->IsStalled();
   contact.stalled_heartbeat_count = is_stalled ? contact.stalled_heartbeat_count + 1 : 0;
   state_.WakeWaiters(switch_id);
-  const auto& unreachable_ids = heartbeat.unreachable_peer_ids();
-  witnesses_.SetUnreachablePeers(switch_id, {unreachable_ids.begin(), unreachable_ids.end()});
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
     proto::SwitchRecord next = *record;
     next.set_incarnation(heartbeat.incarnation());
     next.set_protocol_version(heartbeat.protocol_version());
-    next.clear_witness_sets();
     if (heartbeat.sequence() != 0 || heartbeat.has_foreign_allocations()) {
       // It has had a Configure that the ledger does not know of, as before a removal or a restore,
       // and may hold lost epochs. Like any switch that is down, it is admitted once it is empty.
       DeclareDown(std::move(next));
     } else {
       next.set_generation(state_.IssueGeneration());
-      next.clear_unfenced_generation();
       Admit(std::move(next),
             record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
     }
@@ -152,7 +150,7 @@ void SwitchMonitor::RecordExit(const proto::SwitchRecord& record) {
   next.set_state(proto::SWITCH_STATE_DOWN);
   next.set_generation(state_.IssueGeneration());
   next.clear_unfenced_generation();
-  if (record.state() == proto::SWITCH_STATE_UP) return StoreNewState(std::move(next));
+  next.clear_is_excluded();
   state_.StoreSwitch(std::move(next));
 }
 
@@ -165,6 +163,12 @@ bool SwitchMonitor::HandleReport(const proto::Report& report) {
     return false;
   }
   state_.WakeWaiters(report.switch_id());
+  // A grantor's heartbeat confirms an exclusion, which should not wait for the next round.
+  const proto::Heartbeat& heartbeat = GetContact(report.switch_id()).heartbeat;
+  if (!suspected_ids_by_cell_.empty() && report.sequence() >= last_exclusion_sequence_ &&
+      (heartbeat.term() != report.term() || heartbeat.sequence() < last_exclusion_sequence_)) {
+    SendProbe(report.switch_id());
+  }
   return session->record().generation() == record->generation();
 }
 
@@ -178,7 +182,7 @@ bool SwitchMonitor::HasFinishedFirstProbeRound() {
   has_finished_first_round_ =
       probe_counter_ > 1 || std::ranges::all_of(state_.switches(), [&](const auto& entry) {
         return entry.second.state() != awaited_state || GetContact(entry.first).has_answered ||
-               (is_any_up && GetSilenceTimeout(entry.second) == Duration::zero());
+               entry.second.is_excluded();
       });
   return has_finished_first_round_;
 }
@@ -212,7 +216,7 @@ SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
   initial.grant_time = ledger_.grant_times().GetInheritedTime(switch_id);
   initial.probe_counter = probe_counter_;
   initial.time = context_.now;
-  initial.state_sequence = ledger_.first_sequence();
+  initial.was_silent_at_election = ledger_.grant_times().IsInheritedSilent(switch_id);
   return contacts_.try_emplace(switch_id, initial).first->second;
 }
 
@@ -271,8 +275,9 @@ void SwitchMonitor::StartProbeRound() {
   }
   absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
   for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
-  ++probe_counter_;
-  UpdateExclusions();
+  if (++probe_counter_ == 1)
+    cells_by_grantor_ = IndexCellsByGrantor(state_.cell().grantor_histories());
+  UpdateSuspectedSwitches();
   PublishGrantTimes();
   ScheduleProbes();
   steady_change_count_.reset();
@@ -320,10 +325,10 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
     contact.unanswered_probe_time = context_.now;
   }
   GrantCommittedRequests(contact);
-  if (contact.granted_request && MayGrantCellLease(*record)) {
+  if (contact.granted_request && MayGrantLease(*record)) {
     *probe.mutable_granted_request() = contact.granted_request->request;
   }
-  AddExclusions(switch_id, probe);
+  AddSuspectedSwitches(switch_id, probe);
   context_.Send(record->spec().node_address(), std::move(message));
 }
 
@@ -332,20 +337,15 @@ bool SwitchMonitor::UpdateSwitches() {
   for (const auto& [switch_id, record] : state_.switches()) {
     const Contact& contact = GetContact(switch_id);
     const bool is_responsive = IsResponsive(contact);
-    is_steady &= record.unaware_switch_ids().empty();
     if (record.state() == proto::SWITCH_STATE_UP) {
       // With one unanswered probe, a switch cannot become suspected before the next.
-      is_steady &= is_responsive && witnesses_.UpdateWitnesses(record) &&
-                   probe_counter_ - contact.probe_counter <= 1;
-    } else if (record.state() == proto::SWITCH_STATE_DOWN) {
-      is_steady &= !is_responsive && record.unfenced_generation() == 0;
-      witnesses_.AdvanceFence(record);
+      is_steady &= is_responsive && probe_counter_ - contact.probe_counter <= 1;
+    } else if (record.state() == proto::SWITCH_STATE_DOWN && is_responsive) {
+      is_steady = false;
       // It gets a lease again only after it has removed everything that it held.
       const SwitchSession* session = state_.FindCommittedSession(switch_id);
-      if (is_responsive && session != nullptr && session->IsQuiescent()) Admit(record, "returned");
+      if (session != nullptr && session->IsQuiescent()) Admit(record, "returned");
     }
-    UpdateUnawareSwitches(record);
-    UpdateRemovedPeerCount(record);
   }
   return is_steady;
 }
@@ -354,15 +354,10 @@ void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
   const SwitchId switch_id = record.spec().id();
   context_.RecordEvent("switch_up", "switch {} {}", switch_id, cause);
   GetContact(switch_id).leaseless_heartbeat_count = 0;
-  GetContact(switch_id).exclusion.reset();
-  const bool was_up = record.state() == proto::SWITCH_STATE_UP;
   record.set_state(proto::SWITCH_STATE_UP);
-  witnesses_.AppendWitnessSet(record);
-  if (was_up) {
-    state_.StoreSwitch(std::move(record));
-  } else {
-    StoreNewState(std::move(record));
-  }
+  record.clear_is_excluded();
+  record.clear_unfenced_generation();
+  state_.StoreSwitch(std::move(record));
   SendGrantAfterCommit(switch_id);
 }
 

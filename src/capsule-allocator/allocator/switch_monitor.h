@@ -1,20 +1,21 @@
 // Probes the switches of a cell and moves them between JOINING, UP and DOWN.
 //
-// Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
-// of a silence. So the short timeout applies only when the witnesses report the same silence.
-// An exit report or a new incarnation proves that a process has ended, and needs no timeout.
-// A silent switch that holds allocations is declared down only once its cell lease has ended.
+// An exit report or a new incarnation proves that a process has ended, and needs no timeout. A
+// silent switch passes through these stages, of which an answer reverses all but the last:
+//   suspected  It gets no allocations, and probes ask its grantors when they last heard it.
+//   excluded   Committed, after kSilenceTimeout. Its grantors refuse it.
+//   down       Its lease has provably ended, so the loss notices are sent and new epochs may serve.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string_view>
 #include <vector>
 
 #include "allocator/cell_state.h"
-#include "allocator/witness_manager.h"
+#include "allocator/grantor_sets.h"
 
 namespace capsule::allocator {
 
@@ -29,15 +30,13 @@ class SwitchMonitor {
   // Returns false when the report is stale or from an unknown switch.
   bool HandleReport(const proto::Report& report);
 
-  // Replaces the switch's generation, which loses its contents.
+  // Replaces the switch's generation, which loses its contents, without fencing it.
   void DeclareDown(proto::SwitchRecord record);
 
-  // Call before erasing `record` with `mutation`. A switch that still runs keeps granting leases to
-  // the peers that have not heard of its removal.
-  void PrepareRemoval(const proto::SwitchRecord& record, bool is_forced, Mutation& mutation);
+  // Some switch may count the grants of this one, which need not be registered.
+  bool IsGrantor(SwitchId switch_id) const;
 
-  // Every switch that is up has answered this leader, has had time to, or has timed out at most of
-  // its witnesses.
+  // Every switch that is up has answered this leader, has had time to, or is excluded.
   bool HasFinishedFirstProbeRound();
 
   // Every switch that is up has reported to this leader, has had time to, or has answered no probe
@@ -63,19 +62,9 @@ class SwitchMonitor {
   bool HasStalledSwitch() const;
 
  private:
-  // Keeps a Probe within one datagram.
-  static constexpr size_t kMaxExcludedSwitches = 200;
-
   struct ReceivedRequest {
     TimePoint arrival_time;
     proto::LeaseRequest request;
-  };
-  // One stage of the exclusion of a switch from the cell lease.
-  struct Exclusion {
-    // Every probe from this round on has the switch in this stage, or in the final one.
-    uint64_t probe_counter = 0;
-    // By peer that has answered such a probe: a bound of its last grant that this stage forbids.
-    std::map<SwitchId, TimePoint> grant_times = {};
   };
   struct Contact {
     // With a heartbeat, and with no exit report since.
@@ -93,8 +82,6 @@ class SwitchMonitor {
     Duration silence_before_isolation{0};
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
-    // From this sequence on, every membership has the switch's state. See unaware_switch_ids.
-    uint64_t state_sequence = 0;
     uint32_t leaseless_heartbeat_count = 0;
     uint32_t stalled_heartbeat_count = 0;
     // The newest, with its time of arrival and the round of probes at that time.
@@ -103,18 +90,18 @@ class SwitchMonitor {
     uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
-    // See Probe.suspected_switch_ids.
-    std::optional<Exclusion> exclusion;
-    // Only with `exclusion`. See Probe.excluded_switch_ids.
-    std::optional<Exclusion> final_exclusion;
-    // The switch is up, and the next round is to exclude it.
-    bool is_exclusion_due = false;
-    // Valid while `is_exclusion_due` is set.
-    bool is_final_exclusion_due = false;
-    // The switch has timed out, and is declared down when its lease ends. A heartbeat clears it.
-    bool awaits_lease_end = false;
-    // No cell lease from a leader, or from peers that the switch no longer has, began after this.
+    // See GrantTimes::IsInheritedSilent.
+    bool was_silent_at_election = false;
+    // The newest that the switch has confirmed in this term.
+    uint64_t grantor_set_version = 0;
+    // No lease from a leader, or from a set before `grantor_set_version`, began after this.
     TimePoint grant_time;
+    // While the switch is unresponsive: the last grant that each grantor has reported.
+    absl::flat_hash_map<SwitchId, TimePoint> grant_times;
+    // While it is excluded: for each grantor that has confirmed that, a bound of its last grant.
+    absl::flat_hash_map<SwitchId, TimePoint> refusal_times;
+    // From this sequence on, every Configure of this term follows the record's `is_excluded`.
+    uint64_t exclusion_sequence = 0;
     // Oldest first. They wait for a commit.
     std::vector<ReceivedRequest> pending_requests;
     // See Probe.
@@ -131,12 +118,8 @@ class SwitchMonitor {
   bool HasElapsed(Duration duration, TimePoint start_time, uint64_t start_probe_counter) const;
   // The switch has recently been seen to wait for a core, so its silence is no evidence of a fault.
   bool IsStarved(const Contact& contact) const;
-  // As IsSilentFor, and no delay of this leader can account for a part of `timeout`.
-  bool HasTimedOut(const Contact& contact, Duration timeout) const;
   bool IsSuspected(const Contact& contact) const;
   bool IsResponsive(const Contact& contact) const;
-  // How long the switch must be silent to be declared down.
-  Duration GetSilenceTimeout(const proto::SwitchRecord& record);
   // See SwitchRecord.unregistered_data_address.
   void RecordDataAddress(const proto::SwitchRecord& record, const std::string& address);
   void StartProbeRound();
@@ -145,63 +128,51 @@ class SwitchMonitor {
   // Those of the current round that are due.
   void SendProbes();
   void SendProbe(SwitchId switch_id);
-  void DeclareSilentSwitchDown(const proto::SwitchRecord& record);
   // Declares the switch down and fenced, unless it is both.
   void RecordExit(const proto::SwitchRecord& record);
-  // Acts on `ended_incarnation`, however much of the cell is silent.
-  void DetectEndedProcesses();
-  void DetectFailures();
-  // Acts on `awaits_lease_end`, however much of the cell is silent.
-  void DetectEndedLeases();
   // Returns true if nothing can fall due before the next probe.
   bool UpdateSwitches();
   void Admit(proto::SwitchRecord record, std::string_view cause);
 
-  // The rest is in cell_leases.cc.
-  using PeerPredicate = absl::FunctionRef<bool(SwitchId)>;
-  struct PeerCounts {
-    // Those that the switch may have as cell peers, and that may grant.
-    size_t granting_count = 0;
-    // Those that it certainly has, and that do not.
-    size_t refusing_count = 0;
-  };
+  // These are in failure_detection.cc.
+  // As IsSilentFor, and neither a delay nor the isolation of this leader accounts for `timeout`.
+  bool HasTimedOut(const Contact& contact, Duration timeout) const;
+  // Neither an earlier leader nor a grantor has heard the switch for kSilenceTimeout.
+  bool HasInheritedTimeout(const Contact& contact) const;
+  bool IsExclusionDue(const proto::SwitchRecord& record);
+  // Takes an unresponsive switch that is up to its next stage, if that is due.
+  void AdvanceFence(const proto::SwitchRecord& record);
+  void SetExcluded(proto::SwitchRecord record, bool is_excluded);
+  // Acts on `ended_incarnation`, however much of the fleet is silent.
+  void DetectEndedProcesses();
+  void DetectFailures();
+  void UpdateIsolation(size_t suspected_count);
+
+  // These are in leases.cc.
   // Takes the request of the contact's last heartbeat.
   void HandleLeaseRequest(SwitchId switch_id);
-  bool MayGrantCellLease(const proto::SwitchRecord& record);
+  bool MayGrantLease(const proto::SwitchRecord& record);
   // Updates `granted_request`.
   void GrantCommittedRequests(Contact& contact) const;
   // Starts a transaction, after which the request of the switch's last heartbeat is granted.
   void SendGrantAfterCommit(SwitchId switch_id);
-  // Sets `grant_time` to the current time.
-  void AdvanceGrantTime(SwitchId switch_id);
   // Gives the ledger the `grant_time` of each silent switch.
   void PublishGrantTimes();
-  PeerCounts CountPeers(SwitchId switch_id, PeerPredicate is_refusing) const;
-  // The peers that are not refusing may be half of those that the switch knows of.
-  bool MayGetPeerQuorum(SwitchId switch_id, PeerPredicate is_refusing) const;
-  // The switch can get neither grants from half of its peers nor conditional ones from all, if a
-  // peer refuses whose last grant is no later than `max_grant_time`.
-  bool IsExcludedSince(SwitchId switch_id, TimePoint max_grant_time);
-  // The switch holds no cell lease, and gets none while it stays excluded.
-  bool HasCellLeaseEnded(SwitchId switch_id);
-  // Chooses `excluded_ids_` for the current round.
-  void UpdateExclusions();
-  void AddExclusions(SwitchId recipient_id, proto::Probe& probe);
-  void RecordExclusionConfirmations(const proto::Heartbeat& heartbeat);
-  // The switch knows of a cell peer that is up, other than `ignored_id`.
-  bool KnowsOtherPeer(SwitchId switch_id, SwitchId ignored_id) const;
-  // Stores `record`, whose state has changed, with every other switch that is up as unaware.
-  void StoreNewState(proto::SwitchRecord record);
-  // Drops from `unaware_switch_ids` those that have confirmed the state, or are not up.
-  void UpdateUnawareSwitches(const proto::SwitchRecord& record);
-  // Clears `removed_peer_count` once the switch has confirmed the removals.
-  void UpdateRemovedPeerCount(const proto::SwitchRecord& record);
+  // Stores the sets that the switches' states call for, and drops those that no switch uses.
+  void UpdateGrantorSets();
+  void UpdateSuspectedSwitches();
+  void AddSuspectedSwitches(SwitchId grantor_id, proto::Probe& probe) const;
+  void HandleGrantAges(const proto::Heartbeat& heartbeat);
+  // The grantors that may have granted after `max_grant_time` are a quorum. For an excluded switch
+  // a negative result is a proof, and otherwise it tells whether an exclusion would succeed.
+  bool MayHaveQuorum(const proto::SwitchRecord& record, TimePoint max_grant_time);
+  // Requires a committed exclusion.
+  bool HasLeaseEnded(const proto::SwitchRecord& record);
 
   Context& context_;
   Ledger& ledger_;
   Publisher& publisher_;
   CellState& state_;
-  WitnessManager witnesses_;
   absl::node_hash_map<SwitchId, Contact> contacts_;
   // While this is the state's switch_change_count, ticks between two probes have nothing to do.
   std::optional<uint64_t> steady_change_count_;
@@ -214,8 +185,15 @@ class SwitchMonitor {
   TimePoint probe_retry_time_;
   // The switches that the current round has not probed yet.
   std::vector<SwitchId> unprobed_ids_;
-  std::vector<SwitchId> excluded_ids_;
-  size_t uncommitted_removal_count_ = 0;
+  // As of the start of the current round.
+  absl::flat_hash_map<uint32_t, std::vector<SwitchId>> suspected_ids_by_cell_;
+  // See IndexCellsByGrantor.
+  absl::flat_hash_map<SwitchId, std::vector<uint32_t>> cells_by_grantor_;
+  // The state's switch_change_count at the last UpdateGrantorSets.
+  std::optional<uint64_t> grantor_change_count_;
+  bool has_earlier_grantor_sets_ = false;
+  // The highest Contact::exclusion_sequence.
+  uint64_t last_exclusion_sequence_ = 0;
   bool has_finished_first_round_ = false;
   bool has_caught_up_ = false;
   // Set while most switches are silent.

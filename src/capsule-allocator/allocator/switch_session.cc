@@ -16,8 +16,8 @@ void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
   ScheduleFlush();
 }
 
-void SwitchSession::SetMembership(proto::Membership membership, uint64_t sequence) {
-  if (membership.SerializeAsString() == membership_.SerializeAsString()) return;
+void SwitchSession::SetMembership(std::string membership, uint64_t sequence) {
+  if (membership == membership_) return;
   membership_ = std::move(membership);
   membership_sequence_ = progress_.last_change_sequence = sequence;
   ScheduleFlush();
@@ -38,7 +38,7 @@ void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   ScheduleFlush();
 }
 
-void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat, bool counts_lag) {
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
   progress_.holds_lease = heartbeat.holds_lease();
@@ -48,7 +48,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
-  if (is_behind) ++progress_.lagging_heartbeat_count;
+  if (is_behind && counts_lag) ++progress_.lagging_heartbeat_count;
   if (is_behind && context_->now - send_time_ >= kMinSwitchResendInterval) {
     is_resend_due_ = true;
     ScheduleFlush();
@@ -68,8 +68,6 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
   progress_.holds_lease = report.holds_lease();
-  progress_.revoked_grant_time =
-      context_->now - std::chrono::milliseconds(report.revoked_grant_age_ms());
   absl::erase_if(progress_.unconfirmed_changes,
                  [&](const auto& change) { return change.second <= report.sequence(); });
   progress_.statuses.clear();
@@ -96,12 +94,13 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_unix_time_ms(context_->GetSteadyTimeMs());
   configure.set_complete(is_complete);
   configure.set_base_sequence(progress_.confirmed_sequence);
-  if (!HasConfirmedMembership()) *configure.mutable_membership() = membership_;
-  // An unknown field is serialized as it is, so the receiver finds it among `placements`.
-  const auto add_placement = [&](const std::string& placement) {
-    configure.GetReflection()
-        ->MutableUnknownFields(&configure)
-        ->AddLengthDelimited(proto::Configure::kPlacementsFieldNumber, placement);
+  // An unknown field is serialized as it is, so the receiver finds it in the field of that number.
+  auto& fields = *configure.GetReflection()->MutableUnknownFields(&configure);
+  if (!HasConfirmedMembership()) {
+    fields.AddLengthDelimited(proto::Configure::kMembershipFieldNumber, membership_);
+  }
+  const auto add_placement = [&fields](const std::string& placement) {
+    fields.AddLengthDelimited(proto::Configure::kPlacementsFieldNumber, placement);
   };
   if (is_complete) {
     for (const AllocationId id : ListPlacedIds()) add_placement(progress_.placements.at(id));

@@ -23,13 +23,13 @@ class SwitchSession {
 
   // A new generation or incarnation starts the session again, without placements.
   void SetRecord(proto::SwitchRecord record, uint64_t sequence);
-  void SetMembership(proto::Membership membership, uint64_t sequence);
-  // `placement` is a serialized proto::Placement.
+  // `membership` and `placement` are serialized.
+  void SetMembership(std::string membership, uint64_t sequence);
   void SetPlacement(AllocationId id, std::string placement, uint64_t sequence);
   void RemovePlacement(AllocationId id, uint64_t sequence);
 
-  // `heartbeat` answers a probe of this term.
-  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  // `heartbeat` answers a probe of this term. Without `counts_lag` it does not lead to IsStalled.
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat, bool counts_lag);
   // `report` is of this term. Returns false when it is stale.
   bool HandleReport(const proto::Report& report);
 
@@ -58,8 +58,6 @@ class SwitchSession {
   uint64_t confirmed_sequence() const { return progress_.confirmed_sequence; }
   bool holds_lease() const { return progress_.holds_lease; }
   void set_holds_lease(bool holds_lease) { progress_.holds_lease = holds_lease; }
-  // No earlier than the switch's last grant to an incarnation that its confirmed membership omits.
-  TimePoint revoked_grant_time() const { return progress_.revoked_grant_time; }
 
  private:
   // Everything that a new generation discards.
@@ -79,7 +77,6 @@ class SwitchSession {
     // Heartbeats that found the switch behind, since it last made progress.
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
-    TimePoint revoked_grant_time;
   };
 
   bool IsSendDue() const;
@@ -90,7 +87,7 @@ class SwitchSession {
   Context* context_;
   std::vector<SwitchId>* due_switch_ids_;
   proto::SwitchRecord record_;
-  proto::Membership membership_;
+  std::string membership_;
   uint64_t membership_sequence_ = 0;
   Progress progress_;
   // Nothing is sent before a heartbeat has shown that the switch is not ahead of the store.

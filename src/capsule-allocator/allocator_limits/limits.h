@@ -64,15 +64,11 @@ inline constexpr Duration kVoterRetirementDuration = std::chrono::seconds(2);
 inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(375);
 // The same, for a switch that has never answered this leader.
 inline constexpr Duration kFirstAnswerTimeout = 2 * kHeartbeatInterval;
-// A witness that has been silent this long is replaced, before its subjects' leases end.
-inline constexpr Duration kWitnessReplacementTimeout = std::chrono::milliseconds(750);
-static_assert(kWitnessReplacementTimeout + 4 * kHeartbeatInterval < kLeaseDuration);
-// A switch is declared down after this long without a heartbeat, if a witness reports the silence
-// too. The last heartbeat can precede a pause by one interval, and the next one can be delayed.
+// A switch is excluded after this long without a heartbeat. The last heartbeat can precede a pause
+// by one interval, and the next one can be delayed.
 inline constexpr Duration kSilenceTimeout =
     kMaxPauseDuration + kHeartbeatInterval + std::chrono::milliseconds(50);
-// The same without such a report: when no witness answers either, and when some hear the switch.
-inline constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
+// The same while a quorum of its grantors hears it.
 inline constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
 // A leader that has suspected most of its switches for kIsolationTimeout steps down, and lets the
 // other replicas try for kIsolationBackoff. The switches may really be down, so it does this at
@@ -93,9 +89,11 @@ inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 inline constexpr uint32_t kMaxStalledHeartbeats = 45;
 // For this long it then does not get the cell back as its preferred leader.
 inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
-inline constexpr size_t kMaxWitnesses = 5;
-// In a larger cell only a sample grants cell leases, whose cost would be quadratic otherwise.
-inline constexpr size_t kMaxCellLeaseSwitches = 256;
+// Of one cell. See journal/one-lease.md.
+inline constexpr size_t kMaxGrantorCount = 64;
+inline constexpr int kMaxGrantorSetCount = 8;
+// Keeps a heartbeat within one datagram.
+inline constexpr int kMaxSuspectedSwitchesPerProbe = 96;
 
 // ---- Requests ----
 

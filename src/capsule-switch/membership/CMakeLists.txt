@@ -1,3 +1,3 @@
 capsule_add_library(capsule_membership
-  SOURCES lease_holder.cc witness.cc
+  SOURCES lease_grantor.cc lease_holder.cc
   DEPENDS capsule_base capsule_proto)

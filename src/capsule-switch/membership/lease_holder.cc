@@ -2,39 +2,28 @@
 
 #include <algorithm>
 #include <functional>
-#include <optional>
 #include <utility>
 
 #include "base/check.h"
+#include "switch_limits/limits.h"
 
 namespace capsule {
-namespace {
 
-std::optional<size_t> FindPeerIndex(const std::vector<proto::Peer>& peers, SwitchId switch_id) {
-  const auto found = std::ranges::find(peers, switch_id, &proto::Peer::switch_id);
-  if (found == peers.end()) return std::nullopt;
-  return found - peers.begin();
-}
-
-}  // namespace
-
-void LeaseHolder::SetWitnesses(TimePoint now,
-                               const google::protobuf::RepeatedPtrField<proto::Peer>& peers) {
-  std::vector<proto::Peer> witnesses;
-  std::vector<TimePoint> grant_expiries;
-  for (const proto::Peer& peer : peers) {
-    if (FindPeerIndex(witnesses, peer.switch_id())) continue;
-    const std::optional<size_t> old_index = FindPeerIndex(witnesses_, peer.switch_id());
-    witnesses.push_back(peer);
-    grant_expiries.push_back(old_index ? grant_expiries_[*old_index] : TimePoint::min());
+void LeaseHolder::SetGrantors(TimePoint now, const proto::Membership& membership) {
+  std::vector<Grant> old_grants = std::exchange(grants_, {});
+  bool is_own_grantor = false;
+  for (const proto::Peer& grantor : membership.grantors()) {
+    if (grantor.switch_id() == switch_id_) {
+      is_own_grantor = true;
+    } else if (FindGrant(grantor.switch_id()) == nullptr) {
+      grants_.push_back({grantor});
+    }
   }
-  witnesses_ = std::move(witnesses);
-  grant_expiries_ = std::move(grant_expiries);
-  if (witnesses_.empty()) {
-    if (quorum_ == Quorum::kHalfIfAny) expiry_ = TimePoint::max();
-    return;
+  for (const Grant& old_grant : old_grants) {
+    if (Grant* grant = FindGrant(old_grant.grantor.switch_id())) grant->expiry = old_grant.expiry;
   }
-  expiry_ = std::min(expiry_, now + kLeaseDuration);
+  required_count_ = membership.quorum() - std::min<size_t>(membership.quorum(), is_own_grantor);
+  grantor_set_version_ = membership.grantor_set_version();
   ExtendExpiry(now);
 }
 
@@ -47,14 +36,53 @@ proto::LeaseRequest LeaseHolder::MakeRequest(TimePoint now) const {
 }
 
 void LeaseHolder::HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
-  const std::optional<size_t> index = FindPeerIndex(witnesses_, grant.witness_id());
-  if (!index) return;
-  grant_expiries_[*index] = std::max(grant_expiries_[*index], GetGrantExpiry(now, grant.request()));
-  ExtendExpiry(now);
+  const TimePoint expiry = GetGrantExpiry(now, grant.request());
+  if (grant.is_from_leader()) {
+    leader_expiry_ = std::max(leader_expiry_, expiry);
+    expiry_ = std::max(expiry_, expiry);
+  } else if (Grant* newest = FindGrant(grant.grantor_id())) {
+    newest->expiry = std::max(newest->expiry, expiry);
+    ExtendExpiry(now);
+  }
 }
 
-void LeaseHolder::HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request) {
-  expiry_ = std::max(expiry_, GetGrantExpiry(now, request));
+void LeaseHolder::HandleProbe(TimePoint now, const proto::Probe& probe) {
+  probe_time_ = now;
+  leader_expiry_ = std::max(leader_expiry_, GetGrantExpiry(now, probe.granted_request()));
+  expiry_ = std::max(expiry_, leader_expiry_);
+}
+
+TimePoint LeaseHolder::GetRequestTime() const {
+  if (grants_.empty()) return TimePoint::max();
+  const TimePoint grant_time =
+      std::max(leader_expiry_, TimePoint::min() + kLeaseDuration) - kLeaseDuration;
+  const TimePoint leaderless_time =
+      std::min(probe_time_ + control::kMaxProbeAge, grant_time + control::kMaxLeaderGrantAge);
+  return std::max(leaderless_time, request_time_ + control::kLeaseRequestInterval);
+}
+
+std::vector<const proto::Peer*> LeaseHolder::TakeDueGrantors(TimePoint now) {
+  std::vector<const proto::Peer*> grantors;
+  if (now < GetRequestTime()) return grantors;
+  request_time_ = now;
+  const TimePoint full_expiry = now + kLeaseDuration;
+  const bool is_renewal_due = expiry_ <= full_expiry - control::kLeaseRenewalAge;
+  // `grants_` is in rack order, so the few are far apart in it and rarely fail together.
+  const size_t stride = (grants_.size() - 1) / control::kSampledGrantorCount + 1;
+  ++rotation_index_;
+  for (size_t index = 0; index < grants_.size(); ++index) {
+    const bool is_recent = grants_[index].expiry > full_expiry - control::kLeaseRenewalAge / 2;
+    if (index % stride == rotation_index_ % stride || (is_renewal_due && !is_recent)) {
+      grantors.push_back(&grants_[index].grantor);
+    }
+  }
+  return grantors;
+}
+
+LeaseHolder::Grant* LeaseHolder::FindGrant(SwitchId grantor_id) {
+  const auto grant = std::ranges::find(
+      grants_, grantor_id, [](const Grant& entry) { return entry.grantor.switch_id(); });
+  return grant == grants_.end() ? nullptr : &*grant;
 }
 
 TimePoint LeaseHolder::GetGrantExpiry(TimePoint now, const proto::LeaseRequest& request) const {
@@ -66,14 +94,12 @@ TimePoint LeaseHolder::GetGrantExpiry(TimePoint now, const proto::LeaseRequest& 
 }
 
 void LeaseHolder::ExtendExpiry(TimePoint now) {
-  CAPSULE_CHECK(!witnesses_.empty() && grant_expiries_.size() == witnesses_.size(),
-                "switch {} has {} witnesses and {} grants", switch_id_, witnesses_.size(),
-                grant_expiries_.size());
-  std::vector<TimePoint> newest_first = grant_expiries_;
-  std::ranges::sort(newest_first, std::greater{});
-  const size_t quorum_size = (newest_first.size() + 1) / 2;
-  expiry_ = std::max(expiry_,
-                     quorum_ == Quorum::kAll ? newest_first.back() : newest_first[quorum_size - 1]);
+  if (required_count_ == 0 || required_count_ > grants_.size()) return;
+  std::vector<TimePoint> expiries(grants_.size());
+  std::ranges::transform(grants_, expiries.begin(), &Grant::expiry);
+  const auto oldest_required = expiries.begin() + static_cast<ptrdiff_t>(required_count_) - 1;
+  std::ranges::nth_element(expiries, oldest_required, std::greater{});
+  expiry_ = std::max(expiry_, *oldest_required);
   CAPSULE_CHECK(expiry_ <= now + kLeaseDuration, "switch {} holds a lease for another {} ns",
                 switch_id_, (expiry_ - now).count());
 }

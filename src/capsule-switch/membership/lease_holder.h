@@ -10,55 +10,64 @@
 
 namespace capsule {
 
-// Computes until when one incarnation of a switch may serve.
+// Computes until when one incarnation of a switch may serve, and when it must ask its grantors.
+// proto::Membership states the rule.
 //
 // A lease is measured from the time at which its request was sent, on the holder's own clock, so a
-// delayed grant cannot extend it. ceil(n / 2) of n witnesses must grant; that quorum intersects the
-// floor(n / 2) + 1 witnesses that the allocator uses to fence the incarnation. `now` must not
-// decrease between calls.
+// delayed grant cannot extend it. `now` must not decrease between calls.
 class LeaseHolder {
  public:
-  // With kHalfIfAny, an empty witness set grants forever. With the others it grants nothing.
-  enum class Quorum : uint8_t { kHalfIfAny, kHalf, kAll };
+  LeaseHolder(SwitchId switch_id, uint64_t incarnation)
+      : switch_id_(switch_id), incarnation_(incarnation) {}
 
-  LeaseHolder(SwitchId switch_id, uint64_t incarnation, Quorum quorum = Quorum::kHalfIfAny)
-      : switch_id_(switch_id), incarnation_(incarnation), quorum_(quorum) {}
+  // The current lease stays valid, but only the new grantors can extend it.
+  void SetGrantors(TimePoint now, const proto::Membership& membership);
 
-  // Replaces the witness set. The current lease stays valid, but for at most kLeaseDuration after
-  // `now`; only the new set can extend it.
-  void SetWitnesses(TimePoint now, const google::protobuf::RepeatedPtrField<proto::Peer>& peers);
-
-  // The request to send to every witness, no earlier than `now`.
+  // The request to send, no earlier than `now`.
   proto::LeaseRequest MakeRequest(TimePoint now) const;
 
-  // Ignores a grant for another incarnation, from a non-witness, or with a time after `now`.
+  // These ignore a grant for another incarnation, from a switch that is not a grantor, or with a
+  // time after `now`.
   void HandleGrant(TimePoint now, const proto::LeaseGrant& grant);
-  // For a CellLease only: counts as the grants of a quorum.
-  void HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request);
+  void HandleProbe(TimePoint now, const proto::Probe& probe);
 
-  const std::vector<proto::Peer>& witnesses() const { return witnesses_; }
+  // When TakeDueGrantors has work. A leader that probes and grants keeps it in the future.
+  TimePoint GetRequestTime() const;
+  // The grantors to send a request to now: a few in rotation, so that the next leader can tell a
+  // running switch from a silent one, and all that are needed once the lease is kLeaseRenewalAge
+  // old.
+  std::vector<const proto::Peer*> TakeDueGrantors(TimePoint now);
 
-  // Whether witnesses()[index] has granted a request that was sent at `request_time` or later.
-  bool HasGranted(size_t index, TimePoint request_time) const {
-    return grant_expiries_[index] >= request_time + kLeaseDuration;
-  }
-
-  // TimePoint::min() before the first lease, and TimePoint::max() when none is needed.
+  // TimePoint::min() before the first lease.
   TimePoint expiry() const { return expiry_; }
   bool HoldsLease(TimePoint now) const { return now < expiry_; }
+  uint64_t grantor_set_version() const { return grantor_set_version_; }
 
  private:
+  struct Grant {
+    proto::Peer grantor;
+    TimePoint expiry = TimePoint::min();
+  };
+
+  Grant* FindGrant(SwitchId grantor_id);
   // TimePoint::min() unless this incarnation can have sent `request`.
   TimePoint GetGrantExpiry(TimePoint now, const proto::LeaseRequest& request) const;
   void ExtendExpiry(TimePoint now);
 
   const SwitchId switch_id_;
   const uint64_t incarnation_;
-  const Quorum quorum_;
-  std::vector<proto::Peer> witnesses_;
-  // The end of the newest grant of witnesses_[i].
-  std::vector<TimePoint> grant_expiries_;
+  // The newest of each grantor other than this switch.
+  std::vector<Grant> grants_;
+  // How many of `grants_` make a lease. 0: no number does.
+  size_t required_count_ = 0;
+  uint64_t grantor_set_version_ = 0;
   TimePoint expiry_ = TimePoint::min();
+  // Of the newest grant of a leader.
+  TimePoint leader_expiry_ = TimePoint::min();
+  TimePoint probe_time_ = TimePoint::min();
+  TimePoint request_time_ = TimePoint::min();
+  // Starts at `switch_id_`, which spreads the requests of a cell over its grantors.
+  size_t rotation_index_ = switch_id_;
 };
 
 }  // namespace capsule

@@ -31,8 +31,8 @@ struct OutgoingMessage {
 struct Effects {
   // Run each on the packet thread, in any interleaving, then pass it to HandleFinishedJob.
   std::vector<std::unique_ptr<pipeline::Job>> jobs;
-  // Give Liveness::GetLeaseDeadline() to the packet thread before sending these: a Report confirms
-  // a witness set, and with it that the deadline is no longer unbounded.
+  // Give Liveness::GetLeaseDeadline() to the packet thread before sending these: a Report may say
+  // that the switch serves.
   std::vector<OutgoingMessage> messages;
   // Poll again at this time if nothing happens before.
   TimePoint next_poll_time = TimePoint::max();

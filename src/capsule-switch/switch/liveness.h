@@ -4,7 +4,6 @@
 // a thread that no tenant's work can delay.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -13,10 +12,8 @@
 #include <utility>
 #include <vector>
 
-#include "membership/cell_lease.h"
+#include "membership/lease_grantor.h"
 #include "membership/lease_holder.h"
-#include "membership/unanswered_requests.h"
-#include "membership/witness.h"
 #include "switch/cell_binding.h"
 #include "switch/effects.h"
 
@@ -56,46 +53,23 @@ class Liveness {
 
   // Capsules may be answered before this time only.
   TimePoint GetLeaseDeadline() const;
-  // No grant or membership extends the lease beyond `deadline`, until the next call.
-  void SetMaxLeaseDeadline(TimePoint deadline);
-
-  // See Witness::GetRevokedGrantAge.
-  Duration GetRevokedGrantAge() const;
 
  private:
-  // These require mutex_. AnswerProbes returns true if one of the probes calls for a renewal.
+  // These require mutex_.
   void AdvanceTime(TimePoint now);
-  Output TakeOutput(TimePoint next_poll_time);
   proto::NodeMessage& AddMessage(Address recipient);
-  bool AnswerProbes();
-  void RequestLease(bool may_defer);
-  void RequestCellLease();
-  void SendRequest(const proto::Peer& peer, proto::LeaseRequest request, bool is_deferred = false);
+  void AnswerProbes();
+  void RequestLease();
   // Following the cell of `probe` would discard contents that another cell may still own.
   bool HasContentsToLose(const proto::Probe& probe) const;
   void HandleProbe(Address sender, const proto::Probe& probe);
-  void HandleLeaseRequest(Address sender, const proto::NodeMessage& message);
-  void HandleLeaseGrant(const proto::LeaseGrant& grant);
   TimePoint GetDueTime() const;
-  TimePoint GetEarlierExpiry() const {
-    return std::min({holder_.expiry(), cell_lease_.expiry(), max_lease_deadline_});
-  }
-  // These four concern the witnesses' lease.
-  TimePoint GetRenewalTime() const;
-  bool HoldsLease() const { return now_ < holder_.expiry(); }
-  bool HasRenewed() const;
-  bool SkipsProbe() const;
 
   // Guards every other member.
   mutable std::mutex mutex_;
   TimePoint now_;
-  TimePoint next_poll_time_ = TimePoint::max();
   LeaseHolder holder_;
-  Witness witness_;
-  CellLease cell_lease_;
-  TimePoint max_lease_deadline_ = TimePoint::max();
-  UnansweredRequests unanswered_requests_;
-  TimePoint next_peer_retry_time_;
+  LeaseGrantor grantor_;
   CellBinding binding_;
   proto::Heartbeat heartbeat_;
   std::string data_address_;
@@ -108,8 +82,6 @@ class Liveness {
   // When Probe.steady_time_ms was 0.
   std::optional<TimePoint> steady_origin_;
   std::vector<OutgoingMessage> messages_;
-  TimePoint last_request_time_ = TimePoint::min();
-  bool is_last_request_deferred_ = false;
 };
 
 }  // namespace capsule::control

@@ -45,7 +45,6 @@ void LivenessThread::Start(MessageBus& bus, LivenessRecord* record) {
 }
 
 void LivenessThread::Poll() {
-  bus_->ReceiveDeferredMessages();
   const TimePoint now = Clock::now();
   const bool holds_lease = now < PublishLeaseDeadline();
   if (std::exchange(holds_lease_, holds_lease) != holds_lease) {

@@ -1,4 +1,4 @@
-// The thread that answers a switch's probes, renews its lease and serves as a witness.
+// The thread that answers a switch's probes, renews its lease and grants those of others.
 //
 // It handles only the bus's datagrams, whose number and size no tenant controls. A backlog on the
 // control thread or the packet thread therefore cannot make the switch look dead. It stays silent

@@ -188,7 +188,7 @@ void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSend
   sender.WarmUp(request);
   while (WaitForNextCheck(switch_pid)) {
     const TimePoint poll_time = record.poll_time;
-    if (Clock::now() - poll_time < kRenewalInterval ||
+    if (Clock::now() - poll_time < kLeaseRequestInterval ||
         record.failed_check_count > kMaxFailedProgressChecks || !check.IsStarved(poll_time)) {
       continue;
     }

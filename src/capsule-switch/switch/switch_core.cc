@@ -80,8 +80,6 @@ void SwitchCore::HandleLoad() {
 }
 
 Effects SwitchCore::Poll(TimePoint now) {
-  context_.now = now;
-  EndLeaseLimitAfterRemovals();
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
   ReportUsage();
@@ -119,7 +117,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   term_ = configure.term();
   sequence_ = configure.sequence();
   if (configure.complete() || configure.has_membership()) {
-    SetMembership(configure.membership());
+    liveness_.SetMembership(context_.now, configure.membership());
     DetectPeerFailures(configure.membership());
   }
 
@@ -141,7 +139,6 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   ApplyMoveCancellations();
   std::erase_if(move_cancellations_,
                 [this](const auto& entry) { return entry.second.sequence() < sequence_; });
-  EndLeaseLimitAfterRemovals();
 }
 
 void SwitchCore::HandleMoveCancellation(const proto::MoveCancellation& cancellation) {
@@ -159,29 +156,12 @@ void SwitchCore::ApplyMoveCancellations() {
   }
 }
 
-// A smaller membership needs fewer grants. A switch could thus serve its lost epochs until their
-// removals have run, so its lease is not extended until then.
-void SwitchCore::SetMembership(const proto::Membership& membership) {
-  if (!context_.HoldsLease()) {
-    is_lease_limited_ = true;
-    liveness_.SetMaxLeaseDeadline(context_.lease_deadline);
-  }
-  liveness_.SetMembership(context_.now, membership);
-}
-
-void SwitchCore::EndLeaseLimitAfterRemovals() {
-  const auto is_revoked = [this](AllocationId id) { return drivers_.at(id).is_revoked(); };
-  if (!is_lease_limited_ || std::ranges::any_of(active_ids_, is_revoked)) return;
-  is_lease_limited_ = false;
-  liveness_.SetMaxLeaseDeadline(TimePoint::max());
-}
-
 void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
-  const auto previous_peers = std::exchange(cell_peers_, {});
-  for (const proto::Peer& peer : membership.cell_peers())
-    cell_peers_.emplace(peer.switch_id(), peer.incarnation());
+  const auto previous_peers = std::exchange(grantors_, {});
+  for (const proto::Peer& peer : membership.grantors())
+    grantors_.emplace(peer.switch_id(), peer.incarnation());
   for (const auto& peer : previous_peers) {
-    if (cell_peers_.contains(peer)) continue;
+    if (grantors_.contains(peer)) continue;
     for (const AllocationId id : active_ids_) drivers_.at(id).HandlePeerFailure(peer.first);
   }
 }
@@ -354,7 +334,6 @@ proto::Report& SwitchCore::AddReport(Address recipient) {
   report.set_sequence(sequence_);
   report.set_report_number(++report_number_);
   report.set_holds_lease(context_.HoldsLease());
-  report.set_revoked_grant_age_ms(liveness_.GetRevokedGrantAge() / std::chrono::milliseconds(1));
   if (recipient == leader_) reported_holds_lease_ = report.holds_lease();
   context_.tenant_counters.ReportRemovals(report);
   for (const AllocationId allocation_id : active_ids_) {

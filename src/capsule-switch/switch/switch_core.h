@@ -53,8 +53,6 @@ class SwitchCore {
  private:
   void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
-  void SetMembership(const proto::Membership& membership);
-  void EndLeaseLimitAfterRemovals();
   void HandleMoveCancellation(const proto::MoveCancellation& cancellation);
   void ApplyMoveCancellations();
   void DetectPeerFailures(const proto::Membership& membership);
@@ -83,12 +81,10 @@ class SwitchCore {
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
   std::optional<Address> leader_;
-  // The lease is not extended until every revoked allocation has been removed.
-  bool is_lease_limited_ = false;
   // Each is kept until a Configure includes it, because a delayed one could start its move.
   std::map<AllocationId, proto::MoveCancellation> move_cancellations_;
-  // The IDs and incarnations of Membership.cell_peers.
-  std::set<std::pair<SwitchId, uint64_t>> cell_peers_;
+  // The IDs and incarnations of Membership.grantors.
+  std::set<std::pair<SwitchId, uint64_t>> grantors_;
   // Of the cells that the switch has left. Each cell bills only its own capsules.
   std::map<uint32_t, TenantCounters> counters_by_cell_;
 

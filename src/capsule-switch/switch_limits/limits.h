@@ -12,27 +12,17 @@ namespace capsule::control {
 
 // ---- Liveness ----
 
-// A probe triggers a renewal that is nearly due, which saves both threads a wake-up. The timer is a
-// little slower than the probes, and takes over when no allocator is up.
-inline constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
-inline constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
-// Between requests while the switch has no lease, and so answers no capsule.
-inline constexpr Duration kLeaseRetryInterval = kHeartbeatInterval / 4;
-// A switch asks its peers for the cell lease once that is this old, which outlasts most failovers.
-inline constexpr Duration kCellLeaseRenewalAge = std::chrono::milliseconds(700);
-static_assert(kCellLeaseRenewalAge + 4 * kRenewalInterval < kLeaseDuration);
-// A witness is reported as unreachable once it has granted none of this many requests, for this
-// long. That leaves time to replace it before the lease ends.
-inline constexpr uint64_t kMinUnansweredLeaseRequests = 3;
-inline constexpr Duration kUnreachablePeerTimeout = std::chrono::milliseconds(500);
-inline constexpr Duration kUnreachablePeerRetryInterval = std::chrono::milliseconds(500);
-// A witness reports a subject as silent after this long without a request, so that a leader has
-// this evidence when its own timeout ends.
-inline constexpr Duration kSubjectSilenceTimeout = std::chrono::milliseconds(500);
-// After this long, no pause within the limit explains the silence. Requests can be kRenewalInterval
-// and one skipped probe apart.
-inline constexpr Duration kSubjectFailureTimeout =
-    kMaxPauseDuration + kRenewalInterval + kHeartbeatInterval + std::chrono::milliseconds(30);
+// A switch asks grantors once its last probe or its last grant from a leader is older than these,
+// which a working leader prevents. They bound how long a running switch is heard by nobody.
+inline constexpr Duration kMaxProbeAge = kHeartbeatInterval * 3 / 2;
+inline constexpr Duration kMaxLeaderGrantAge = std::chrono::milliseconds(330);
+static_assert(kMaxLeaderGrantAge + kMaxPauseDuration < kFenceDelay);
+// It then asks about kSampledGrantorCount of them this often.
+inline constexpr Duration kLeaseRequestInterval = kHeartbeatInterval * 6 / 5;
+inline constexpr size_t kSampledGrantorCount = 4;
+// It asks all of them once its lease is this old, which outlasts most failovers.
+inline constexpr Duration kLeaseRenewalAge = std::chrono::milliseconds(600);
+static_assert(kLeaseRenewalAge + 4 * kLeaseRequestInterval < kLeaseDuration);
 // While a message is due and a thread has shown no progress.
 inline constexpr Duration kProgressPollInterval = std::chrono::milliseconds(2);
 // A packet thread that has used this much CPU time in one turn counts as hung also while it waits

@@ -19,7 +19,7 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 // and switch_limits/limits.h derive their timeouts from it.
 inline constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
 
-// A switch may serve for this long after a request that its witnesses granted.
+// A switch may serve for this long after a request that a leader or its grantors granted.
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1200);
 
 // kLeaseDuration on any clock is less than this on any other, for rates within 5% of real time.

@@ -83,8 +83,8 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                                public Connection::Listener {
  public:
   Impl(asio::io_context& io_context, asio::io_context& datagram_context,
-       DatagramSocket datagram_socket, DatagramSocket deferred_socket,
-       asio::ssl::context tls_context, Handler handler, BatchEndHandler batch_end_handler)
+       DatagramSocket datagram_socket, asio::ssl::context tls_context, Handler handler,
+       BatchEndHandler batch_end_handler)
       : io_context_(io_context),
         datagram_context_(datagram_context),
         address_(datagram_socket.address()),
@@ -92,8 +92,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
         tls_context_(std::move(tls_context)),
         handler_(std::move(handler)),
         batch_end_handler_(std::move(batch_end_handler)),
-        datagram_socket_(std::move(datagram_socket)),
-        deferred_socket_(std::move(deferred_socket)) {}
+        datagram_socket_(std::move(datagram_socket)) {}
 
   absl::Status Start() {
     try {
@@ -114,7 +113,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     // Queued handlers can keep this object alive for longer than datagram_context_.
     datagram_event_.reset();
     datagram_socket_.Close();
-    deferred_socket_.Close();
     acceptor_.close();
     accept_timer_.cancel();
     for (const auto& [address, connection] : outbound_) connection->Close();
@@ -124,15 +122,11 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   void Send(Address recipient, NodeMessage message) {
     message.set_sender(address_text_);
     message.set_protocol_version(kProtocolVersion);
-    if (message.has_lease_request() || message.has_lease_grant()) {
-      message.set_deferred_port(deferred_socket_.address().port);
-    }
     const Route route = GetRoute(message);
     asio::dispatch(route.datagram ? datagram_context_ : io_context_,
-                   [self = shared_from_this(), recipient, route, is_deferred = message.deferred(),
+                   [self = shared_from_this(), recipient, route,
                     payload = message.SerializeAsString()]() mutable {
-                     if (!self->stopped_)
-                       self->SendPayload(recipient, route, is_deferred, std::move(payload));
+                     if (!self->stopped_) self->SendPayload(recipient, route, std::move(payload));
                    });
   }
 
@@ -144,8 +138,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     return true;
   }
 
-  void ReceiveDeferredMessages() { ReceiveDatagrams(deferred_socket_); }
-
   BusCounters GetCounters() const {
     return {sent_count_, received_count_, dropped_count_, rejected_count_};
   }
@@ -156,7 +148,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   }
 
  private:
-  void SendPayload(Address recipient, Route route, bool is_deferred, std::string payload) {
+  void SendPayload(Address recipient, Route route, std::string payload) {
     ++sent_count_;
     if (payload.size() > (route.datagram ? net::kMaxDatagramPayloadBytes : kMaxMessageBytes)) {
       ++dropped_count_;
@@ -164,10 +156,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     }
     if (!route.datagram)
       return GetConnection(recipient).Send(std::move(payload), route.to_allocator);
-    if (is_deferred) {
-      const auto port = deferred_ports_.find(recipient);
-      if (port != deferred_ports_.end()) recipient.port = port->second;
-    }
     if (!datagram_socket_.Send(recipient, payload)) ++dropped_count_;
   }
 
@@ -213,9 +201,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     const absl::Status release_status = net::CheckSenderRelease(
         message, route.from_allocator || message.has_probe() || message.has_move_cancellation());
     if (!release_status.ok()) return RefuseRelease(GetMessage(release_status));
-    if (route.datagram && message.deferred_port() != 0) {
-      deferred_ports_[*sender] = message.deferred_port();
-    }
     ++received_count_;
     if (message.has_connect_back()) {
       GetConnection(*sender);
@@ -334,9 +319,6 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   // Of the thread of datagram_context_.
   DatagramSocket datagram_socket_;
   std::optional<asio::posix::stream_descriptor> datagram_event_;
-  DatagramSocket deferred_socket_;
-  // By node address.
-  absl::flat_hash_map<Address, uint16_t> deferred_ports_;
 
   tcp::acceptor acceptor_{io_context_};
   tcp::endpoint accepted_endpoint_;
@@ -359,12 +341,8 @@ absl::StatusOr<std::unique_ptr<MessageBus>> MessageBus::Create(
   CAPSULE_ASSIGN_OR_RETURN(auto tls_context, net::CreateTlsContext(secrets.tls));
   absl::StatusOr<DatagramSocket> socket = DatagramSocket::Bind(address, secrets.datagram_key);
   if (!socket.ok()) return MakeListenError(address, GetMessage(socket.status()));
-  absl::StatusOr<DatagramSocket> deferred_socket =
-      DatagramSocket::Bind({address.ip, 0}, secrets.datagram_key);
-  if (!deferred_socket.ok()) return MakeListenError(address, GetMessage(deferred_socket.status()));
   auto impl = std::make_shared<Impl>(io_context, datagram_context ? *datagram_context : io_context,
-                                     *std::move(socket), *std::move(deferred_socket),
-                                     std::move(tls_context), std::move(handler),
+                                     *std::move(socket), std::move(tls_context), std::move(handler),
                                      std::move(batch_end_handler));
   CAPSULE_RETURN_IF_ERROR(impl->Start());
   return std::unique_ptr<MessageBus>(new MessageBus(std::move(impl)));
@@ -377,8 +355,6 @@ MessageBus::~MessageBus() { impl_->Stop(); }
 void MessageBus::Send(Address recipient, NodeMessage message) {
   impl_->Send(recipient, std::move(message));
 }
-
-void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
 
 bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }
 

@@ -71,12 +71,6 @@ class MessageBus {
   // the write starts before Send() returns. `recipient` may be this node.
   void Send(Address recipient, proto::NodeMessage message);
 
-  // A datagram with deferred() goes to a second socket of the recipient, which never wakes it, if a
-  // lease message has named that socket. This passes the datagrams that wait there to the Handler,
-  // without a call of the BatchEndHandler. Call it on the thread that receives datagrams, outside
-  // the Handler.
-  void ReceiveDeferredMessages();
-
   // For an allocator, on the thread of the io_context. Opens the TLS connections to and from
   // `peer`, so that later messages wait for no handshake. False: the one to `peer` exists, and it
   // did nothing.

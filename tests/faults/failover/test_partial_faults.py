@@ -12,6 +12,7 @@ from harness import (
     start_fleet,
     wait_until,
 )
+from harness.store import restore_backup, save_backup
 
 import capsule
 
@@ -30,7 +31,12 @@ def block_commands(fleet, allocators, switch):
 def test_switch_without_a_lease_is_a_fault():
     fleet = start_fleet()
     fleet.connect_api().create_allocation(rack=0)
+    save_backup(fleet)
     fleet.partition(["s1"], ["s2", "s3", "s4"])
+    # The lease ends without a leader, and a halted one does not grant it again.
+    fleet.kill(*fleet.allocators)
+    wait_until(lambda: "lease expired" in fleet.read_log("s1"))
+    restore_backup(fleet)
     check_promise(poll_until(lambda: "switch_without_lease" in list_faults(fleet), 20), "no alarm")
 
 

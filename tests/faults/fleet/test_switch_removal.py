@@ -1,16 +1,12 @@
 """Removing switches and racks, and adding them again."""
 
 import random
-import re
-import subprocess
 import threading
 import time
-from base64 import b64decode
 
 import pytest
 from harness import Fleet, check_promise, run_in_background, start_fleet, try_call, wait_until
-from harness.control_api import PROTO_DIRECTORY
-from harness.store import run_etcdctl
+from harness.store import restore_backup, save_backup
 
 import capsule
 
@@ -68,26 +64,16 @@ def test_refused_rack_removal_removes_no_switch():
         fleet.wait_until_ready()
 
 
-def list_witness_ids(fleet, switch_id):
-    (entry,) = run_etcdctl(fleet, "a1", "get", f"capsule/cells/0/switches/{switch_id}")["kvs"]
-    command = ["protoc", "--decode=capsule.proto.SwitchRecord", "capsule/ledger.proto"]
-    text = subprocess.check_output(command, input=b64decode(entry["value"]), cwd=PROTO_DIRECTORY)
-    return set(map(int, re.findall(rb"switch_ids: (\d+)", text)))
-
-
 def test_refused_rack_removal_leaves_no_switch_draining():
     fleet = Fleet(13)
     fleet.switches["s2"]["rack"] = 0
     fleet.start_all()
-    # The witness sets settle.
-    time.sleep(2)
-    # Switch 1 dies together with three of its five witnesses, so it cannot be fenced. At least five
-    # of the nine voters remain.
-    witness_ids = sorted(list_witness_ids(fleet, 1) - {2})[:3]
-    fleet.kill("s1", *(f"s{witness_id}" for witness_id in witness_ids))
-    wait_until(lambda: fleet.run_cli("switch", "list")["switches"][0]["state"] == "down")
-    # Longer than a fencing takes.
-    time.sleep(4)
+    save_backup(fleet)
+    # A recovery fences a switch only by its confirmation.
+    fleet.kill("s1")
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    wait_until(lambda: fleet.run_cli("switch", "list")["switches"][1]["state"] == "up")
 
     output = fleet.try_cli("rack", "remove", 0)
 

@@ -31,7 +31,7 @@ def test_no_lost_epoch_acknowledges_a_write(delay_s):
     allocations = [client.create_allocation([capsule.Table(1)]) for _ in range(9)]
     for index, allocation in enumerate(allocations):
         client.move_allocation(allocation, index + 1)
-    # The witness sets settle.
+    # The grantor sets settle.
     time.sleep(2)
     # The client hears no loss notice, and keeps using the first epochs.
     add_filter_rules(f"tcp sport {API_PORT} drop")

@@ -1,4 +1,4 @@
-"""A fenced switch gets a Configure without witnesses while it still holds a lost epoch."""
+"""A fenced switch gets a Configure without grantors while it still holds a lost epoch."""
 
 import signal
 import time

@@ -12,7 +12,7 @@ import capsule
 
 def lose_change(fleet, uninformed_switches, make_change):
     """Returns `make_change()`, after a rollback that only `uninformed_switches` get to confirm."""
-    # The switches join, and get their witnesses.
+    # The switches join, and get their grantors.
     time.sleep(2)
     fleet.partition(uninformed_switches, fleet.allocators)
     copy_running_disks(fleet)
