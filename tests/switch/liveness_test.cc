@@ -149,18 +149,5 @@ TEST_F(LivenessTest, DescribesTheEnforcedBoundsWithoutTokens) {
               testing::ElementsAreArray(memory::ListBlocks(placement_.layout())));
 }
 
-TEST(CellBindingTest, OnlyAnEmptySwitchFollowsALedgerWithAnEarlierTime) {
-  CellBinding binding;
-  proto::Probe probe;
-  probe.set_cell(0);
-  probe.set_ledger_time_ms(600'000);
-  binding.HandleProbe(TimePoint(), probe, false, false);
-  probe.set_cell(1);
-  probe.set_ledger_time_ms(1000);
-  const TimePoint now = TimePoint() + kMaxPauseDuration;
-  EXPECT_EQ(binding.HandleProbe(now, probe, true, false), CellBinding::Result::kOtherCell);
-  EXPECT_EQ(binding.HandleProbe(now, probe, false, false), CellBinding::Result::kChangedCell);
-}
-
 }  // namespace
 }  // namespace capsule::control

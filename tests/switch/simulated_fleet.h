@@ -93,7 +93,7 @@ class SimulatedSwitch {
   SwitchCore core_;
   std::deque<std::unique_ptr<pipeline::Job>> jobs_;
   bool packet_thread_hangs_ = false;
-  // Set by Configure. The test is then the leader, and grants the cell lease at every poll.
+  // Set by a Configure without a quorum. The test then grants the lease at every poll.
   bool is_led_by_test_ = false;
   TimePoint lease_deadline_ = TimePoint::min();
   TimePoint next_poll_time_ = TimePoint::max();

@@ -51,9 +51,7 @@ void RetiredSwitches::Tick() {
   probe_time_ = context_.now + kHeartbeatInterval;
   for (const proto::SwitchSpec& spec : specs()) {
     proto::NodeMessage message;
-    proto::Probe& probe = *message.mutable_probe();
-    probe.set_term(ledger_.head().term());
-    probe.set_is_recovering(true);
+    message.mutable_probe()->set_term(ledger_.head().term());
     context_.Send(spec.node_address(), std::move(message));
   }
 }

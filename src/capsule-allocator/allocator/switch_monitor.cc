@@ -81,7 +81,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     proto::SwitchRecord next = *record;
     next.set_incarnation(heartbeat.incarnation());
     next.set_protocol_version(heartbeat.protocol_version());
-    if (heartbeat.sequence() != 0 || heartbeat.has_foreign_allocations()) {
+    if (heartbeat.sequence() != 0) {
       // It has had a Configure that the ledger does not know of, as before a removal or a restore,
       // and may hold lost epochs. Like any switch that is down, it is admitted once it is empty.
       DeclareDown(std::move(next));
@@ -315,10 +315,7 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
   if (const auto time_ms = context_.options.steady_clock->FindTimeMs(context_.now)) {
     probe.set_steady_time_ms(*time_ms);
-    const Duration ledger_age = context_.now - ledger_.last_commit_start_time();
-    probe.set_ledger_time_ms(*time_ms - ledger_age / std::chrono::milliseconds(1));
   }
-  probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
   Contact& contact = GetContact(switch_id);
   if (contact.probe_counter < probe_counter_ && !contact.unanswered_probe_time) {

@@ -229,20 +229,19 @@ void AllocationDriver::StartRemoval() {
     ++context_.redirect_count;
   }
   source_.reset();
-  StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), redirect),
-           [this](auto job) {
-             const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
-             if (!std::exchange(are_blocks_zeroed_, false))
-               memory::ZeroBlocks(context_.memory, blocks, context_.yield);
-             context_.tenant_counters.AddRemovedAllocation(
-                 status_.allocation_id(), bounds_.tenant_id, job->executed_count());
-             context_.block_owners.Release(status_.allocation_id(), blocks);
-             is_installed_ = false;
-             is_revoked_ = false;
-             bounds_.blocks = nullptr;
-             evictions_.Clear();
-             memory_commands_.HandleRemoval(bounds_, layout_);
-           });
+  StartJob(
+      std::make_unique<memory::RemoveJob>(status_.allocation_id(), redirect), [this](auto job) {
+        const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
+        if (!std::exchange(are_blocks_zeroed_, false))
+          memory::ZeroBlocks(context_.memory, blocks, context_.yield);
+        context_.tenant_counters.AddRemovedAllocation(bounds_.tenant_id, job->executed_count());
+        context_.block_owners.Release(status_.allocation_id(), blocks);
+        is_installed_ = false;
+        is_revoked_ = false;
+        bounds_.blocks = nullptr;
+        evictions_.Clear();
+        memory_commands_.HandleRemoval(bounds_, layout_);
+      });
 }
 
 absl::StatusOr<Status::Phase> AllocationDriver::Install() {

@@ -56,7 +56,6 @@ class AllocationDriver {
     return IsListed() || is_job_running_ || redirect_expiry_.has_value() ||
            former_switches_.IsActive();
   }
-  bool is_installed() const { return is_installed_; }
   // It is installed, but must be removed.
   bool is_revoked() const { return is_revoked_; }
   // Nothing of the allocation remains, and this object may be destroyed.

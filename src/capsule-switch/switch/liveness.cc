@@ -35,22 +35,7 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   return true;
 }
 
-bool Liveness::HasContentsToLose(const proto::Probe& probe) const {
-  if (!has_allocations_ || probe.is_recovering()) return false;
-  if (heartbeat_.has_cell() && heartbeat_.cell() == probe.cell()) return false;
-  // A switch that was fenced and removed has missed the end of its allocations. It has no lease,
-  // and the confirmed ledger of another cell has registered it since.
-  return holder_.HoldsLease(now_) || !probe.is_fenced() || probe.renewal() == 0;
-}
-
 void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
-  const CellBinding::Result result =
-      binding_.HandleProbe(now_, probe, has_allocations_, HasContentsToLose(probe));
-  if (result == CellBinding::Result::kOtherCell) return;
-  if (result == CellBinding::Result::kChangedCell) {
-    unanswered_probes_.clear();
-    max_ledger_renewal_ = max_probe_sequence_ = 0;
-  }
   max_ledger_renewal_ = std::max(max_ledger_renewal_, probe.renewal());
   if (probe.has_steady_time_ms()) {
     steady_origin_ = now_ - std::chrono::milliseconds(probe.steady_time_ms());
@@ -67,20 +52,14 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
   *answer.mutable_probe() = probe;
 }
 
-void Liveness::SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations) {
+void Liveness::SetHeartbeat(proto::Heartbeat heartbeat) {
   const std::lock_guard lock(mutex_);
   heartbeat_ = std::move(heartbeat);
-  has_allocations_ = has_allocations;
 }
 
 void Liveness::SetDataAddress(Address address) {
   const std::lock_guard lock(mutex_);
   data_address_ = address.ToString();
-}
-
-bool Liveness::IsFromOtherCell(const proto::Configure& configure) const {
-  const std::lock_guard lock(mutex_);
-  return binding_.IsOtherCell(configure);
 }
 
 bool Liveness::IsMessageDue(TimePoint now) const {
@@ -114,12 +93,6 @@ void Liveness::AnswerProbes() {
   for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
     proto::Heartbeat& answer = *AddMessage(key.first).mutable_heartbeat();
     answer = heartbeat_;
-    if (binding_.IsOtherCell(answer)) {
-      answer.clear_cell();
-      answer.clear_term();
-      answer.clear_sequence();
-      answer.set_has_foreign_allocations(has_allocations_);
-    }
     if (steady_origin_) {
       answer.set_steady_time_ms((now_ - *steady_origin_) / std::chrono::milliseconds(1));
     }

@@ -14,7 +14,6 @@
 
 #include "membership/lease_grantor.h"
 #include "membership/lease_holder.h"
-#include "switch/cell_binding.h"
 #include "switch/effects.h"
 
 namespace capsule::control {
@@ -36,13 +35,10 @@ class Liveness {
   bool HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message);
 
   // The answer to later probes. It lacks only the probe and what concerns leases.
-  void SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations = false);
+  void SetHeartbeat(proto::Heartbeat heartbeat);
 
   // See Heartbeat.data_address.
   void SetDataAddress(Address address);
-
-  // See CellBinding.
-  bool IsFromOtherCell(const proto::Configure& configure) const;
 
   // Whether Poll has a heartbeat or a lease request to send.
   bool IsMessageDue(TimePoint now) const;
@@ -60,8 +56,6 @@ class Liveness {
   proto::NodeMessage& AddMessage(Address recipient);
   void AnswerProbes();
   void RequestLease();
-  // Following the cell of `probe` would discard contents that another cell may still own.
-  bool HasContentsToLose(const proto::Probe& probe) const;
   void HandleProbe(Address sender, const proto::Probe& probe);
   TimePoint GetDueTime() const;
 
@@ -70,10 +64,8 @@ class Liveness {
   TimePoint now_;
   LeaseHolder holder_;
   LeaseGrantor grantor_;
-  CellBinding binding_;
   proto::Heartbeat heartbeat_;
   std::string data_address_;
-  bool has_allocations_ = false;
   // The latest for each sender and term.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
   // See Heartbeat.

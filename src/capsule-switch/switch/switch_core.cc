@@ -89,7 +89,7 @@ Effects SwitchCore::Poll(TimePoint now) {
   if (leader_ && context_.HoldsLease() != reported_holds_lease_)
     report_recipients_.insert(*leader_);
   for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
-  liveness_.SetHeartbeat(MakeHeartbeat(), !drivers_.empty());
+  liveness_.SetHeartbeat(MakeHeartbeat());
 
   if (auto part = context_.snapshot_sender.TakePart(now)) {
     *context_.effects.AddMessage(part->first).mutable_memory_result() = std::move(part->second);
@@ -101,9 +101,6 @@ Effects SwitchCore::Poll(TimePoint now) {
 }
 
 void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configure) {
-  if (liveness_.IsFromOtherCell(configure)) return;
-  if (configure.has_cell() && configure.incarnation() == context_.incarnation)
-    FollowCell(configure.cell());
   report_recipients_.insert(sender);
   if (configure.incarnation() != context_.incarnation || configure.term() < term_ ||
       configure.sequence() < sequence_ ||
@@ -163,18 +160,6 @@ void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
   for (const auto& peer : previous_peers) {
     if (grantors_.contains(peer)) continue;
     for (const AllocationId id : active_ids_) drivers_.at(id).HandlePeerFailure(peer.first);
-  }
-}
-
-void SwitchCore::FollowCell(uint32_t cell) {
-  const uint32_t previous_cell = std::exchange(cell_, cell).value_or(cell);
-  if (previous_cell == cell) return;
-  term_ = sequence_ = 0;
-  context_.tenant_counters.LeaveCell();
-  counters_by_cell_[previous_cell] =
-      std::exchange(context_.tenant_counters, counters_by_cell_[cell]);
-  for (const auto& [allocation_id, driver] : drivers_) {
-    if (driver.is_installed()) context_.tenant_counters.ExcludeAllocation(allocation_id);
   }
 }
 
@@ -329,7 +314,6 @@ proto::Report& SwitchCore::AddReport(Address recipient) {
   proto::Report& report = *context_.effects.AddMessage(recipient).mutable_report();
   report.set_switch_id(context_.switch_id);
   report.set_incarnation(context_.incarnation);
-  if (cell_) report.set_cell(*cell_);
   report.set_term(term_);
   report.set_sequence(sequence_);
   report.set_report_number(++report_number_);
@@ -347,7 +331,6 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   proto::Heartbeat heartbeat;
   heartbeat.set_switch_id(context_.switch_id);
   heartbeat.set_incarnation(context_.incarnation);
-  if (cell_) heartbeat.set_cell(*cell_);
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_report_number(report_number_);

@@ -56,7 +56,6 @@ class SwitchCore {
   void HandleMoveCancellation(const proto::MoveCancellation& cancellation);
   void ApplyMoveCancellations();
   void DetectPeerFailures(const proto::Membership& membership);
-  void FollowCell(uint32_t cell);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);
   void SendTenantLog(Address recipient, uint64_t call_id);
@@ -77,7 +76,6 @@ class SwitchCore {
   Liveness liveness_;
 
   // Of the newest accepted Configure.
-  std::optional<uint32_t> cell_;
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
   std::optional<Address> leader_;
@@ -85,8 +83,6 @@ class SwitchCore {
   std::map<AllocationId, proto::MoveCancellation> move_cancellations_;
   // The IDs and incarnations of Membership.grantors.
   std::set<std::pair<SwitchId, uint64_t>> grantors_;
-  // Of the cells that the switch has left. Each cell bills only its own capsules.
-  std::map<uint32_t, TenantCounters> counters_by_cell_;
 
   std::map<AllocationId, AllocationDriver> drivers_;
   // The drivers to poll. The others serve and wait for nothing.

@@ -18,23 +18,9 @@ class TenantCounters {
   // Every so many periodic reports repeat the unchanged totals, for a leader that has missed them.
   static constexpr uint64_t kFullReportPeriod = 10;
 
-  void AddRemovedAllocation(AllocationId id, uint32_t tenant_id, uint64_t executed_count) {
-    const auto excluded = excluded_ids_.find(id);
-    if (excluded != excluded_ids_.end() && !std::exchange(excluded->second, true)) return;
+  void AddRemovedAllocation(uint32_t tenant_id, uint64_t executed_count) {
     if (executed_count > 0) newly_removed_counts_[tenant_id] += executed_count;
   }
-
-  // The switch leaves this cell. What it has reported of the present allocations becomes final.
-  void LeaveCell() {
-    StartReport();
-    excluded_ids_.clear();
-    for (auto& [tenant_id, counts] : tenants_) {
-      counts.removed_count = std::max(counts.removed_count, counts.reported_count);
-    }
-  }
-
-  // For an installed allocation of the cell that the switch has left, which has billed it.
-  void ExcludeAllocation(AllocationId id) { excluded_ids_.emplace(id, false); }
 
   // For every report, so that the one that confirms a removal has its capsules: a drained switch
   // may be stopped before its next periodic report. A total omits the present allocations.
@@ -49,7 +35,6 @@ class TenantCounters {
   // Call it before the pipeline's counters are read. An allocation that leaves during the read may
   // be part of it, so its final count waits for the next report. A total is thus never too high.
   void StartReport() {
-    std::erase_if(excluded_ids_, [](const auto& entry) { return entry.second; });
     for (auto& [tenant_id, count] : newly_removed_counts_) {
       tenants_[tenant_id].removed_count += std::exchange(count, 0);
     }
@@ -61,9 +46,7 @@ class TenantCounters {
   void FinishReport(std::span<const memory::InspectionJob::Entry> allocations,
                     proto::Report& report) {
     for (const auto& allocation : allocations) {
-      if (allocation.counters.executed == 0 ||
-          excluded_ids_.contains(allocation.bounds.allocation_id))
-        continue;
+      if (allocation.counters.executed == 0) continue;
       tenants_[allocation.bounds.tenant_id].present_count += allocation.counters.executed;
     }
     std::erase_if(newly_removed_counts_, [](const auto& entry) { return entry.second == 0; });
@@ -89,8 +72,6 @@ class TenantCounters {
   std::map<uint32_t, Counts> tenants_;
   // By tenant. An entry lasts until a periodic report has included its capsules.
   std::map<uint32_t, uint64_t> newly_removed_counts_;
-  // True once the allocation has been removed. A read that began before that may still include it.
-  std::map<AllocationId, bool> excluded_ids_;
   uint64_t report_count_ = 0;
   bool is_full_report_due_ = false;
 };
