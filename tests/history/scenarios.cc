@@ -111,8 +111,8 @@ std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
   const std::vector<Episode> failovers = {
       {{"kill", "allocator:leader", 0, 1200}},
       {{"pause", "allocator:leader", 0, 1200}, MakeLongFault("power_off", "switch:any")}};
-  // Racks 3 to 5 are the second cell.
-  const char* second_cell = "rack:3+rack:4+rack:5";
+  // The odd racks are the second cell.
+  const char* second_cell = "rack:1+rack:3+rack:5";
   return {
       {.name = "drain_faults", .episodes = move_episodes, .workload = switch_drains},
       {"cells_drain_faults", move_episodes, 12, 6, 2, cell_drains},

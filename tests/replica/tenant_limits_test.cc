@@ -9,7 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// Switches 1 and 2 are in one cell, and 3 and 4 in the other.
+// Switches 1 and 3 are in one cell, and 2 and 4 in the other.
 SwitchId GetSwitchOfOtherCell(const AllocationInfo& info) { return 5 - info.switch_id; }
 
 class TenantLimitsTest : public ControlTest {

@@ -49,7 +49,7 @@ struct LocalClusterOptions {
   // 0: one for every four switches, but at least min(switch_count, 4).
   uint32_t rack_count = 0;
   uint32_t allocator_count = 3;
-  // 0: one for every 64 switches. A cell holds consecutive racks.
+  // 0: one for every 64 switches. Rack r is in cell r % cell_count.
   uint32_t cell_count = 0;
   // Allows FaultKind::kPartition. The process must have called EnterPrivateNetwork().
   bool partitionable = false;
@@ -96,7 +96,7 @@ class LocalCluster {
   // Copies an allocator's data directory for kRestoreDisk, pausing the allocator meanwhile.
   absl::Status SaveDisk(NodeId node);
 
-  // Adds a switch to the fleet file, starts it and registers it. A new rack joins the last cell.
+  // Adds a switch to the fleet file, starts it and registers it.
   absl::StatusOr<SwitchConfig> AddSwitch(uint32_t rack);
 
  private:

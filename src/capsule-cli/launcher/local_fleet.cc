@@ -56,7 +56,7 @@ absl::StatusOr<Fleet> MakeLocalFleet(LocalFleetShape shape, uint32_t first_ip) {
   }
   for (uint32_t index = 0; index < shape.switch_count; ++index) {
     const uint32_t rack = index * shape.rack_count / shape.switch_count;
-    const uint32_t cell = rack * shape.cell_count / shape.rack_count;
+    const uint32_t cell = rack % shape.cell_count;
     fleet.switches.push_back(MakeSwitch(subnet, index + 1, cell, rack));
   }
   return fleet;
@@ -66,7 +66,7 @@ absl::StatusOr<SwitchConfig> MakeNextSwitch(const Fleet& fleet, uint32_t rack) {
   const SwitchId id = fleet.switches.empty() ? 1 : fleet.switches.back().id + 1;
   CAPSULE_RETURN_IF_ERROR(CheckCount("switch", id, kMaxLocalSwitchCount));
   const auto neighbor = std::ranges::find(fleet.switches, rack, &SwitchConfig::rack);
-  const uint32_t cell = neighbor == fleet.switches.end() ? fleet.cell_count - 1 : neighbor->cell;
+  const uint32_t cell = neighbor == fleet.switches.end() ? rack % fleet.cell_count : neighbor->cell;
   return MakeSwitch(GetNodeSubnet(fleet), id, cell, rack);
 }
 
