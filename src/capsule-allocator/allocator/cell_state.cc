@@ -100,7 +100,7 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
         interrupted_tenant_ids_.insert(allocations_.Find(id)->tenant().id());
       }
     }
-    memory_.RemoveSwitch(switch_id);
+    memory_.ClearSwitch(switch_id);
     switch_traffic_.erase(switch_id);
     WakeLostAllocations(allocations_.GetSwitchUsage(switch_id).ids);
   }
@@ -119,6 +119,7 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
     switches_.FindOrInsert(switch_id) = *record;
     UpdateAdmission(switch_id);
   } else {
+    memory_.RemoveSwitch(switch_id);
     switches_.Erase(switch_id);
     draining_switch_ids_.erase(switch_id);
     healthy_switch_ids_.erase(switch_id);

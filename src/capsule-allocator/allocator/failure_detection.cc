@@ -77,8 +77,9 @@ void SwitchMonitor::SetExcluded(proto::SwitchRecord record, bool is_excluded) {
 }
 
 void SwitchMonitor::DetectEndedProcesses() {
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (GetContact(switch_id).ended_incarnation == record.incarnation()) RecordExit(record);
+  for (const auto& [switch_id, incarnation] : std::exchange(ended_incarnations_, {})) {
+    const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
+    if (record != nullptr && record->incarnation() == incarnation) RecordExit(*record);
   }
 }
 

@@ -27,9 +27,9 @@ void SwitchMonitor::Tick() {
   if (probe_counter_ == 1 && context_.now >= probe_retry_time_) ScheduleProbes();
   SendProbes();
   if (state_.IsHalted() || !HasFinishedFirstProbeRound()) return;
+  DetectEndedProcesses();
   if (steady_change_count_ != state_.switch_change_count()) {
     steady_change_count_ = state_.switch_change_count();
-    DetectEndedProcesses();
     DetectFailures();
     if (!UpdateSwitches()) steady_change_count_.reset();
   }
@@ -75,6 +75,11 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (session != nullptr) session->HandleHeartbeat(heartbeat, is_ledger_current);
   const bool is_stalled = session != nullptr && session->IsStalled();
   contact.stalled_heartbeat_count = is_stalled ? contact.stalled_heartbeat_count + 1 : 0;
+  if (contact.stalled_heartbeat_count > kMaxStalledHeartbeats) {
+    stalled_ids_.insert(switch_id);
+  } else {
+    stalled_ids_.erase(switch_id);
+  }
   state_.WakeWaiters(switch_id);
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
@@ -108,7 +113,7 @@ void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
   const proto::SwitchRecord* record = state_.FindSwitch(request.switch_id());
   if (request.has_ended_incarnation()) {
     if (record != nullptr && record->incarnation() == request.ended_incarnation())
-      GetContact(request.switch_id()).ended_incarnation = request.ended_incarnation();
+      ended_incarnations_[request.switch_id()] = request.ended_incarnation();
     return;
   }
   if (!request.has_starvation()) return SendProbe(request.switch_id());
@@ -204,10 +209,7 @@ bool SwitchMonitor::IsIsolated() const {
 }
 
 bool SwitchMonitor::HasStalledSwitch() const {
-  return std::ranges::any_of(contacts_, [this](const auto& entry) {
-    return entry.second.stalled_heartbeat_count > kMaxStalledHeartbeats &&
-           IsResponsive(entry.second);
-  });
+  return std::ranges::any_of(stalled_ids_, [this](SwitchId id) { return IsResponsive(id); });
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
@@ -273,8 +275,11 @@ void SwitchMonitor::StartProbeRound() {
   if (probe_time_ <= context_.now + kHeartbeatInterval / 2) {
     probe_time_ = context_.now + kHeartbeatInterval;
   }
-  absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
-  for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
+  if (std::exchange(contact_change_count_, state_.switch_change_count()) !=
+      state_.switch_change_count()) {
+    absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
+    for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
+  }
   if (++probe_counter_ == 1)
     cells_by_grantor_ = IndexCellsByGrantor(state_.cell().grantor_histories());
   UpdateSuspectedSwitches();

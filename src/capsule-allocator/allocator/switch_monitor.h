@@ -10,7 +10,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -71,8 +73,6 @@ class SwitchMonitor {
     bool has_answered = false;
     // A heartbeat clears it.
     std::optional<TimePoint> exit_time;
-    // See ProbeRequest.
-    std::optional<uint64_t> ended_incarnation;
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;
@@ -143,7 +143,7 @@ class SwitchMonitor {
   // Takes an unresponsive switch that is up to its next stage, if that is due.
   void AdvanceFence(const proto::SwitchRecord& record);
   void SetExcluded(proto::SwitchRecord record, bool is_excluded);
-  // Acts on `ended_incarnation`, however much of the fleet is silent.
+  // Acts on `ended_incarnations_`, however much of the fleet is silent.
   void DetectEndedProcesses();
   void DetectFailures();
   void UpdateIsolation(size_t suspected_count);
@@ -174,6 +174,12 @@ class SwitchMonitor {
   Publisher& publisher_;
   CellState& state_;
   absl::node_hash_map<SwitchId, Contact> contacts_;
+  // The state's switch_change_count when `contacts_` last had exactly its switches.
+  std::optional<uint64_t> contact_change_count_;
+  // See ProbeRequest. They wait for the end of the first round.
+  std::map<SwitchId, uint64_t> ended_incarnations_;
+  // Those above kMaxStalledHeartbeats.
+  std::set<SwitchId> stalled_ids_;
   // While this is the state's switch_change_count, ticks between two probes have nothing to do.
   std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;

@@ -26,12 +26,17 @@ void CellMemory::SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_place
   ApplyReservations(switch_id);
 }
 
-void CellMemory::RemoveSwitch(SwitchId switch_id) {
+void CellMemory::ClearSwitch(SwitchId switch_id) {
   SwitchMemory* memory = switches_.Find(switch_id);
   if (memory == nullptr) return;
   AddPart(total_load_, *memory, -1);
   memory->accepts_placements = false;
   UpdateIndex(switch_id, *memory);
+  *memory = SwitchMemory();
+}
+
+void CellMemory::RemoveSwitch(SwitchId switch_id) {
+  ClearSwitch(switch_id);
   switches_.Erase(switch_id);
 }
 

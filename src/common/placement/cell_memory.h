@@ -93,6 +93,8 @@ class CellMemory {
 
   // Adds the switch or changes its attributes.
   void SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_placements);
+  // As RemoveSwitch, for a switch that SetSwitch adds again next. It moves no other entry.
+  void ClearSwitch(SwitchId switch_id);
   // Forgets the switch and its residents.
   void RemoveSwitch(SwitchId switch_id);
 
