@@ -44,3 +44,22 @@ power domain. One pseudorandom switch from each of 64 ranges keeps the first pro
 - While half of the fleet is down, the others pause without allocators. Before, the quorum shrank with each failure.
 - If a second failure makes the silent switches a majority before the first is declared down, neither gets a notice. The conditional grants covered a part of that window, at the price of B332.
 - A former switch ends its redirect at once only if the failed switch is one of its grantors, as every switch is in a fleet of up to 64. Otherwise the redirect expires.
+
+## Results
+
+`liveness_bench` simulates cells of 64 with 15 allocations on each switch. It was built with `-O1` and ran on a busy machine, and the simulated switches share the leader's caches.
+Simulated time does not include the core's time. The fault is an adjacent quarter of the racks, together with the leader.
+
+| Switches | Idle core, ms/s | All told, simulated s | Core until then, with the takeover, s | All served, simulated s | Datagrams/s that a switch sends: with a leader; without; the most |
+|---|---|---|---|---|---|
+| 64 | 2.5 | 1.34 | 0.02 | 1.38 | 10; 182; 184 |
+| 512 | | 1.33 | | 1.61 | 10; 214; 467 |
+| 2,048 | 66 and 80 | 1.38 | 0.80 and 0.85 | 2.51 | 10; 217; 715 |
+
+The figures without a leader are with a quarter of the grantors down. A profile of the fault showed 0.35 s in moving the entries of the table of switch memory, which each failure erased and
+inserted again. They are now cleared in place. That change was not timed by itself.
+
+## Link shards: not built
+
+Probes and heartbeats still pass through the leader's thread, which is most of the idle cost. The lease rule suits a thread that keeps steady switches away from it: a grant needs only the
+start time of the last commit, and the head lists only the switches that have missed a probe. So a shard could answer for a switch until a heartbeat differs from the last or is missing.

@@ -14,7 +14,6 @@
 namespace capsule::allocator {
 namespace {
 
-using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr uint32_t kCellSize = 64;

@@ -24,3 +24,5 @@ None.
 
 The cell lease stops most lost epochs within 1.2 s, so the answer could follow its end. It was rejected on reading, because that lease is no proof: a sole
 survivor (B143) and a cell with a switch of 0.2.0 have none, and a removed peer that still runs may keep granting it.
+
+**Ended by [one lease](../one-lease.md).** A switch is now declared down only once it is fenced, which takes half of the fleet's grantors instead of three particular witnesses. After a loss notice, no change waits for that switch. While most of the fleet is silent there is no notice, and changes are refused.

@@ -24,3 +24,5 @@ no loss notice, since they may be serving each other. `KnownIssueTest` has an ex
 
 **Since the second fix of [K7](K7-rollback-with-silent-switch.md),** failures do not shrink the voters, and no quorum depends on what one leader has seen. That ends the first limit.
 Changes resume when most voters have returned.
+
+**Ended by [one lease](../one-lease.md).** The quorum of a lease now counts all registered switches, so the last survivors depend on the leader, which announces their loss. `TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice` was the expected failure.

@@ -30,3 +30,5 @@ the lost epoch, or the service must give way. In the final stage, the peers cann
 
 **Failed attempt.** The first version delayed a notice to 2.0 s if the leader was briefly isolated just before the final stage
 (`ABriefIsolationOfTheLeaderDoesNotRestartTheTimeout`). A timeout that ended before the isolation was noticed now gets no extension.
+
+**Ended by [one lease](../one-lease.md).** An exclusion now begins only after 1.15 s of silence, which exceeds every harmless pause, and there are no conditional grants. `ASwitchServesIfTheAllocatorsAndAPeerFailAsItsPauseEnds` was the expected failure.
