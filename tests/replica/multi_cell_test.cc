@@ -14,7 +14,7 @@ constexpr uint32_t kCellCount = 3;
 constexpr uint32_t kSwitchesPerCell = 2;
 
 AllocationSpec MakeWholeSwitchSpec() { return MakeSpec(kStageWords, kStageCount); }
-uint32_t GetCell(SwitchId id) { return (id - 1) / kSwitchesPerCell; }
+uint32_t GetCell(SwitchId id) { return (id - 1) % kCellCount; }
 
 class MultiCellTest : public ControlTest {
  protected:
@@ -150,7 +150,7 @@ TEST_F(MultiCellTest, MovesThroughEveryCellWithTheContentsIntact) {
   ASSERT_OK(client().AccessMemory(id, {.epoch = 1, .load = contents}));
   const uint32_t home_cell = FindCell(id);
   for (uint32_t step = 1; step <= kCellCount; ++step) {
-    const SwitchId destination = (home_cell + step) % kCellCount * kSwitchesPerCell + 1;
+    const SwitchId destination = (home_cell + step) % kCellCount + 1;
     ASSERT_OK_AND_ASSIGN(const AllocationChange change, client().MoveAllocation(id, destination));
     EXPECT_EQ(change.info.switch_id, destination);
     EXPECT_EQ(client().AccessMemory(id, {.epoch = 1, .snapshot = true}).value().arrays, contents);
@@ -179,7 +179,7 @@ TEST_F(MultiCellTest, EnforcesAQuotaOverEveryCell) {
   const auto tenant = Connect(CreateTenant({.name = "alpha"}));
   const AllocationId home_id = tenant->CreateAllocation(MakeSpec(128)).value().GetId();
   const AllocationId remote_id = tenant->CreateAllocation(MakeSpec(640)).value().GetId();
-  const SwitchId remote_switch = (FindCell(home_id) + 1) % kCellCount * kSwitchesPerCell + 1;
+  const SwitchId remote_switch = (FindCell(home_id) + 1) % kCellCount + 1;
   ASSERT_OK(tenant->MoveAllocation(remote_id, remote_switch));
   ASSERT_OK(client().PutTenant({.name = "alpha", .quota_words = 1280}));
 
@@ -215,7 +215,7 @@ TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
 
 TEST_F(MultiCellTest, RefusesTheIdOfASwitchOfAnotherCell) {
   ASSERT_OK_AND_ASSIGN(const SwitchInfo drained,
-                       client().ChangeSwitch(SwitchAction::kDrain, {.id = 5}));
+                       client().ChangeSwitch(SwitchAction::kDrain, {.id = 6}));
   EXPECT_EQ(drained.spec.cell, 2);
   SwitchRegistration duplicate = drained.spec;
   duplicate.cell = 0;
