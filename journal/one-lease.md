@@ -36,6 +36,8 @@ power domain. One pseudorandom switch from each of 64 ranges keeps the first pro
 - A loss notice follows the fence, so "down" and "fenced" are one state outside a recovery. That ends B135: a deletion after a notice waits for nothing.
 - The quorum counts registered switches. The last survivors of a staggered power loss are no quorum, so they need the leader, and it can announce their loss (B255).
 - A new leader must tell a dead switch from one that it has not heard yet. So a switch without probes asks four grantors every 120 ms, and their ages replace the witnesses' reports.
+- A new leader counted from when it first saw its predecessor's last head. If etcd's leader died too, that is after etcd's election: with a failover of 0.72 s the notices came at 2.03 s.
+  It now counts from the head before, plus the difference of their billing times, which one monotonic clock measured.
 
 [leases.pml](../spec/leases.pml) has 2.7 million states, and each of its seven safeguards is necessary. With a delayed Configure for all three grantors the search did not end in 150 s.
 

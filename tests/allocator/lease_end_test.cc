@@ -34,6 +34,24 @@ TEST_P(LeaseEndFailoverTest, TheNoticeFollowsTheLeaseOfASlowClockWithinTwoSecond
 
 INSTANTIATE_TEST_SUITE_P(Delays, LeaseEndFailoverTest, testing::Range(0, 1400, 100));
 
+TEST_F(LeaseEndTest, AnElectionInTheStoreDoesNotDelayTheNotice) {
+  const uint32_t leader_id = *fleet_.FindLeader();
+  const auto set_follower_access = [&](TestFleet::StoreAccess access) {
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+      if (id != leader_id) fleet_.GetReplica(id).store_access = access;
+    }
+  };
+  // The followers see the last head only when the store is back.
+  set_follower_access(TestFleet::StoreAccess::kLosesRequests);
+  fleet_.RunFor(kRenewalInterval + kTickInterval);
+  fleet_.GetSwitch(1).clock_rate = 0.95;
+  CutOff({host_});
+  fleet_.KillReplica(leader_id);
+  fleet_.RunFor(milliseconds(750));
+  set_follower_access(TestFleet::StoreAccess::kNormal);
+  ExpectNoAnswerAfterLoss(milliseconds(1150));
+}
+
 TEST_F(LeaseEndTest, ASilentSwitchOfAnEarlierReleaseIsLostOnlyByItsExit) {
   StoreWrite write;
   write.compare_key = GetSwitchKey(1);

@@ -21,7 +21,7 @@ struct Context {
   CellOptions options;
   // The time of the event being handled.
   TimePoint now;
-  // When the Election first saw its newest head.
+  // The newest head that the Election has seen was built no later than this.
   TimePoint head_observation_time = now;
   Effects effects;
   uint64_t last_call_id = 0;

@@ -22,6 +22,18 @@ Duration GetElectionTimeout(const Head& head) {
   return kElectionTimeout * (1 << (std::clamp(head.loading_term_count(), 1U, 3U) - 1));
 }
 
+// An upper bound, on any clock, of the time between the building of two heads of one leader.
+std::optional<Duration> FindMaxInterval(const Head& first, const Head& second) {
+  if (first.term() != second.term() || first.nonce() != second.nonce() ||
+      first.loading_term_count() != 0 || first.renewal() > second.renewal() ||
+      first.confirmation() != Head::CONFIRMATION_GIVEN ||
+      second.confirmation() != Head::CONFIRMATION_GIVEN) {
+    return std::nullopt;
+  }
+  const std::chrono::nanoseconds interval(second.billing_time_ns() - first.billing_time_ns());
+  return interval * (kFenceDelay * 100 / kLeaseDuration) / 100;
+}
+
 }  // namespace
 
 Election::Election(Context& context)
@@ -181,7 +193,7 @@ void Election::ReplaceHead(std::optional<std::string> value) {
   const State previous_state = std::exchange(state_, State::kFollowing);
   const std::optional<Head> previous_head = std::exchange(head_, std::nullopt);
   head_value_ = std::move(value);
-  context_.head_observation_time = context_.now;
+  const TimePoint previous_time = std::exchange(context_.head_observation_time, context_.now);
   if (!head_value_) return;
   absl::StatusOr<Head> head = ParseHead(*head_value_);
   if (!head.ok()) {
@@ -196,6 +208,10 @@ void Election::ReplaceHead(std::optional<std::string> value) {
       context_.now < std::exchange(head_change_time_, context_.now) + kCommitTimeout;
   if (!is_recent) confirmed_renewal_.reset();
   if (!previous_head) return;
+  // The last head of a failed leader is seen only after the store's own election.
+  if (const std::optional<Duration> interval = FindMaxInterval(*previous_head, *head_)) {
+    context_.head_observation_time = std::min(context_.now, previous_time + *interval);
+  }
   // A crashed leader's last writes may arrive after the report of its crash.
   if (head_->term() == previous_head->term()) state_ = previous_state;
   if (is_recent && head_->renewal() > previous_head->renewal() &&

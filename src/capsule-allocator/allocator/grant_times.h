@@ -15,7 +15,7 @@ namespace capsule::allocator {
 
 class GrantTimes {
  public:
-  // `head` has the ages of the head that this replica first saw at `observation_time`.
+  // `head` has the ages of a head that was built no later than `observation_time`.
   GrantTimes(const proto::LedgerHead& head, TimePoint observation_time)
       : observation_time_(observation_time) {
     // An unconfirmed store may have lost later heads.
