@@ -10,6 +10,9 @@
 namespace capsule::replica {
 namespace {
 
+// For two scans of 128 MB on a slow disk, because a request may arrive during the first.
+constexpr Duration kMaxLogScanTime = std::chrono::seconds(5);
+
 proto::MemberReport EncodeReport(const store::MemberReport& report) {
   proto::MemberReport body;
   body.set_is_running(report.is_running);
@@ -69,12 +72,14 @@ store::MemberReports MemberReportExchange::CollectReports(Duration timeout) {
   std::unique_lock lock(mutex_);
   call_id_ = GenerateRandomUint64();
   reports_.clear();
+  scanning_ids_.clear();
   proto::ReplicaMessage request;
   request.set_call_id(call_id_);
   request.mutable_member_report_request();
   const auto has_all_reports = [this] { return reports_.size() + 1 >= fleet_.allocators.size(); };
-  for (const TimePoint deadline = Clock::now() + timeout;
-       Clock::now() < deadline && !has_all_reports();) {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (Clock::now() < deadline + (scanning_ids_.empty() ? Duration::zero() : kMaxLogScanTime) &&
+         !has_all_reports()) {
     bus_.SendToOtherReplicas(request);
     answer_condition_.wait_for(lock, kMemberReportResendInterval, has_all_reports);
   }
@@ -83,25 +88,46 @@ store::MemberReports MemberReportExchange::CollectReports(Duration timeout) {
 
 void MemberReportExchange::HandleReportRequest(const store::Supervisor& supervisor,
                                                uint32_t sender_id, uint64_t call_id) {
+  proto::ReplicaMessage message;
+  message.set_call_id(call_id);
+  message.mutable_member_report()->set_is_pending(true);
+  bus_.SendToReplica(sender_id, std::move(message));
   const std::lock_guard lock(mutex_);
-  if (!waiting_sender_ids_.insert(sender_id).second) return;
-  asio::post(log_reader_, [this, &supervisor, sender_id, call_id] {
-    const absl::StatusOr<store::MemberReport> report = supervisor.GetReport();
-    {
-      const std::lock_guard inner_lock(mutex_);
-      waiting_sender_ids_.erase(sender_id);
-    }
-    if (!report.ok()) return spdlog::error("store: {}", GetMessage(report.status()));
+  if (const auto running = running_call_ids_.find(sender_id);
+      running != running_call_ids_.end() && running->second == call_id) {
+    return;
+  }
+  if (waiting_call_ids_.empty()) {
+    asio::post(log_reader_, [this, &supervisor] { AnswerRequests(supervisor); });
+  }
+  waiting_call_ids_[sender_id] = call_id;
+}
+
+void MemberReportExchange::AnswerRequests(const store::Supervisor& supervisor) {
+  std::unique_lock lock(mutex_);
+  running_call_ids_ = std::exchange(waiting_call_ids_, {});
+  lock.unlock();
+  const absl::StatusOr<store::MemberReport> report = supervisor.GetReport();
+  lock.lock();
+  const std::map<uint32_t, uint64_t> call_ids = std::exchange(running_call_ids_, {});
+  lock.unlock();
+  if (!report.ok()) return spdlog::error("store: {}", GetMessage(report.status()));
+  for (const auto& [sender_id, call_id] : call_ids) {
     proto::ReplicaMessage message;
     message.set_call_id(call_id);
     *message.mutable_member_report() = EncodeReport(*report);
     bus_.SendToReplica(sender_id, std::move(message));
-  });
+  }
 }
 
 void MemberReportExchange::HandleReport(const proto::ReplicaMessage& message) {
   const std::lock_guard lock(mutex_);
   if (message.call_id() != call_id_) return;
+  if (message.member_report().is_pending()) {
+    if (!reports_.contains(message.sender_id())) scanning_ids_.insert(message.sender_id());
+    return;
+  }
+  scanning_ids_.erase(message.sender_id());
   reports_[message.sender_id()] = DecodeReport(message.member_report());
   answer_condition_.notify_all();
 }

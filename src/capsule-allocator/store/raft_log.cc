@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <deque>
 #include <fstream>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "allocator_limits/limits.h"
@@ -32,18 +34,30 @@ constexpr uint64_t kMaxTermCheckpoints = 64;
 constexpr size_t kProgressEntryCount = 1024;
 constexpr uint32_t kCrc32cPolynomial = 0x82f63b78;
 
-constexpr std::array<uint32_t, 256> kCrcTable = [] {
-  std::array<uint32_t, 256> table{};
-  for (uint32_t byte = 0; byte < table.size(); ++byte) {
-    uint32_t& crc = table[byte] = byte;
-    for (int bit = 0; bit < 8; ++bit) crc = (crc >> 1) ^ (crc % 2 * kCrc32cPolynomial);
+// Table N has the CRC of a byte that N zero bytes follow.
+constexpr auto kCrcTables = [] {
+  std::array<std::array<uint32_t, 256>, 8> tables{};
+  for (size_t zero_count = 0; zero_count < tables.size(); ++zero_count) {
+    for (uint32_t byte = 0; byte < 256; ++byte) {
+      uint32_t& crc = tables[zero_count][byte] =
+          zero_count == 0 ? byte : tables[zero_count - 1][byte];
+      for (int bit = 0; bit < 8; ++bit) crc = (crc >> 1) ^ (crc % 2 * kCrc32cPolynomial);
+    }
   }
-  return table;
+  return tables;
 }();
 
 uint32_t ExtendCrc32c(uint32_t crc, std::string_view data) {
+  static_assert(std::endian::native == std::endian::little);
   crc = ~crc;
-  for (const uint8_t byte : data) crc = kCrcTable[(crc ^ byte) & 0xff] ^ (crc >> 8);
+  for (uint64_t word = 0; data.size() >= sizeof(word); data.remove_prefix(sizeof(word))) {
+    std::memcpy(&word, data.data(), sizeof(word));
+    word ^= std::exchange(crc, 0);
+#pragma GCC unroll 8
+    for (size_t index = 0; index < 8; ++index)
+      crc ^= kCrcTables[7 - index][word >> 8 * index & 0xff];
+  }
+  for (const uint8_t byte : data) crc = kCrcTables[0][(crc ^ byte) & 0xff] ^ (crc >> 8);
   return ~crc;
 }
 

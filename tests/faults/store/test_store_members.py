@@ -298,3 +298,17 @@ def test_members_ignore_a_web_proxy(monkeypatch):
             monkeypatch.setenv(name, "example.com")
         fleet.start_all()
         assert fleet.run_cli("alloc", "create")["state"] == "serving"
+
+
+def test_allocator_that_reads_a_long_log_is_not_taken_for_absent():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", 120, entry_bytes=1 << 20)
+    fleet.kill("a2", "a3")
+    replace_disk(fleet, "a3")
+    fleet.start("a2", "a3")
+
+    wait_for_members(fleet)
+
+    logs = fleet.read_log("a2") + fleet.read_log("a3")
+    check_promise(not re.search("allocator 1 (or . )?does not answer", logs), "a report was dropped")
