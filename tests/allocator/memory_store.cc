@@ -5,7 +5,7 @@
 namespace capsule::allocator {
 namespace {
 
-constexpr size_t kMaxOperations = 128;
+constexpr size_t kMaxOperations = 1024;
 constexpr size_t kMaxEtcdTransactionBytes = size_t{1536} * 1024;
 
 }  // namespace

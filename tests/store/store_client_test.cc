@@ -206,6 +206,30 @@ TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
   EXPECT_FALSE(Read("head").ok());
 }
 
+TEST_F(StoreClientTest, AWatchReportsEachLargeTransactionWholeAndInOrder) {
+  ASSERT_OK(
+      RunCall<absl::Status>([&](auto callback) { client_->CheckTransactionLimit(callback); }));
+  const auto commit = [&](int number) {
+    Transaction transaction{"a/head", {}, {{"a/head", std::to_string(number)}, {"b", ""}}, {"a/0"}};
+    if (number > 0) transaction.expected_value = std::to_string(number - 1);
+    for (int index = 1; index < 1000; ++index) {
+      transaction.puts.push_back({fmt::format("a/{}", index), std::string(800, 'v')});
+    }
+    CommitOrFail(transaction);
+  };
+  // etcd sends these in one response, whose fragments end inside a transaction.
+  for (int number = 0; number < 4; ++number) commit(number);
+  std::vector<std::string> heads;
+  client_->StartWatch("a/", 1, [&](const absl::StatusOr<KeyRange>& puts) {
+    ASSERT_OK(puts.status());
+    EXPECT_EQ(puts->entries.size(), 1000);
+    heads.push_back(puts->entries.front().value);
+  });
+  commit(4);
+  ASSERT_TRUE(WaitUntil([&] { return io_context_.poll(), heads.size() == 5; }));
+  EXPECT_EQ(heads, std::vector<std::string>({"0", "1", "2", "3", "4"}));
+}
+
 TEST_F(StoreClientTest, ScansTheLogUpToATornRecord) {
   const std::filesystem::path member_directory = GetDataDirectory(1) / "etcd";
   const auto scan = [&] { return ScanRaftLog(member_directory).value(); };

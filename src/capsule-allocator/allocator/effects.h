@@ -31,7 +31,7 @@ struct StoreRead {
 };
 
 // One atomic transaction: if `compare_key` has `expected_value`, apply `puts` and `deletes`;
-// otherwise read `compare_key`. It has fewer than 128 operations on distinct keys, under 1 MiB.
+// otherwise read `compare_key`. It has fewer than 1,024 operations on distinct keys, under 1.5 MiB.
 struct StoreWrite {
   uint64_t call_id = 0;
   std::string compare_key;

@@ -41,8 +41,8 @@ inline constexpr Duration kDamagedLedgerBackoff = std::chrono::seconds(5);
 // ---- The ledger ----
 
 inline constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
-// etcd allows 128 operations and 1.5 MiB. The head is one of them.
-inline constexpr size_t kMaxTransactionKeys = 120;
+// Below store::kMaxTransactionOperations, which includes the head, and etcd's 1.5 MiB.
+inline constexpr size_t kMaxTransactionKeys = 1000;
 inline constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
 inline constexpr size_t kMaxDeferredMutations = 32;
 // A total that changes is stored this much later.
@@ -369,8 +369,8 @@ namespace capsule::store {
 
 // ---- Calls to etcd ----
 
-// etcd's default limits on one transaction.
-inline constexpr size_t kMaxTransactionOperations = 128;
+// etcd's --max-txn-ops, and its default limit on a request.
+inline constexpr size_t kMaxTransactionOperations = 1024;
 inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
 // Merging more would save little, and make small operations wait for large ones.
 inline constexpr size_t kMaxBatchBytes = size_t{256} << 10;

@@ -178,7 +178,10 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   const std::function<Task<void>()> wait_for_upgrade = [this] {
     return WaitUntilRefusedNodesStop(options_.fleet, *message_bus_);
   };
-  exit_status_ = co_await InitializeStore(*store_, std::move(backup), wait_for_upgrade);
+  if (options_.fleet.external_etcd) exit_status_ = co_await CheckTransactionLimit(*store_);
+  if (exit_status_.ok()) {
+    exit_status_ = co_await InitializeStore(*store_, std::move(backup), wait_for_upgrade);
+  }
   if (!exit_status_.ok()) {
     io_context_.stop();
     co_return;

@@ -32,6 +32,15 @@ inline ResultTask<store::KeyRange> ReadPrefixThroughLog(store::StoreClient& clie
       std::bind_front(&store::StoreClient::ReadPrefixThroughLog, &client, std::move(prefix)));
 }
 
+// Repeats the check while the store is unavailable.
+inline Task<absl::Status> CheckTransactionLimit(store::StoreClient& client) {
+  while (true) {
+    const absl::Status status = co_await AwaitCallback<absl::Status>(
+        std::bind_front(&store::StoreClient::CheckTransactionLimit, &client));
+    if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
+  }
+}
+
 // `transaction` must outlive the Task.
 inline Task<store::CommitResult> Commit(store::StoreClient& client,
                                         const store::Transaction& transaction) {

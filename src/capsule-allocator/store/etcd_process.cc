@@ -48,6 +48,7 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, int minor_ve
       "--initial-advertise-peer-urls=" + peer_url,
       cluster.is_new ? "--initial-cluster-state=new" : "--initial-cluster-state=existing",
       fmt::format("--quota-backend-bytes={}", uint64_t{options.quota_mib} << 20),
+      fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
       // An election takes 200 to 400 ms. See journal/store-failover.md.
       "--heartbeat-interval=20",
       "--election-timeout=200",

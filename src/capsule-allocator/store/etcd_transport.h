@@ -22,6 +22,8 @@ inline constexpr rpc::Method<etcdserverpb::TxnRequest, etcdserverpb::TxnResponse
     "/etcdserverpb.KV/Txn"};
 inline constexpr rpc::Method<etcdserverpb::CompactionRequest, etcdserverpb::HeaderResponse>
     kCompactMethod{"/etcdserverpb.KV/Compact"};
+inline constexpr rpc::Method<etcdserverpb::WatchRequest, etcdserverpb::WatchResponse> kWatchMethod{
+    "/etcdserverpb.Watch/Watch"};
 inline constexpr rpc::Method<etcdserverpb::MemberListRequest, etcdserverpb::MemberListResponse>
     kMemberListMethod{"/etcdserverpb.Cluster/MemberList"};
 inline constexpr rpc::Method<etcdserverpb::MemberAddRequest, etcdserverpb::HeaderResponse>

@@ -39,6 +39,11 @@ class HedgingClient {
   void ReadPage(const etcdserverpb::RangeRequest& request,
                 Callback<etcdserverpb::RangeResponse> callback);
 
+  // For a call that is not hedged. `offset` counts from the local member.
+  rpc::Channel& GetChannel(size_t offset) {
+    return *channels_[(local_endpoint_index_ + offset) % channels_.size()];
+  }
+
   // See StoreClient.
   void RepeatPendingCalls();
   void LocateLeader();

@@ -19,6 +19,7 @@ using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
 constexpr int64_t kPageKeyCount = 4000;
+constexpr Duration kRemoteWatchLifetime = std::chrono::seconds(2);
 
 // The status of the last call of one kind. Thread-safe.
 class LastStatus {
@@ -66,6 +67,49 @@ CommitResult InterpretTxnResponse(TxnResponse& response, const std::string& writ
   // Another attempt may be what changed the guard.
   return {guard_value == written_value ? CommitOutcome::kCommitted : CommitOutcome::kUnknown, {}};
 }
+
+std::string GetPrefixEnd(std::string prefix) {
+  CAPSULE_CHECK(!prefix.empty() && prefix.back() != '\xff', "prefix '{}' has no successor", prefix);
+  ++prefix.back();
+  return prefix;
+}
+
+// Divides the responses of a watch into revisions.
+class WatchReader {
+ public:
+  explicit WatchReader(std::function<void(absl::StatusOr<KeyRange>)> callback)
+      : callback_(std::move(callback)) {}
+
+  void HandleResponse(etcdserverpb::WatchResponse response) {
+    if (response.canceled()) {
+      return Finish(response.compact_revision() != 0
+                        ? absl::OutOfRangeError("etcd has compacted the watch's next revision")
+                        : absl::UnavailableError(response.cancel_reason()));
+    }
+    for (etcdserverpb::WatchResponse::Event& event : *response.mutable_events()) {
+      etcdserverpb::KeyValue& entry = *event.mutable_kv();
+      if (entry.mod_revision() != puts_.revision) ReportPuts();
+      puts_.revision = entry.mod_revision();
+      puts_.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
+    }
+    if (!response.fragment()) ReportPuts();
+  }
+
+  void Finish(const absl::Status& status) {
+    if (!callback_) return;
+    std::exchange(callback_,
+                  nullptr)(status.ok() ? absl::UnavailableError("etcd ended the watch") : status);
+  }
+
+ private:
+  void ReportPuts() {
+    if (callback_ && !puts_.entries.empty()) callback_(std::exchange(puts_, {}));
+  }
+
+  // Null after an error.
+  std::function<void(absl::StatusOr<KeyRange>)> callback_;
+  KeyRange puts_;
+};
 
 void ReadPages(HedgingClient& client, const RangeRequest& request, KeyRange range,
                std::function<void(absl::StatusOr<KeyRange>)> callback) {
@@ -130,6 +174,10 @@ struct StoreClient::Session {
 
   const asio::io_context::executor_type executor;
   HedgingClient client;
+  rpc::CallHandle watch;
+  // Since the last StopWatch().
+  size_t watch_count = 0;
+  TimePoint watch_start_time;
   LastStatus read_status;
   LastStatus compaction_status;
   LastStatus write_status;
@@ -195,11 +243,9 @@ void StoreClient::ReadKey(const std::string& key, bool allows_stale,
 
 void StoreClient::ReadPrefix(const std::string& prefix,
                              std::function<void(absl::StatusOr<KeyRange>)> callback) {
-  CAPSULE_CHECK(!prefix.empty() && prefix.back() != '\xff', "prefix '{}' has no successor", prefix);
   RangeRequest request;
   request.set_key(prefix);
-  request.set_range_end(prefix);
-  ++request.mutable_range_end()->back();
+  request.set_range_end(GetPrefixEnd(prefix));
   request.set_limit(kPageKeyCount);
   asio::dispatch(session_->executor, [&client = session_->client, request,
                                       callback = BindToContext(std::move(callback))] {
@@ -230,6 +276,55 @@ void StoreClient::ReadPrefixThroughLog(const std::string& prefix,
   };
   asio::dispatch(session_->executor, std::bind_front(&Session::ReadThroughLog, session_.get(),
                                                      prefix, handle_response));
+}
+
+void StoreClient::StartWatch(const std::string& prefix, int64_t revision,
+                             std::function<void(absl::StatusOr<KeyRange>)> callback) {
+  etcdserverpb::WatchRequest request;
+  etcdserverpb::WatchRequest::Create& create = *request.mutable_create_request();
+  create.set_key(prefix);
+  create.set_range_end(GetPrefixEnd(prefix));
+  create.set_start_revision(revision + 1);
+  create.add_filters(etcdserverpb::WatchRequest::Create::FILTER_NO_DELETE);
+  create.set_fragment(true);
+  const auto reader = std::make_shared<WatchReader>(
+      // The result of BindToContext() may be called only once.
+      [this, callback = std::move(callback)](absl::StatusOr<KeyRange> puts) {
+        BindToContext(callback)(std::move(puts));
+      });
+  asio::dispatch(session_->executor, [&session = *session_, request, reader] {
+    session.watch.Cancel();
+    session.watch_start_time = Clock::now();
+    session.watch = session.client.GetChannel(session.watch_count++)
+                        .StartStream(kWatchMethod, request,
+                                     std::bind_front(&WatchReader::HandleResponse, reader),
+                                     std::bind_front(&WatchReader::Finish, reader));
+  });
+}
+
+void StoreClient::StopWatch() {
+  asio::dispatch(session_->executor, [&session = *session_] {
+    session.watch.Cancel();
+    session.watch_count = 0;
+  });
+}
+
+void StoreClient::CheckTransactionLimit(std::function<void(absl::Status)> callback) {
+  TxnRequest request;
+  // etcd counts the operations of both branches, and runs only the empty one.
+  while (std::cmp_less(request.failure_size(), kMaxTransactionOperations)) {
+    request.add_failure()->mutable_request_range()->set_key("/");
+  }
+  auto handle_response = [callback = BindToContext(std::move(callback))](
+                             const absl::StatusOr<TxnResponse>& response, bool) {
+    if (!absl::IsInvalidArgument(response.status())) return callback(response.status());
+    callback(MakeError(absl::StatusCode::kFailedPrecondition,
+                       "etcd refuses large transactions; restart its members with --max-txn-ops={}",
+                       kMaxTransactionOperations));
+  };
+  asio::dispatch(session_->executor, [&client = session_->client, request, handle_response] {
+    client.RunTxn(request, handle_response);
+  });
 }
 
 void StoreClient::Commit(const Transaction& transaction,
@@ -269,7 +364,15 @@ void StoreClient::RepeatPendingCalls() {
 }
 
 void StoreClient::LocateLeader() {
-  asio::dispatch(session_->executor, [&client = session_->client] { client.LocateLeader(); });
+  asio::dispatch(session_->executor, [&session = *session_] {
+    session.client.LocateLeader();
+    // Another member may fail together with the ledger's leader, which would delay a takeover.
+    if (session.watch_count > 1 &&
+        Clock::now() >= session.watch_start_time + kRemoteWatchLifetime) {
+      session.watch.Cancel();
+      session.watch_count = 0;
+    }
+  });
 }
 
 void StoreClient::MoveLeaderToLocalMember() {

@@ -21,7 +21,7 @@ struct KeyValue {
 // No value: the key does not exist.
 using ReadResult = absl::StatusOr<std::optional<std::string>>;
 
-// The keys with one prefix, in order, as of `revision`.
+// The keys with one prefix, in order, as of `revision`. From a watch: those that it has put.
 struct KeyRange {
   int64_t revision = 0;
   std::vector<KeyValue> entries;
@@ -85,6 +85,19 @@ class StoreClient {
   // earlier value, even one older than the last call's.
   void ReadStale(const std::string& key, std::function<void(ReadResult)> callback);
 
+  // Reports the puts below `prefix` of each revision after `revision`, in order, until an error.
+  // OUT_OF_RANGE: that history has been compacted. One member answers, so the caller must check the
+  // values, and start another watch if this one is silent.
+  //
+  // It replaces the last watch of the clients that share the connections, whose callback may still
+  // run for revisions that have arrived. A watch that replaces one asks the next member.
+  void StartWatch(const std::string& prefix, int64_t revision,
+                  std::function<void(absl::StatusOr<KeyRange>)> callback);
+  void StopWatch();
+
+  // FAILED_PRECONDITION if etcd refuses transactions of kMaxTransactionOperations.
+  void CheckTransactionLimit(std::function<void(absl::Status)> callback);
+
   void Commit(const Transaction& transaction, std::function<void(CommitResult)> callback);
 
   // The error of the last write, linearizable read of a key or compaction, if that has failed
@@ -95,7 +108,8 @@ class StoreClient {
   // forwarded to a dead leader, so call it when that leader has a successor.
   void RepeatPendingCalls();
 
-  // Directs later first attempts to the Raft leader, which saves forwarding them.
+  // Directs later first attempts to the Raft leader, which saves forwarding them. Ends a watch that
+  // has left the local member, so that the next one returns to it.
   void LocateLeader();
 
   // Asks the Raft leader, once, to hand over. Writes pause meanwhile, for at most an election

@@ -263,10 +263,11 @@ def test_recovery_registers_a_switch_in_its_new_cell():
     check_promise(len(fleet.list_cells()[0]["switches"]) == 4, "the switch is in its former cell")
 
 
-def start_etcd(fleet, data_directory):
+def start_etcd(fleet, data_directory, max_operation_count=1024):
     return start_process(
         "etcd",
         f"--data-dir={data_directory}",
+        f"--max-txn-ops={max_operation_count}",
         f"--listen-client-urls=https://{ETCD_ADDRESS}",
         f"--advertise-client-urls=https://{ETCD_ADDRESS}",
         f"--cert-file={ETCD_SECRET}.pem",
@@ -274,6 +275,18 @@ def start_etcd(fleet, data_directory):
         cwd=fleet.directory,
         stderr=subprocess.DEVNULL,
     )
+
+
+def test_allocator_refuses_an_external_etcd_with_small_transactions():
+    fleet = Fleet(1, allocator_count=1)
+    fleet.write_fleet_file()
+    fleet.settings = EXTERNAL_ETCD_SETTINGS
+    fleet.write_fleet_file()
+    start_etcd(fleet, "external", max_operation_count=1023)
+    fleet.start("a1")
+
+    assert fleet.processes.pop("a1").wait(60) != 0
+    assert "--max-txn-ops=1024" in fleet.read_log("a1")
 
 
 @pytest.mark.parametrize("field", ["host", "data_host"])
