@@ -6,7 +6,7 @@ capsule_add_test(allocator_test
   SOURCES  spec_limits_test.cc
           admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
           failure_test.cc managed_allocation_test.cc partition_test.cc token_test.cc traffic_test.cc fleet_fixture.cc
-          ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
+          follower_test.cc ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
           rebalancing_test.cc resize_merger_test.cc rollback_test.cc stored_format_test.cc switch_filler_test.cc
           expiry_test.cc known_issues_test.cc policy_test.cc recovery_test.cc usage_test.cc
           voter_config_test.cc voter_set_test.cc

@@ -35,7 +35,11 @@ class LedgerTest : public testing::Test {
 
   Context context_{{}, TimePoint(std::chrono::hours(1))};
   MemoryStore store_{{{GetHeadKey(), MakeFirstHead().SerializeAsString()}}};
-  Ledger ledger_{context_, MakeFirstHead()};
+  Ledger ledger_ = [this] {
+    Ledger ledger(context_);
+    ledger.BeginTerm(MakeFirstHead());
+    return ledger;
+  }();
   std::vector<std::string> confirmed_keys_;
   const StoreWrite first_ = AppendAndFlush("a").at(0);
 };

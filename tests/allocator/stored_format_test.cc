@@ -63,6 +63,7 @@ TEST(StoredFormatTest, ALayoutThatBreaksAnInvariantAborts) {
 
 TEST(StoredFormatTest, ReadsAResultPageOfTheFirstReleaseAndRefusesADamagedOne) {
   RunningFleet fleet;
+  fleet.SilenceWatches();
   const proto::CellRequest create = MakeCreate(100);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
   fleet.RunFor(milliseconds(200));
@@ -166,6 +167,7 @@ TEST(RetryWindowTest, ARetryGetsItsResultAfterMovesBetweenCells) {
 
 TEST(StoredFormatTest, ARecoveryThatStoredNoSkippedEpochCountIsOneLoss) {
   RunningFleet fleet;
+  fleet.SilenceWatches();
   const proto::Allocation allocation = fleet.Create(100);
   fleet.KillReplica(*fleet.FindLeader());
   std::string& value = fleet.store.values.at(GetAllocationKey(allocation.id()));

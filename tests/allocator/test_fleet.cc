@@ -211,6 +211,7 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
   if (now_.time_since_epoch() % kTickInterval == Duration::zero()) replica.cell->Tick(replica.now);
   for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
+  PollWatch(replica);
   Effects effects = replica.cell->TakeEffects(replica.now);
   replica.busy_time += Clock::now() - start_time;
   PerformEffects(replica_id, std::move(effects));
@@ -284,9 +285,26 @@ void TestFleet::CallStore(Replica& replica, const StoreCall& call) {
                       });
 }
 
+void TestFleet::PollWatch(Replica& replica) {
+  // A delay makes the follower lag.
+  if (replica.store_access != StoreAccess::kNormal ||
+      (replica.watch.call_id != 0 && replica.watch.revision < store.revision && draw_store_delay &&
+       draw_store_delay() > kStepDuration)) {
+    return;
+  }
+  while (std::optional<StoreResult> result = store.Poll(replica.watch)) {
+    if (!watch_filter || watch_filter(*result))
+      replica.cell->HandleStoreResult(replica.now, *result);
+  }
+}
+
 void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
   Replica& replica = GetReplica(replica_id);
-  for (const StoreRead& read : effects.store_reads) CallStore(replica, read);
+  for (const StoreRead& read : effects.store_reads) {
+    CallStore(replica, read);
+    ledger_read_count += read.is_prefix ? 1 : 0;
+  }
+  if (effects.store_watch) replica.watch = *effects.store_watch;
   for (const StoreWrite& write : effects.store_writes) {
     CallStore(replica, write);
     for (const auto& [key, value] : write.puts) written_byte_count += key.size() + value.size();
@@ -302,6 +320,7 @@ void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
     });
   }
   for (const proto::ChangeBatch& batch : effects.change_batches) {
+    if (on_change_batch) on_change_batch(batch);
     broadcast_byte_count += batch.ByteSizeLong();
     for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
   }

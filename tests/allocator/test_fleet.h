@@ -59,6 +59,8 @@ class TestFleet {
     std::unique_ptr<Cell> cell;
     std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
     StoreAccess store_access = StoreAccess::kNormal;
+    // Silent unless `store_access` is kNormal.
+    StoreWatch watch;
     // Store results reach only the process that made the call.
     uint64_t kill_count = 0;
     // Real time spent in `cell`.
@@ -95,6 +97,11 @@ class TestFleet {
   Switch& GetSwitch(SwitchId switch_id) { return switches_.at(switch_id - 1); }
   void KillReplica(uint32_t replica_id);
   void RestartReplica(uint32_t replica_id);
+  // Each takeover then reads the store, and so sees the changes that a test has made to it
+  // directly.
+  void SilenceWatches() {
+    watch_filter = [](StoreResult&) { return false; };
+  }
   // Leaves only silence, as a loss of power does.
   void KillSwitch(SwitchId switch_id);
   void KillSupervisedSwitch(SwitchId switch_id);
@@ -112,6 +119,8 @@ class TestFleet {
   // The highest that a leader has passed to CellOptions::advance_fleet_time.
   int64_t min_fleet_time_ms = 0;
   uint64_t transaction_count = 0;
+  // Of reads of the whole ledger.
+  uint64_t ledger_read_count = 0;
   // Of the keys and values written, and of the batches for watchers.
   uint64_t written_byte_count = 0;
   uint64_t broadcast_byte_count = 0;
@@ -120,12 +129,16 @@ class TestFleet {
   std::map<std::string, std::string> last_event_descriptions;
   // What a watcher has seen: the highest revision of each allocation.
   std::map<AllocationId, proto::Allocation> watched_allocations;
+  // Gets each batch for the watchers.
+  std::function<void(const proto::ChangeBatch&)> on_change_batch;
   // Return false to drop a message.
   std::function<bool(const proto::NodeMessage&)> node_message_filter;
   // The extra delay of each copy of a node message. Empty: the message is lost.
   std::function<std::vector<Duration>(const Node& sender, const Node& recipient)> draw_link_delays;
   // The extra delay before the store applies a call.
   std::function<Duration()> draw_store_delay;
+  // May change a result of a watch. Return false to drop it.
+  std::function<bool(StoreResult&)> watch_filter;
   // How many job slices a switch runs in one step.
   uint32_t max_slices_per_step = UINT32_MAX;
 
@@ -150,6 +163,7 @@ class TestFleet {
   void PerformEffects(uint32_t replica_id, Effects effects);
   template <typename StoreCall>
   void CallStore(Replica& replica, const StoreCall& call);
+  void PollWatch(Replica& replica);
   void HandleResponse(Response response);
   void SendNodeMessage(const Node& sender, Address from, Address to, proto::NodeMessage message);
   void Watch(const proto::Allocation& allocation);

@@ -31,6 +31,9 @@ class MemoryCellStore final : public CellStore {
   MemoryCellStore(asio::io_context& io_context, Database& database)
       : io_context_(io_context), database_(database) {}
 
+  // A follower whose watch is silent reads the ledger after its election.
+  void StartWatch(const allocator::StoreWatch&, Callback) override {}
+
   void StartRead(const allocator::StoreRead& read, Callback callback) override {
     const std::lock_guard lock(database_.mutex);
     allocator::StoreResult result{read.call_id, Outcome::kOk, {}};

@@ -1,7 +1,7 @@
 capsule_add_library(capsule_allocator
   SOURCES administration.cc admission_queue.cc allocation_index.cc
           cell.cc cell_state.cc change_handler.cc context.cc election.cc
-          encoded_layout.cc eviction_store.cc group_moves.cc leader.cc ledger.cc
+          encoded_layout.cc eviction_store.cc follower.cc group_moves.cc leader.cc ledger.cc
           ledger_format.cc failure_detection.cc leader_requests.cc lifecycle.cc
           maintenance.cc managed_allocation.cc move_coordinator.cc placer.cc policy_barrier.cc policy_table.cc
           publisher.cc request_identity.cc spec_limits.cc

@@ -14,6 +14,9 @@ namespace capsule::allocator {
 // With kSilenceTimeout, it stays below the 2 s in which a crash is reported.
 constexpr Duration kMaxStarvationReportAge = std::chrono::milliseconds(500);
 
+// The store is busy with the next leader's takeover, and this replica may be about to exit.
+constexpr Duration kReadDelayAfterTerm = std::chrono::seconds(1);
+
 struct Cell::State {
   State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}
 
@@ -24,6 +27,8 @@ struct Cell::State {
                      resignation.campaign_backoff);
     if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
     leader.reset();
+    context.effects.store_watch.emplace();
+    follower = std::make_unique<Follower>(context, kReadDelayAfterTerm);
     while (!context.unanswered_handles.empty())
       RespondNotLeader(*context.unanswered_handles.begin());
   }
@@ -51,7 +56,8 @@ struct Cell::State {
 
   Context context;
   Election election;
-  // Null while this replica follows.
+  // Exactly one of these two is null.
+  std::unique_ptr<Follower> follower = std::make_unique<Follower>(context, Duration::zero());
   std::unique_ptr<Leader> leader;
   TimePoint next_isolation_step_down;
   TimePoint stall_backoff_end;
@@ -79,7 +85,9 @@ void Cell::Tick(TimePoint now) {
           {"most of its switches are silent, or one confirms no command", kIsolationBackoff});
     }
   }
-  if (!state_->leader) state_->election.Tick();
+  if (state_->leader) return;
+  state_->election.Tick();
+  state_->follower->Tick();
 }
 
 void Cell::HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest request) {
@@ -104,16 +112,21 @@ void Cell::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
 
 void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {
   state_->context.now = now;
-  if (Leader* leader = state_->leader.get()) {
+  if (state_->leader) {
     const auto confirmation = GetConfirmation();
-    leader->HandleStoreResult(result);
-    if (!leader->resignation()) state_->ReplayStarvationReports();
+    state_->leader->HandleStoreResult(result);
     if (GetConfirmation() != confirmation) state_->AnnounceHead();
-    if (leader->resignation()) state_->StepDown(*leader->resignation());
-  } else if (auto head = state_->election.HandleStoreResult(result)) {
-    state_->leader = std::make_unique<Leader>(state_->context, *std::move(head));
+  } else if (const auto head = state_->election.HandleStoreResult(result)) {
+    state_->follower->BeginTerm(*head);
+    state_->leader = std::make_unique<Leader>(state_->context, std::move(state_->follower));
     state_->AnnounceHead();
+  } else {
+    state_->follower->HandleStoreResult(result);
+    return;
   }
+  if (const auto& resignation = state_->leader->resignation())
+    return state_->StepDown(*resignation);
+  state_->ReplayStarvationReports();
 }
 
 void Cell::TransferLeadership(TimePoint now, uint32_t replica_id) {

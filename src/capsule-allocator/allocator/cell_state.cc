@@ -35,26 +35,46 @@ void CheckTransition(const Record& before, const Record& after) {
 CellState::CellState(Context& context, Ledger& ledger, Publisher& publisher)
     : context_(context), ledger_(ledger), publisher_(publisher) {}
 
-void CellState::Load(LedgerSnapshot& snapshot) {
-  cell_ = snapshot.cell;
-  publisher_.ApplyCell(cell_);
-  policies_.Load(snapshot);
-  for (proto::SwitchRecord& record : snapshot.switches) {
-    const SwitchId switch_id = record.spec().id();
-    publisher_.ApplySwitch(switch_id, &record);
-    ++switch_counts_by_cell_[record.spec().cell()];
-    switches_.FindOrInsert(switch_id) = std::move(record);
-    UpdateAdmission(switch_id);
+void CellState::ApplyCommitted(CommittedRecords records) {
+  std::vector<SwitchId> replaced_ids;
+  for (const auto& [switch_id, record] : records.switches) {
+    const proto::SwitchRecord* previous = FindSwitch(switch_id);
+    if (record && previous != nullptr && previous->generation() == record->generation()) continue;
+    replaced_ids.push_back(switch_id);
+    // The generation decides which of their residencies are live.
+    for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).ids) {
+      records.allocations.emplace(id, allocations_.Find(id));
+    }
   }
-  allocation_traffic_.reserve(snapshot.allocations.size());
+  // First, because the same transaction may grant those blocks to another allocation.
+  for (const auto& [id, record] : records.allocations) {
+    if (const RecordPointer previous = allocations_.Find(id)) ReleaseBlocks(*previous);
+  }
+  for (const SwitchId switch_id : replaced_ids) memory_.RemoveSwitch(switch_id);
+  for (const auto& [switch_id, record] : records.switches) {
+    IndexSwitch(switch_id, record ? &*record : nullptr);
+    publisher_.ApplySwitch(switch_id, record ? &*record : nullptr);
+  }
+  for (const auto& [id, record] : records.allocations) {
+    if (record) CheckRecord(*record);
+    const RecordPointer previous = allocations_.Replace(id, record);
+    if (record) GrantBlocks(*record);
+    publisher_.UpdatePlacements(previous.get(), record.get());
+  }
+}
+
+void CellState::BeginTerm(const LedgerSnapshot& snapshot) {
+  cell_ = snapshot.cell;
+  const std::vector<RecordPointer> records = allocations_.ListRecords();
+  policies_.Load(snapshot, records);
+  publisher_.BeginTerm();
+  allocation_traffic_.reserve(records.size());
   AllocationIdSet lost_ids;
-  for (Record& loaded : snapshot.allocations) {
-    const auto record = std::make_shared<const Record>(std::move(loaded));
-    CheckRecord(*record);
-    allocations_.Replace(record->id(), record);
+  for (const RecordPointer& record : records) {
     RecordChange(*record);
-    GrantBlocks(*record);
-    publisher_.ApplyAllocation(nullptr, record.get());
+    // The last leader may have committed a loss or a deletion and never announced it. Watchers
+    // should not wait for a list to learn of those.
+    if (record->state() != proto::ALLOCATION_STATE_SERVING) publisher_.Announce(*record);
     if (!IsLive(record->primary())) {
       lost_ids.insert(record->id());
     } else if (!IsSettled(*record)) {
@@ -105,17 +125,29 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
     WakeLostAllocations(allocations_.GetSwitchUsage(switch_id).ids);
   }
   WakeWaiters(switch_id);
-  ++switch_change_count_;
-  if (record) ++switch_counts_by_cell_[record->spec().cell()];
-  if (previous != nullptr && --switch_counts_by_cell_[previous->spec().cell()] == 0) {
-    switch_counts_by_cell_.erase(previous->spec().cell());
-  }
   // Its lost allocations no longer keep their rack from the creates of their groups.
   if (!record || record->draining()) ++release_count_;
   Mutation::Write& write = mutation.writes.emplace_back();
   write.key = GetSwitchKey(switch_id);
-  if (record) {
-    write.value = record->SerializeAsString();
+  if (record) write.value = record->SerializeAsString();
+  IndexSwitch(switch_id, record ? &*record : nullptr);
+  uncommitted_switch_ids_.insert(switch_id);
+  mutation.commit_callbacks.emplace_back([this, switch_id, record = std::move(record)] {
+    uncommitted_switch_ids_.erase(uncommitted_switch_ids_.find(switch_id));
+    publisher_.ApplySwitch(switch_id, record ? &*record : nullptr);
+    WakeWaiters(switch_id);
+  });
+  ledger_.Append(std::move(mutation));
+}
+
+void CellState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
+  ++switch_change_count_;
+  if (record != nullptr) ++switch_counts_by_cell_[record->spec().cell()];
+  if (const proto::SwitchRecord* previous = FindSwitch(switch_id);
+      previous != nullptr && --switch_counts_by_cell_[previous->spec().cell()] == 0) {
+    switch_counts_by_cell_.erase(previous->spec().cell());
+  }
+  if (record != nullptr) {
     switches_.FindOrInsert(switch_id) = *record;
     UpdateAdmission(switch_id);
   } else {
@@ -124,13 +156,6 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
     draining_switch_ids_.erase(switch_id);
     healthy_switch_ids_.erase(switch_id);
   }
-  uncommitted_switch_ids_.insert(switch_id);
-  mutation.commit_callbacks.emplace_back([this, switch_id, record = std::move(record)] {
-    uncommitted_switch_ids_.erase(uncommitted_switch_ids_.find(switch_id));
-    publisher_.ApplySwitch(switch_id, record ? &*record : nullptr);
-    WakeWaiters(switch_id);
-  });
-  ledger_.Append(std::move(mutation));
 }
 
 void CellState::StoreRevision(Record record, Mutation mutation) {
@@ -188,7 +213,8 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record,
   mutation.commit_callbacks.emplace_back([this, id, previous, record] {
     const auto uncommitted = uncommitted_counts_.find(id);
     if (--uncommitted->second == 0) uncommitted_counts_.erase(uncommitted);
-    publisher_.ApplyAllocation(previous.get(), record.get());
+    publisher_.UpdatePlacements(previous.get(), record.get());
+    if (record) publisher_.Announce(*record);
     Wake(id);
   });
 }

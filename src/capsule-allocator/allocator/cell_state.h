@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -19,12 +20,20 @@
 
 namespace capsule::allocator {
 
+// What a transaction, or another read of the ledger, has changed. No record: it is erased.
+struct CommittedRecords {
+  std::map<SwitchId, std::optional<proto::SwitchRecord>> switches;
+  std::map<AllocationId, RecordPointer> allocations;
+};
+
 class CellState {
  public:
   CellState(Context& context, Ledger& ledger, Publisher& publisher);
 
-  // Takes the switches and allocations out of `snapshot`.
-  void Load(LedgerSnapshot& snapshot);
+  // For the Follower, until BeginTerm(). The records may be older than those that they replace.
+  void ApplyCommitted(CommittedRecords records);
+  // `snapshot` has the other records. Wakes every allocation that has work left.
+  void BeginTerm(const LedgerSnapshot& snapshot);
 
   // Each of these appends `mutation`, with its own write added, to the ledger.
   void StoreCell(proto::CellRecord record, Mutation mutation = {});
@@ -152,6 +161,8 @@ class CellState {
 
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
                      Mutation mutation);
+  // Replaces the record in the indexes. Null: erases it.
+  void IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record);
   // These two add to `mutation`, which the caller appends to the ledger.
   void AddRevision(Record record, Mutation& mutation);
   void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation);

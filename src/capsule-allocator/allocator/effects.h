@@ -41,6 +41,15 @@ struct StoreWrite {
   std::vector<std::string> deletes;
 };
 
+// Gets a result with the puts below `prefix` for each transaction after `revision`, in order. It
+// may fall silent, and ends with any other outcome than kOk: kConflict if the store no longer has
+// those transactions. It replaces the last watch. With a `call_id` of 0 it only ends that.
+struct StoreWatch {
+  uint64_t call_id = 0;
+  std::string prefix;
+  int64_t revision = 0;
+};
+
 // Every StoreRead and StoreWrite must get exactly one result.
 struct StoreResult {
   enum class Outcome {
@@ -55,6 +64,8 @@ struct StoreResult {
   Outcome outcome = Outcome::kUnknown;
   // A read: the keys found. A conflict: `compare_key`, if it exists.
   std::vector<KeyValue> entries;
+  // Of a prefix read or a watch.
+  int64_t revision = 0;
 };
 
 // A probe is a datagram and everything else goes over a stream. The caller sets `message.sender`.
@@ -72,6 +83,7 @@ struct Response {
 struct Effects {
   std::vector<StoreRead> store_reads;
   std::vector<StoreWrite> store_writes;
+  std::optional<StoreWatch> store_watch;
   std::vector<OutgoingMessage> node_messages;
   // For Cell::HandleHeadAnnouncement on the other replicas. May be dropped.
   std::vector<proto::HeadAnnouncement> head_announcements;

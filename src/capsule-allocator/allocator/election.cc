@@ -244,9 +244,7 @@ void Election::StartCampaign() {
   head.clear_successor_id();
   head.set_loading_term_count(head.loading_term_count() + 1);
   StoreWrite write;
-  write.compare_key = GetHeadKey();
-  write.expected_value = head_value_;
-  write.puts.push_back({write.compare_key, head.SerializeAsString()});
+  AddHeadWrite(head_value_, head, write);
   call_ = {StoreCall::Kind::kCampaign, context_.StartWrite(std::move(write)), std::move(head)};
 }
 

@@ -9,11 +9,9 @@
 
 namespace capsule::allocator {
 
-Leader::Leader(Context& context, proto::LedgerHead head)
+Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
     : context_(context),
-      ledger_(context, std::move(head)),
-      publisher_(context, ledger_),
-      state_(context, ledger_, publisher_),
+      follower_(std::move(follower)),
       monitor_(context, ledger_, publisher_, state_),
       barrier_(context, ledger_, publisher_, state_, monitor_),
       requests_(context, ledger_, barrier_),
@@ -28,7 +26,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
                       lifecycle_),
       verifier_(context, ledger_, state_, administration_) {
-  StartLoad();
+  FinishLoad();
 }
 
 void Leader::Tick() {
@@ -37,10 +35,7 @@ void Leader::Tick() {
     return;
   }
   ledger_.Tick();
-  if (!ledger_.is_loaded()) {
-    if (load_call_id_ == 0) StartLoad();
-    return;
-  }
+  if (!ledger_.is_loaded()) return follower_->Tick();
   ProbeSwitches();
   requests_.Tick();
   barrier_.Tick();
@@ -124,8 +119,8 @@ void Leader::ProbeSwitches() {
 }
 
 void Leader::HandleStoreResult(const StoreResult& result) {
-  if (result.call_id == load_call_id_) {
-    FinishLoad(result);
+  if (follower_->HandleStoreResult(result)) {
+    FinishLoad();
   } else {
     const Ledger::Progress progress = ledger_.HandleStoreResult(result);
     if (progress == Ledger::Progress::kDeposed) {
@@ -139,6 +134,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 }
 
 void Leader::Flush() {
+  if (std::exchange(is_first_probe_due_, false)) ProbeSwitches();
   if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
   if (IsActive()) {
     usage_.StoreChanges();
@@ -150,33 +146,26 @@ void Leader::Flush() {
   barrier_.Flush();
 }
 
-void Leader::StartLoad() { load_call_id_ = context_.StartRead(GetLedgerPrefix(), true); }
-
-void Leader::FinishLoad(const StoreResult& result) {
-  load_call_id_ = 0;
-  if (result.outcome != StoreResult::Outcome::kOk) return;
-  absl::StatusOr<LedgerSnapshot> snapshot = ParseLedger(result.entries);
-  if (!snapshot.ok()) {
-    resignation_ = {GetMessage(snapshot.status()), kDamagedLedgerBackoff};
-    return;
-  }
-  if (snapshot->head.term() != ledger_.head().term() ||
-      snapshot->head.nonce() != ledger_.head().nonce()) {
-    resignation_ = {"another replica has taken over"};
-    return;
-  }
-  if (const absl::Status status = requests_.Load(*snapshot); !status.ok()) {
+void Leader::FinishLoad() {
+  if (follower_->status().ok() && !follower_->IsCurrent()) return;
+  absl::StatusOr<LedgerSnapshot> snapshot =
+      follower_->status().ok() ? follower_->Finish() : follower_->status();
+  const std::vector<RecordPointer> records = state_.allocations().ListRecords();
+  if (const absl::Status status =
+          snapshot.ok() ? requests_.Load(*snapshot, records) : snapshot.status();
+      !status.ok()) {
     resignation_ = {GetMessage(status), kDamagedLedgerBackoff};
     return;
   }
   context_.RecordEvent("leader_elected", "allocator {} leads in term {}, with {} allocations",
-                       context_.options.replica_id, ledger_.head().term(),
-                       snapshot->allocations.size());
-  state_.Load(*snapshot);
+                       context_.options.replica_id, ledger_.head().term(), records.size());
+  publisher_.ApplyCell(snapshot->cell);
+  follower_->AnnounceRecentChanges();
+  state_.BeginTerm(*snapshot);
   usage_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
-  ProbeSwitches();
+  is_first_probe_due_ = true;
 }
 
 void Leader::RunWorkList() {

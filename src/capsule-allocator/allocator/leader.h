@@ -2,10 +2,12 @@
 // Everything in it is discarded when the term ends.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "allocator/administration.h"
+#include "allocator/follower.h"
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/policy_barrier.h"
@@ -25,8 +27,8 @@ class Leader {
     Duration campaign_backoff{};
   };
 
-  // `head` is what the winning campaign wrote.
-  Leader(Context& context, proto::LedgerHead head);
+  // `follower` has begun the term.
+  Leader(Context& context, std::unique_ptr<Follower> follower);
 
   void Tick();
   // Requires IsReady().
@@ -49,8 +51,8 @@ class Leader {
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   // Through the RollbackDetector while it waits, and through the SwitchMonitor from then on.
   void ProbeSwitches();
-  void StartLoad();
-  void FinishLoad(const StoreResult& result);
+  // Does nothing until the follower has every earlier transaction.
+  void FinishLoad();
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
   // Advances every woken allocation, and starts the changes that this unblocks.
   void RunWorkList();
@@ -75,9 +77,10 @@ class Leader {
   proto::CellResponse DescribeFleet();
 
   Context& context_;
-  Ledger ledger_;
-  Publisher publisher_;
-  CellState state_;
+  const std::unique_ptr<Follower> follower_;
+  Ledger& ledger_ = follower_->ledger();
+  Publisher& publisher_ = follower_->publisher();
+  CellState& state_ = follower_->state();
   SwitchMonitor monitor_;
   ReportBarrier barrier_;
   VoterSet voters_{context_, ledger_, state_, monitor_, barrier_};
@@ -93,8 +96,8 @@ class Leader {
   Administration administration_;
   Verifier verifier_;
   PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_};
-  // 0: no read in flight.
-  uint64_t load_call_id_ = 0;
+  // FinishLoad() leaves it to Flush(), so that its own duration is not taken for silence.
+  bool is_first_probe_due_ = false;
   bool is_ready_ = false;
   bool has_started_clock_ = false;
   uint64_t seen_release_count_ = 0;

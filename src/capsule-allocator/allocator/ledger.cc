@@ -10,12 +10,15 @@
 
 namespace capsule::allocator {
 
-Ledger::Ledger(Context& context, proto::LedgerHead head)
-    : context_(context),
-      head_(std::move(head)),
-      first_sequence_(head_.sequence()),
-      renewal_time_(context.now + kRenewalInterval),
-      last_commit_time_(context.now) {}
+void Ledger::BeginTerm(proto::LedgerHead head) {
+  head_ = std::move(head);
+  first_sequence_ = head_.sequence();
+  grant_times_ = GrantTimes(head_, context_.head_observation_time);
+  confirmation_ = head_.confirmation();
+  billing_time_ = std::chrono::nanoseconds(head_.billing_time_ns());
+  renewal_time_ = context_.now + kRenewalInterval;
+  last_commit_time_ = last_commit_start_time_ = billing_update_time_ = context_.now;
+}
 
 void Ledger::Append(Mutation mutation) {
   if (!mutation.is_deferrable) ++urgent_count_;
@@ -120,9 +123,6 @@ Ledger::Transaction Ledger::BuildTransaction() {
   grant_times_.WriteAges(context_.now, head);
 
   StoreWrite& write = transaction.write;
-  write.compare_key = GetHeadKey();
-  write.expected_value = head_.SerializeAsString();
-  write.puts.push_back({write.compare_key, head.SerializeAsString()});
   for (auto& [key, value] : values) {
     if (value) {
       write.puts.push_back({key, *std::move(value)});
@@ -130,6 +130,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
       write.deletes.push_back(key);
     }
   }
+  AddHeadWrite(head_.SerializeAsString(), head, write);
   return transaction;
 }
 

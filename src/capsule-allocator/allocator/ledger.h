@@ -42,8 +42,10 @@ class Ledger {
  public:
   enum class Progress { kNone, kCommitted, kDeposed };
 
-  // `head` is what the winning campaign wrote.
-  Ledger(Context& context, proto::LedgerHead head);
+  explicit Ledger(Context& context) : context_(context) {}
+
+  // Precedes every other call but head(). `head` is what the winning campaign wrote.
+  void BeginTerm(proto::LedgerHead head);
 
   void Append(Mutation mutation);
 
@@ -110,13 +112,13 @@ class Ledger {
 
   Context& context_;
   proto::LedgerHead head_;
-  uint64_t first_sequence_;
+  uint64_t first_sequence_ = 0;
   GrantTimes grant_times_{head_, context_.head_observation_time};
   LedgerPosition min_position_;
-  proto::LedgerHead::Confirmation confirmation_ = head_.confirmation();
+  proto::LedgerHead::Confirmation confirmation_ = proto::LedgerHead::CONFIRMATION_PENDING;
   // GetBillingTime() was `billing_time_` at `billing_update_time_`.
-  Duration billing_time_ = std::chrono::nanoseconds(head_.billing_time_ns());
-  TimePoint billing_update_time_ = context_.now;
+  Duration billing_time_{};
+  TimePoint billing_update_time_;
   bool is_loaded_ = false;
   bool clears_unchecked_term_ = false;
   std::optional<uint32_t> successor_id_;
@@ -127,7 +129,7 @@ class Ledger {
   std::optional<Transaction> transaction_;
   TimePoint renewal_time_;
   TimePoint last_commit_time_;
-  TimePoint last_commit_start_time_ = last_commit_time_;
+  TimePoint last_commit_start_time_;
 };
 
 }  // namespace capsule::allocator

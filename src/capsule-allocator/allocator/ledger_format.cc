@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <charconv>
+
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -30,6 +32,18 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name.starts_with(kSwitchUsagePrefix)) return &snapshot.switch_usages.emplace_back();
   if (name.starts_with(kPolicyPrefix)) return &snapshot.policies.emplace_back();
   return nullptr;
+}
+
+template <typename Id>
+std::optional<Id> ParseKey(std::string_view key, std::string_view name_prefix, int base) {
+  static const size_t kLedgerPrefixSize = GetLedgerPrefix().size();
+  const std::string_view name = key.substr(std::min(key.size(), kLedgerPrefixSize));
+  Id id = 0;
+  if (!name.starts_with(name_prefix) ||
+      std::from_chars(name.begin() + name_prefix.size(), name.end(), id, base).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return id;
 }
 
 }  // namespace
@@ -75,6 +89,49 @@ std::string GetUsagePageKey(uint32_t page_number) {
   return fmt::format("{}{}{}", GetLedgerPrefix(), kUsagePrefix, page_number);
 }
 
+std::optional<SwitchId> ParseSwitchKey(std::string_view key) {
+  return ParseKey<SwitchId>(key, kSwitchPrefix, 10);
+}
+
+std::optional<AllocationId> ParseAllocationKey(std::string_view key) {
+  return ParseKey<AllocationId>(key, kAllocationPrefix, 16);
+}
+
+absl::Status ParseRecord(std::string_view key, const std::string& value,
+                         google::protobuf::MessageLite& record) {
+  if (record.ParseFromString(value)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kDataLoss,
+                   "record {} is damaged; restore the store from a backup", key);
+}
+
+uint64_t ComputeChecksum(std::string_view previous_head_value, proto::LedgerHead head,
+                         const std::vector<KeyValue>& puts) {
+  // Only running replicas compare it, and a mismatch costs a read. So it need not be portable.
+  const auto hash_pair = [hash = std::hash<std::string_view>()](std::string_view first,
+                                                                std::string_view second) {
+    return (hash(first) | 1) * hash(second);
+  };
+  head.clear_checksum();
+  uint64_t checksum = hash_pair(previous_head_value, head.SerializeAsString());
+  const std::string head_key = GetHeadKey();
+  for (const auto& [key, value] : puts) {
+    if (key != head_key) checksum += hash_pair(key, value);
+  }
+  return checksum;
+}
+
+void AddHeadWrite(std::optional<std::string> previous_head_value, proto::LedgerHead& head,
+                  StoreWrite& write) {
+  // A watch omits the deletion of a key that its member has lost, or that did not exist.
+  head.clear_deleted_names();
+  const size_t prefix_size = GetLedgerPrefix().size();
+  for (const std::string& key : write.deletes) head.add_deleted_names(key.substr(prefix_size));
+  head.set_checksum(ComputeChecksum(previous_head_value.value_or(""), head, write.puts));
+  write.compare_key = GetHeadKey();
+  write.expected_value = std::move(previous_head_value);
+  write.puts.insert(write.puts.begin(), {write.compare_key, head.SerializeAsString()});
+}
+
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
   proto::LedgerHead head;
   if (!head.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
@@ -96,10 +153,8 @@ absl::StatusOr<LedgerSnapshot> ParseLedger(const std::vector<KeyValue>& entries)
     if (!key.starts_with(prefix)) continue;
     const std::string_view name = std::string_view(key).substr(prefix.size());
     if (name.starts_with(kResultPrefix)) snapshot.result_pages.push_back(value);
-    auto* record = AddRecord(snapshot, name);
-    if (record != nullptr && !record->ParseFromString(value)) {
-      return MakeError(absl::StatusCode::kDataLoss,
-                       "record {} is damaged; restore the store from a backup", key);
+    if (auto* record = AddRecord(snapshot, name)) {
+      CAPSULE_RETURN_IF_ERROR(ParseRecord(key, value, *record));
     }
   }
   return snapshot;

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,22 @@ std::string GetEvictionListKey(std::string_view request_key);
 std::string GetSwitchUsageKey(uint32_t group_number);
 std::string GetMemoryUsageKey(uint64_t log_number);
 std::string GetUsagePageKey(uint32_t page_number);
+
+// No value for a key of another kind.
+std::optional<SwitchId> ParseSwitchKey(std::string_view key);
+std::optional<AllocationId> ParseAllocationKey(std::string_view key);
+
+// DATA_LOSS for a damaged value.
+absl::Status ParseRecord(std::string_view key, const std::string& value,
+                         google::protobuf::MessageLite& record);
+
+// LedgerHead.checksum for `head`. The order of `puts` does not matter, nor a head among them.
+uint64_t ComputeChecksum(std::string_view previous_head_value, proto::LedgerHead head,
+                         const std::vector<KeyValue>& puts);
+// Adds the comparison and replacement of the head to `write`, and completes `head` for it. No
+// `previous_head_value`: the store has no head.
+void AddHeadWrite(std::optional<std::string> previous_head_value, proto::LedgerHead& head,
+                  StoreWrite& write);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value);

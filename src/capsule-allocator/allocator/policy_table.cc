@@ -4,12 +4,13 @@
 
 namespace capsule::allocator {
 
-void PolicyTable::Load(const LedgerSnapshot& snapshot) {
+void PolicyTable::Load(const LedgerSnapshot& snapshot,
+                       const std::vector<RecordPointer>& allocations) {
   for (const proto::TenantPolicy& policy : snapshot.policies) {
     entries_[policy.tenant().id()] = {policy, policy.revision()};
   }
-  for (const Record& record : snapshot.allocations) {
-    Observe(record.tenant(), record.tenant_revision(), 0);
+  for (const RecordPointer& record : allocations) {
+    Observe(record->tenant(), record->tenant_revision(), 0);
   }
 }
 

@@ -14,7 +14,7 @@ class PolicyTable {
  public:
   PolicyTable(const Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
 
-  void Load(const LedgerSnapshot& snapshot);
+  void Load(const LedgerSnapshot& snapshot, const std::vector<RecordPointer>& allocations);
 
   // Remembers the policy of `request` for this term, if it is the newest.
   void Observe(const proto::CellRequest& request);

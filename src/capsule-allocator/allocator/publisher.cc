@@ -35,7 +35,7 @@ void Publisher::ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* recor
   session.SetRecord(*record, ledger_.head().sequence());
 }
 
-void Publisher::ApplyAllocation(const Record* before, const Record* after) {
+void Publisher::UpdatePlacements(const Record* before, const Record* after) {
   const uint64_t sequence = ledger_.head().sequence();
   const auto placed = ListPlacedResidencies(after);
   for (const proto::Residency* residency : ListPlacedResidencies(before)) {
@@ -50,14 +50,15 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
       session->SetPlacement(after->id(), EncodePlacement(*after, *residency), sequence);
     }
   }
-  if (after == nullptr) return;
-  // The last leader may have committed a loss or a deletion and never announced it. Watchers list
-  // again when the term rises, but they should not wait for that to learn of those.
-  const bool is_loading = batch_.base_sequence() == 0;
-  if (!is_loading || after->state() != proto::ALLOCATION_STATE_SERVING) {
-    (withheld_allocations_ ? (*withheld_allocations_)[after->id()] : *batch_.add_allocations()) =
-        DescribeAllocation(*after);
-  }
+}
+
+void Publisher::Announce(const Record& record) {
+  (withheld_allocations_ ? (*withheld_allocations_)[record.id()] : *batch_.add_allocations()) =
+      DescribeAllocation(record);
+}
+
+void Publisher::BeginTerm() {
+  for (auto& [switch_id, session] : sessions_) session.BeginTerm(ledger_.head().sequence());
 }
 
 void Publisher::ApplyCell(const proto::CellRecord& record) {

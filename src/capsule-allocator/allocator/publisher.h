@@ -21,7 +21,13 @@ class Publisher {
   // Called in commit order. A null record does not exist.
   void ApplyCell(const proto::CellRecord& record);
   void ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* record);
-  void ApplyAllocation(const Record* before, const Record* after);
+  void UpdatePlacements(const Record* before, const Record* after);
+  // Adds the record to the next batch for the watchers.
+  void Announce(const Record& record);
+  // The next batch has every change after `sequence`.
+  void SetBaseSequence(uint64_t sequence) { batch_.set_base_sequence(sequence); }
+  // Ends the calls of a Follower, during which the ledger had no sequence.
+  void BeginTerm();
 
   // Ends a transaction, or the loading of the ledger: emits its ChangeBatch.
   void FinishTransaction();

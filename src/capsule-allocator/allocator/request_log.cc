@@ -44,11 +44,12 @@ RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
       results_(context, ledger),
       evictions_(context, ledger) {}
 
-absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
-  for (const proto::AllocationRecord& record : snapshot.allocations) {
-    const std::string& key = record.operation().request_key();
-    if (!key.empty()) in_progress_[key].identity = IdentifyOperation(record);
-    memory_changes_[record.id()].is_incomplete = true;
+absl::Status RequestLog::Load(LedgerSnapshot& snapshot,
+                              const std::vector<RecordPointer>& allocations) {
+  for (const RecordPointer& record : allocations) {
+    const std::string& key = record->operation().request_key();
+    if (!key.empty()) in_progress_[key].identity = IdentifyOperation(*record);
+    memory_changes_[record->id()].is_incomplete = true;
   }
   CAPSULE_RETURN_IF_ERROR(evictions_.Load(snapshot.eviction_lists));
   return results_.Load(std::move(snapshot.result_pages));

@@ -51,7 +51,7 @@ class RequestLog {
   RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier);
 
   // Takes the result pages out of `snapshot`, and notes the operations in progress.
-  absl::Status Load(LedgerSnapshot& snapshot);
+  absl::Status Load(LedgerSnapshot& snapshot, const std::vector<RecordPointer>& allocations);
 
   void Tick();
 

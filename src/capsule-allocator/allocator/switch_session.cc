@@ -16,6 +16,10 @@ void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
   ScheduleFlush();
 }
 
+void SwitchSession::BeginTerm(uint64_t sequence) {
+  progress_.start_sequence = progress_.last_change_sequence = sequence;
+}
+
 void SwitchSession::SetMembership(std::string membership, uint64_t sequence) {
   if (membership == membership_) return;
   membership_ = std::move(membership);
@@ -27,14 +31,19 @@ void SwitchSession::SetPlacement(AllocationId id, std::string placement, uint64_
   std::string& current = progress_.placements[id];
   if (placement == current) return;
   current = std::move(placement);
-  progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
-  ScheduleFlush();
+  RecordChange(id, sequence);
 }
 
 void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   progress_.placements.erase(id);
   progress_.sealed_move_versions.erase(id);
-  progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
+  RecordChange(id, sequence);
+}
+
+void SwitchSession::RecordChange(AllocationId id, uint64_t sequence) {
+  progress_.last_change_sequence = sequence;
+  // Otherwise the first Configure, which is complete, has the change.
+  if (progress_.sent_sequence != 0) progress_.unconfirmed_changes[id] = sequence;
   ScheduleFlush();
 }
 

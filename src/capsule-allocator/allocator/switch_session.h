@@ -23,6 +23,8 @@ class SwitchSession {
 
   // A new generation or incarnation starts the session again, without placements.
   void SetRecord(proto::SwitchRecord record, uint64_t sequence);
+  // The session has been built without a leader, and has sent nothing.
+  void BeginTerm(uint64_t sequence);
   // `membership` and `placement` are serialized.
   void SetMembership(std::string membership, uint64_t sequence);
   void SetPlacement(AllocationId id, std::string placement, uint64_t sequence);
@@ -80,6 +82,7 @@ class SwitchSession {
   };
 
   bool IsSendDue() const;
+  void RecordChange(AllocationId id, uint64_t sequence);
   void ScheduleFlush();
   // In ascending order.
   std::vector<AllocationId> ListPlacedIds() const;

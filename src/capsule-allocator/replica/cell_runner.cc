@@ -196,6 +196,13 @@ void CellRunner::PerformEffects() {
   };
   for (auto& write : effects.store_writes) store_.StartWrite(std::move(write), on_result);
   for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
+  if (effects.store_watch) {
+    // A member without a quorum can answer it, so a result is no store success.
+    store_.StartWatch(*effects.store_watch, [this](const allocator::StoreResult& result) {
+      cell_->HandleStoreResult(Clock::now(), result);
+      ScheduleEffects();
+    });
+  }
   // After the calls of the store, so that it works meanwhile.
   if (!effects.node_messages.empty()) {
     output_.SendToSwitches(std::move(effects.node_messages));

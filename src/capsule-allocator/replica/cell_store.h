@@ -17,6 +17,8 @@ class CellStore {
 
   virtual void StartRead(const allocator::StoreRead& read, Callback callback) = 0;
   virtual void StartWrite(allocator::StoreWrite write, Callback callback) = 0;
+  // `callback` runs for each transaction instead.
+  virtual void StartWatch(const allocator::StoreWatch& watch, Callback callback) = 0;
 };
 
 }  // namespace capsule::replica

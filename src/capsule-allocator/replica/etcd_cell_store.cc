@@ -5,6 +5,19 @@ namespace {
 
 using Outcome = allocator::StoreResult::Outcome;
 
+allocator::StoreResult ConvertRange(uint64_t call_id, absl::StatusOr<store::KeyRange> range) {
+  if (!range.ok()) {
+    return {
+        call_id, absl::IsOutOfRange(range.status()) ? Outcome::kConflict : Outcome::kUnknown, {}};
+  }
+  allocator::StoreResult result{call_id, Outcome::kOk, {}, range->revision};
+  result.entries.reserve(range->entries.size());
+  for (auto& [key, value] : range->entries) {
+    result.entries.push_back({std::move(key), std::move(value)});
+  }
+  return result;
+}
+
 }  // namespace
 
 void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callback) {
@@ -21,14 +34,17 @@ void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callbac
   }
   client_.ReadPrefix(read.key, [call_id = read.call_id, callback = std::move(callback)](
                                    absl::StatusOr<store::KeyRange> range) {
-    allocator::StoreResult result{call_id, range.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
-    if (range.ok()) {
-      for (auto& [key, value] : range->entries) {
-        result.entries.push_back({std::move(key), std::move(value)});
-      }
-    }
-    callback(result);
+    callback(ConvertRange(call_id, std::move(range)));
   });
+}
+
+void EtcdCellStore::StartWatch(const allocator::StoreWatch& watch, Callback callback) {
+  if (watch.call_id == 0) return client_.StopWatch();
+  client_.StartWatch(watch.prefix, watch.revision,
+                     [call_id = watch.call_id,
+                      callback = std::move(callback)](absl::StatusOr<store::KeyRange> puts) {
+                       callback(ConvertRange(call_id, std::move(puts)));
+                     });
 }
 
 void EtcdCellStore::StartWrite(allocator::StoreWrite write, Callback callback) {

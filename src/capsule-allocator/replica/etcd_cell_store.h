@@ -14,6 +14,7 @@ class EtcdCellStore final : public CellStore {
 
   void StartRead(const allocator::StoreRead& read, Callback callback) override;
   void StartWrite(allocator::StoreWrite write, Callback callback) override;
+  void StartWatch(const allocator::StoreWatch& watch, Callback callback) override;
 
  private:
   store::StoreClient client_;
