@@ -267,7 +267,7 @@ inline constexpr size_t kMaxQueuedHeartbeats = 65536;
 
 // ---- Replicas ----
 
-// The store keeps between one and two intervals of history.
+// The store keeps between one and two intervals of history, or see store::kCompactionBytes.
 inline constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 inline constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 inline constexpr Duration kReplicaHeartbeatLifetime = 10 * kHeartbeatInterval;
@@ -372,6 +372,8 @@ namespace capsule::store {
 // etcd's --max-txn-ops, and its default limit on a request.
 inline constexpr size_t kMaxTransactionOperations = 1024;
 inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
+// The history has at most twice this size. A follower must read the ledger before that has passed.
+inline constexpr size_t kCompactionBytes = size_t{128} << 20;
 // Merging more would save little, and make small operations wait for large ones.
 inline constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 // A batch waits for half the latency of the last call, which follows the load, up to this long.

@@ -208,9 +208,9 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
   if (supervisor_) SpawnTask(io_context_, ColocateStoreLeader());
-  SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
+  SpawnTask(io_context_, RepeatForever(kCompactionInterval / 50, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
-              if (host_->GetLeader().replica_id == options_.id) store_->CompactHistory();
+              if (host_->GetLeader().replica_id == options_.id) store_->CompactHistoryIfDue();
             }));
 }
 

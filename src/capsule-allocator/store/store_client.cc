@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <asio/dispatch.hpp>
+#include <atomic>
 
 #include "allocator_limits/limits.h"
 #include "base/check.h"
@@ -174,6 +175,9 @@ struct StoreClient::Session {
 
   const asio::io_context::executor_type executor;
   HedgingClient client;
+  // Since the last compaction. Any thread may use these two.
+  std::atomic<size_t> written_byte_count = 0;
+  std::atomic<TimePoint> compaction_time;
   rpc::CallHandle watch;
   // Since the last StopWatch().
   size_t watch_count = 0;
@@ -335,6 +339,9 @@ void StoreClient::Commit(const Transaction& transaction,
                 guard_key);
   RequestOp operation;
   *operation.mutable_request_txn() = MakeTxnRequest(transaction);
+  for (const auto& [key, value] : transaction.puts) {
+    session_->written_byte_count += key.size() + value.size();
+  }
   auto handle_response = [guard_key, written_value = guard->value,
                           callback = BindToContext(std::move(callback))](
                              absl::StatusOr<ResponseOp> response, bool was_repeated) {
@@ -378,6 +385,16 @@ void StoreClient::LocateLeader() {
 void StoreClient::MoveLeaderToLocalMember() {
   asio::dispatch(session_->executor,
                  [&client = session_->client] { client.MoveLeaderToLocalMember(); });
+}
+
+void StoreClient::CompactHistoryIfDue() {
+  if (Clock::now() < session_->compaction_time.load() + replica::kCompactionInterval &&
+      session_->written_byte_count < kCompactionBytes) {
+    return;
+  }
+  session_->compaction_time = Clock::now();
+  session_->written_byte_count = 0;
+  CompactHistory();
 }
 
 void StoreClient::CompactHistory() {

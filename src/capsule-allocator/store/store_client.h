@@ -119,6 +119,9 @@ class StoreClient {
   // Discards the history before the revision that was current at the previous call. A ReadPrefix
   // that spans two calls fails.
   void CompactHistory();
+  // Calls CompactHistory() if kCompactionInterval has passed, or the clients that share the
+  // connections have written kCompactionBytes, since the last time.
+  void CompactHistoryIfDue();
 
  private:
   struct Session;
