@@ -19,11 +19,11 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr int kMaxSetupCalls = 256;
-constexpr uint32_t kMaxRowCount = 2000;
 
 struct Options {
   LocalClusterOptions cluster;
   uint32_t tenant_count = 700;
+  uint32_t max_row_count = 2000;
   double changes_per_s = 400;
   double duration_s = 10;
   bool is_keyed = false;
@@ -71,7 +71,7 @@ std::vector<AllocationId> CreateTenants(Client& client, const Options& options) 
   });
   std::vector<AllocationId> ids(count);
   RunCalls("create allocations", count, [&](uint32_t index, auto done) {
-    client.CreateAllocationAsync({.tables = {{"table", policy, kMaxRowCount / 2, 4}}},
+    client.CreateAllocationAsync({.tables = {{"table", policy, options.max_row_count / 2, 4}}},
                                  {.tenant = std::to_string(index)},
                                  [&ids, index, done](const auto& result) {
                                    if (result.ok()) ids[index] = result->info.id;
@@ -88,6 +88,7 @@ class ResizeLoad {
       : client_(client),
         ids_(std::move(ids)),
         interval_(static_cast<Duration::rep>(1e9 / options.changes_per_s)),
+        max_row_count_(options.max_row_count),
         move_percent_(options.move_percent),
         thread_([this](const std::stop_token& stop) { SendCalls(stop); }) {}
 
@@ -110,7 +111,7 @@ class ResizeLoad {
     for (TimePoint due = Clock::now(); !stop.stop_requested(); due += interval_) {
       std::this_thread::sleep_until(due);
       ++pending_count_;
-      const auto row_count = static_cast<uint32_t>(1 + random() % kMaxRowCount);
+      const auto row_count = static_cast<uint32_t>(1 + random() % max_row_count_);
       const AllocationId id = ids_[random() % ids_.size()];
       if (move_percent_ > 0 && random() % 100 < move_percent_) {
         client_.MoveAllocationAsync(id, std::nullopt, {},
@@ -131,6 +132,7 @@ class ResizeLoad {
   Client& client_;
   const std::vector<AllocationId> ids_;
   const Duration interval_;
+  const uint32_t max_row_count_;
   const uint32_t move_percent_;
   std::atomic<uint64_t> pending_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
@@ -250,6 +252,8 @@ int main(int argc, char** argv) {
   app.add_option("--allocators", options.cluster.allocator_count);
   app.add_option("--cells", options.cluster.cell_count, "0: one for every 64 switches");
   app.add_option("--tenants", options.tenant_count)->check(CLI::PositiveNumber);
+  app.add_option("--max-rows", options.max_row_count, "Of an allocation's four arrays")
+      ->check(CLI::Range(2, 65536));
   app.add_option("--rate", options.changes_per_s, "Resizes per second")->check(CLI::PositiveNumber);
   app.add_option("--duration", options.duration_s, "Seconds without faults")
       ->check(CLI::PositiveNumber);
