@@ -9,8 +9,8 @@ class FollowerTest : public testing::Test {
  protected:
   // Creates, moves, resizes and deletes, and restarts a switch.
   void RunChanges() {
-    std::vector<proto::Allocation> allocations;
-    for (int index = 0; index < 12; ++index) allocations.push_back(fleet_.Create(1000));
+    std::vector<proto::Allocation> allocations(12);
+    for (proto::Allocation& allocation : allocations) allocation = fleet_.Create(1000);
     std::vector<std::shared_ptr<Call>> calls;
     for (size_t index = 0; index < allocations.size(); index += 3) {
       calls.push_back(fleet_.Submit(MakeDelete(allocations[index])));

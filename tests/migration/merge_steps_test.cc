@@ -119,9 +119,9 @@ TEST(StoredCellsTest, EveryAllocationKeepsItsEpochTokenAndBlocks) {
     for (size_t index = 0; index < records.size(); ++index) {
       const allocator::Record& record = records[index];
       allocator::CheckRecord(record);
-      EXPECT_EQ(std::to_string(record.id()), expected[index]["id"]);
-      EXPECT_EQ(record.epoch(), expected[index]["epoch"]);
-      EXPECT_EQ(absl::Base64Escape(record.token()), expected[index]["token"]);
+      EXPECT_EQ(std::to_string(record.id()), expected[index]["id"].get<std::string>());
+      EXPECT_EQ(record.epoch(), expected[index]["epoch"].get<uint32_t>());
+      EXPECT_EQ(absl::Base64Escape(record.token()), expected[index]["token"].get<std::string>());
       EXPECT_EQ(record.primary().version(), record.version());
       EXPECT_EQ(record.has_move(), record.move().has_destination());
       EXPECT_TRUE(record.revoked().empty() || allocator::IsBusy(record));
