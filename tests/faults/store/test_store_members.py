@@ -311,4 +311,6 @@ def test_allocator_that_reads_a_long_log_is_not_taken_for_absent():
     wait_for_members(fleet)
 
     logs = fleet.read_log("a2") + fleet.read_log("a3")
-    check_promise(not re.search("allocator 1 (or . )?does not answer", logs), "a report was dropped")
+    check_promise(
+        not re.search("allocator 1 (or . )?does not answer", logs), "a report was dropped"
+    )
