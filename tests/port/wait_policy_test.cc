@@ -57,5 +57,14 @@ TEST_F(WaitPolicyTest, ThreadSleepsBesideOneThatNeverYields) {
   EXPECT_LT(RunWaits(100'000, microseconds(20), milliseconds(3)).yield_count, 20);
 }
 
+TEST_F(WaitPolicyTest, ThreadYieldsAgainWhenItsSleepsEndLateToo) {
+  RunWaits(1000, microseconds(20), milliseconds(3));
+  policy_.BeginWait(now_);
+  ASSERT_FALSE(policy_.ShouldYield(now_));
+  policy_.EndWait(now_ + milliseconds(3), /*deadline=*/now_ + milliseconds(1));
+  now_ += milliseconds(3);
+  EXPECT_EQ(RunWaits(100, microseconds(500), microseconds(100)).sleep_count, 0);
+}
+
 }  // namespace
 }  // namespace capsule::port

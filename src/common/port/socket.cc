@@ -177,7 +177,7 @@ bool Socket::WaitUntilReadable(Duration timeout) {
   const TimePoint deadline = start + std::min(timeout, TimePoint::max() - start);
   // The kernel wakes a sleeper for a datagram anyway.
   if (start - GetUdpActivityTime() < kSilenceBeforeWatch) return Sleep(deadline);
-  ThreadWait wait(start);
+  ThreadWait wait(start, deadline);
   bool is_readable = false;
   TimePoint kernel_check_time = start + kKernelCheckInterval;
   const auto is_done = [&](TimePoint now) {

@@ -11,10 +11,12 @@ namespace capsule::port {
 // The wait lasts as long as the object, so it includes a sleep that follows the yields.
 class ThreadWait {
  public:
-  explicit ThreadWait(TimePoint now) { policy_.BeginWait(now); }
+  explicit ThreadWait(TimePoint now, TimePoint deadline = TimePoint::max()) : deadline_(deadline) {
+    policy_.BeginWait(now);
+  }
   ThreadWait(const ThreadWait&) = delete;
   ThreadWait& operator=(const ThreadWait&) = delete;
-  ~ThreadWait() { policy_.EndWait(Clock::now()); }
+  ~ThreadWait() { policy_.EndWait(Clock::now(), deadline_); }
 
   // Yields until `is_done(now)`. Returns false if the caller should sleep instead.
   template <typename Predicate>
@@ -28,6 +30,8 @@ class ThreadWait {
 
  private:
   static constinit inline thread_local WaitPolicy policy_{};
+
+  const TimePoint deadline_;
 };
 
 }  // namespace capsule::port

@@ -27,6 +27,8 @@ class WaitPolicy {
   // A yield this long has given a time slice to a thread that does not yield. A sleeper would have
   // preempted that thread.
   static constexpr Duration kSlowYieldDuration = std::chrono::microseconds(2000);
+  // Unless sleepers wait for the core too. They then overload it, and only yields can end that.
+  static constexpr Duration kLateWakeupDelay = std::chrono::microseconds(500);
   static constexpr Duration kMinSuspension = std::chrono::milliseconds(10);
   static constexpr Duration kMaxSuspension = std::chrono::seconds(1);
 
@@ -47,9 +49,15 @@ class WaitPolicy {
     return !has_given_up_;
   }
 
-  // Whether data or a deadline has ended the wait.
-  void EndWait(TimePoint now) {
+  // Whether data or `deadline` has ended the wait.
+  void EndWait(TimePoint now, TimePoint deadline = TimePoint::max()) {
     RecordYield(now);
+    if (has_given_up_ && now - kLateWakeupDelay > deadline) [[unlikely]] {
+      suspension_end_ = {};
+      suspension_ = kMinSuspension;
+      slow_yield_score_ = 0;
+      score_ = kMaxScore;
+    }
     // How long the budget lasts on this core.
     const Duration horizon =
         std::max(yield_duration_, kMaxYieldCost) * (kYieldBudget / kMaxYieldCost);

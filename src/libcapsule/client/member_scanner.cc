@@ -175,7 +175,7 @@ std::span<const uint64_t> MemberScanner::Wait(Duration timeout) {
     return !ready_tags_.empty() || now >= deadline ||
            (is_woken_.load(std::memory_order_relaxed) && is_woken_.exchange(false));
   };
-  port::ThreadWait wait(start);
+  port::ThreadWait wait(start, deadline);
   if (wait.YieldUntil(is_done)) return;
   do {
     Sleep(deadline);
