@@ -106,7 +106,7 @@ class TenantProcesses {
     }
     const double exponent = state_.workload.phases[0].traffic.tenant_zipf;
     // A turn costs about as much as the traffic of the median tenant.
-    const double turn_load = GetZipfWeight(state_.tenant_count / 2, exponent);
+    const double turn_load = GetZipfWeight(state_.tenant_count / 2.0, exponent);
     std::vector<double> loads(cores.size());
     for (uint32_t index = 0; index < pids_.size(); ++index) {
       const auto load = std::ranges::min_element(loads);

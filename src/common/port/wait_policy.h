@@ -79,7 +79,8 @@ class WaitPolicy {
     spent_duration_ += std::min(duration, kMaxYieldCost);
     if (duration < kSlowYieldDuration) [[likely]] {
       yield_duration_ += (duration - yield_duration_) / 4;
-      if (slow_yield_score_ > 0 && --slow_yield_score_ == 0) suspension_ = kMinSuspension;
+      slow_yield_score_ = std::max(slow_yield_score_ - 1, 0);
+      if (slow_yield_score_ == 0) suspension_ = kMinSuspension;
       return;
     }
     // One stall of the machine is no evidence of such a thread.
