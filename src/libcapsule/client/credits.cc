@@ -43,11 +43,13 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   } else if (now - reply_time_ >= kMinSilenceDuration) {
     // An outage is no overload: refusing capsules would not shorten it.
     is_congested_ = has_queue_ = false;
+    first_pending_count_.reset();
   }
   if (!has_queue_ && has_shortage_) {
     Grow(now);
   } else if (!has_queue_) {
     is_congested_ = false;
+    first_pending_count_.reset();
     const uint32_t decay = std::min<int64_t>(interval / kCreditInterval, kUnusedDecayDivisor) *
                            (limit_ / kUnusedDecayDivisor);
     limit_ =
@@ -72,13 +74,12 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval) {
     reply_count = endpoint_sample.reply_count;
     if (reply_count == 0 || delay <= target_delay) return false;
   }
+  const uint32_t first_count = first_pending_count_.value_or(usage.pending_count);
+  first_pending_count_ = first_count;
+  is_congested_ |=
+      usage.pending_count > std::max(first_count + first_count / 4, kMaxUncongestedCount);
   // One interval may have seen only the replies that a pause has delayed.
-  if (!has_queue_ && !is_congested_) {
-    first_pending_count_ = usage.pending_count;
-    return true;
-  }
-  is_congested_ |= usage.pending_count >
-                   std::max(first_pending_count_ + first_pending_count_ / 4, kMaxUncongestedCount);
+  if (!has_queue_ && !is_congested_) return true;
   const auto count_deliveries = [&](Duration duration) {
     return 1.0 * reply_count * duration.count() / interval.count();
   };

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/timing.h"
 #include "client_limits/limits.h"
@@ -52,6 +53,7 @@ class Credits {
   // No capsule is pending, so none is in a queue.
   void RecordEmptyPath() {
     is_congested_ = has_queue_ = has_checked_silence_ = false;
+    first_pending_count_.reset();
     limit_ = std::max(limit_, kInitialCredits);
   }
   // Whether no reply has been read for a while, and since the first call after RecordEmptyPath.
@@ -81,8 +83,9 @@ class Credits {
   // In this interval and in the previous one.
   bool has_shortage_ = false;
   bool had_shortage_ = false;
-  // When the present queue was first seen.
-  uint32_t first_pending_count_ = 0;
+  // When a queue was first seen. It outlasts that queue while credits stay short, because the limit
+  // only moves the queue into the channel.
+  std::optional<uint32_t> first_pending_count_;
   TimePoint interval_start_time_;
   std::array<Sample, 3> samples_;
   Duration base_round_trip_ = Duration::max();
