@@ -42,3 +42,18 @@ fixed window cannot cause a collapse, so refusals now also need a backlog that h
 - An endpoint that is silent for over 50 ms at a time cannot be told from a dead one, so a burst still floods it. So does one that serves fewer than 64 forwards within the timeout.
 - An endpoint that moves its forwards into a queue of its own must bound that queue itself, as the cache's origin does.
 - `Submit` can return false after 20 ms of a standing queue, instead of after 125 ms.
+
+## Overload of one switch on lanes
+
+15 tenants with four clients each offered 12 M/s for 2 s to a switch that carries 3 to 4 M/s, with `max_lag_ms = 2`. Single runs on shared cores.
+
+| Change | Caches: p99 in overload, p99 from 0.2 s after it, timeouts | Balancers: the same |
+|---|---|---|
+| None | 1,117 ms, 165 ms, 3,882 | 1,198 ms, 58 ms, 41,207 |
+| The first pending count outlasts a queue while credits are short | 808 ms, 10 ms, 305 | 552 ms, 14 ms, 18,917 |
+| And a slice of the switch serves endpoints' lanes before channels' | 200 ms, 4 ms, 0 | 296 ms, 5 ms, 0 |
+
+The limit removed the path's queue after each sighting, so the backlog grew among the held capsules and was never compared with an earlier one. And the switch took
+its lanes in turn, so a busy endpoint's lane fell 100 ms behind while the other endpoint's replies showed the channel no queue.
+
+What remains is the backlog of the first 30 ms, before the congestion is recognized. Those capsules were accepted, and take 250 ms to drain.

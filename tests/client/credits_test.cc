@@ -85,6 +85,17 @@ TEST(CreditsTest, SenderWithItsOwnWindowIsNotRefused) {
   }
 }
 
+TEST(CreditsTest, GrowingBacklogOfHeldCapsulesIsCongestionAlthoughTheQueueComesAndGoes) {
+  TimePoint now{1h};
+  Credits credits(now);
+  for (uint32_t interval = 0; interval < 6; ++interval) {
+    credits.RecordShortage(now);
+    credits.RecordReply(Credits::Source::kEndpoint, interval % 2 == 0 ? 100us : 5ms, {});
+    credits.Update({1000 * (interval + 1), credits.limit(), 1s}, now += client::kCreditInterval);
+  }
+  EXPECT_TRUE(credits.is_congested());
+}
+
 TEST(CreditsTest, PauseRefusesNothing) {
   SimulatedPath path;
   path.Run(100ms, 5, 100);

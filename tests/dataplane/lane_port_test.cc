@@ -163,6 +163,37 @@ TEST_F(LanePortTest, RelaysBetweenAnEndpointAndAChannel) {
   EXPECT_EQ(channel.Receive().at(0).reply.status, ReplyStatus::kNeedsUdp);
 }
 
+TEST_F(LanePortTest, RepliesOfABackloggedTenantPrecedeItsNewCapsules) {
+  RawLane endpoint(RequestOffer(lane::Role::kEndpoint));
+  RawLane channel(RequestOffer());
+  ASSERT_TRUE(WaitForLaneCount(2));
+  channel.SendCapsule(target_, pipeline::AssembleOrAbort("forward 0"));
+  const lane::EndpointFrame fields = endpoint.Receive().at(0).fields;
+  const Program reply = pipeline::AssembleOrAbort("reply");
+  // The thread usually sleeps until the doorbells. If it does not, the replies are first anyway.
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  constexpr size_t kCount = 1000;
+  for (size_t count = 0; count < kCount; ++count) {
+    lane::WriteEndpointReply(endpoint.writer(), FrameType::kEndpointReply, 0, fields, {{7}}, {});
+  }
+  for (size_t count = 0; count < kCount; ++count) {
+    lane::WriteCapsule(channel.writer(), 0, count, target_, lane::kInlineProgram, {}, {},
+                       reply.bytes());
+  }
+  endpoint.Flush();
+  channel.Flush();
+  size_t relayed_count = 0;
+  size_t overtaking_count = 0;
+  while (relayed_count < kCount) {
+    const std::vector<ReceivedFrame> frames = channel.Receive();
+    ASSERT_FALSE(frames.empty());
+    for (const ReceivedFrame& frame : frames) {
+      if (relayed_count < kCount) ++(frame.results.empty() ? overtaking_count : relayed_count);
+    }
+  }
+  EXPECT_LT(overtaking_count, kCount / 2);
+}
+
 TEST_F(LanePortTest, ExecutesTheFramesOfATenantThatHasEnded) {
   const Program add = pipeline::AssembleOrAbort(".array a\n.local x\nadd_fetch x, a[0], 1\ndrop");
   {

@@ -223,16 +223,22 @@ void LanePort::SubmitSharedBatch() {
 
 size_t LanePort::SubmitSlice(const FairScheduler::Slice& slice) {
   TimePoint backlog_time = scan_time_;
-  ListReadyLanes([&](const Lane& lane) { return lane.tenant_id == slice.tenant_id; });
-  for (const Cursor& cursor : std::span(cursors_).first(cursor_count_)) {
-    backlog_time = std::min(backlog_time, cursor.lane->backlog_time.value_or(scan_time_));
-  }
   size_t total_bytes = 0;
-  const uint32_t frame_count = SubmitFrames([&](const Lane& /*lane*/, size_t byte_count) {
-    if (total_bytes >= slice.max_bytes) return false;
-    total_bytes += FairScheduler::GetChargedBytes(byte_count);
-    return true;
-  });
+  uint32_t frame_count = 0;
+  // Replies first. In turn with several channels they would queue up, unseen by the channels'
+  // credits as long as one endpoint keeps up.
+  for (const lane::Role role : {lane::Role::kEndpoint, lane::Role::kChannel}) {
+    ListReadyLanes(
+        [&](const Lane& lane) { return lane.tenant_id == slice.tenant_id && lane.role == role; });
+    for (const Cursor& cursor : std::span(cursors_).first(cursor_count_)) {
+      backlog_time = std::min(backlog_time, cursor.lane->backlog_time.value_or(scan_time_));
+    }
+    frame_count += SubmitFrames([&](const Lane& /*lane*/, size_t byte_count) {
+      if (total_bytes >= slice.max_bytes) return false;
+      total_bytes += FairScheduler::GetChargedBytes(byte_count);
+      return true;
+    });
+  }
   if (frame_count == 0) return total_bytes;
   residences_.Record((Clock::now() - backlog_time) / 2, frame_count);
   return total_bytes;
