@@ -12,7 +12,6 @@ From `bench/instructions`. Repeated runs differ by about 1%.
 | A lock is biased after 64 acquisitions, not 256. This is mostly an effect of the short run | `biased_lock.h` | 95 | 21 |
 | The lag of every eighth capsule | `histogram.h` | 36 | 20 |
 | A `Poller` instead of `PrefetchPoll`, `NeedsPoll` and lists of active sockets. The library's scan takes about 140 | `socket_group.*` | 120 | 20 |
-| Forwards in batches, after `CacheOrigin::PrefetchForward` | | | About 15 more |
 | **All** | | **1,063** | **813** |
 
 The prototype's 580 had no bystander samples, service gaps, phases or locks. The checks themselves take 120, and were not touched.
@@ -28,3 +27,7 @@ The workers then polled, but the switches slept, and each capsule paid 17 us for
 there is no plan in between any more. Either sleeping fits a quarter of the machine, or three quarters of it poll.
 
 Tenant processes get the same choice, at their own cost of 100 us for each capsule. Busy ones are pinned off the fleet's cores, by their share of the traffic.
+
+## Not kept
+
+A hint from the origin to its store, so that a batch of misses prefetches its keys. It cost about 30 instructions in all, and its gain could not be timed.
