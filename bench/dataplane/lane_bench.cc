@@ -204,6 +204,7 @@ void Measure(const Options& options) {
   };
   RunJob(*thread, measure_cpu);
   std::vector<std::future<uint64_t>> counts;
+  counts.reserve(workers.size());
   for (Worker& worker : workers) counts.push_back(std::async(&Worker::Run, &worker));
   uint64_t count = 0;
   for (std::future<uint64_t>& future : counts) count += future.get();

@@ -19,6 +19,10 @@ constexpr size_t kRelayPrefetchDistance = 6;
 // With this, a frame weighs about as much as its capsule would in a datagram.
 constexpr size_t kFrameOverheadBytes = 160;
 
+std::pair<uint32_t, lane::Role> GetScanOrder(const Lane* lane) {
+  return {lane->tenant_id, lane->role};
+}
+
 }  // namespace
 
 LanePort::LanePort(pipeline::Pipeline& pipeline, LaneServer& server, FairScheduler& scheduler,
@@ -74,7 +78,8 @@ void LanePort::ReadEvents() {
 
 void LanePort::StartPolling(Lane& lane) {
   lane.schedule = Schedule::kPolled;
-  polled_lanes_.push_back(&lane);
+  polled_lanes_.insert(
+      std::ranges::upper_bound(polled_lanes_, GetScanOrder(&lane), {}, GetScanOrder), &lane);
 }
 
 // The tenant that has to make room sends no doorbell for that, so the retries back off.
@@ -94,11 +99,9 @@ void LanePort::Block(Lane& lane) {
 }
 
 // Without a branch on the header, so that the cache misses overlap.
-template <typename Predicate>
-void LanePort::ListReadyLanes(Predicate is_eligible) {
+void LanePort::ListReadyLanes(std::span<Lane* const> lanes) {
   Cursor* next = cursors_.data();
-  for (Lane* lane : polled_lanes_) {
-    if (!is_eligible(*lane)) continue;
+  for (Lane* lane : lanes) {
     *next = {lane, lane->reader.frame(), lane->reader.stamp()};
     next += lane->reader.HasFrame() ? 1 : 0;
   }
@@ -111,7 +114,7 @@ bool LanePort::Scan() {
   previous_scan_time_ = std::exchange(scan_time_, Clock::now());
   for (; new_lane != nullptr; new_lane = server_.TakeNewLane()) AddLane(std::move(new_lane));
   if (scan_time_ >= next_event_time_) ReadEvents();
-  ListReadyLanes([](const Lane& /*lane*/) { return true; });
+  ListReadyLanes(polled_lanes_);
   return cursor_count_ > 0 || table_.HasHeldLanes();
 }
 
@@ -159,7 +162,7 @@ uint32_t LanePort::SubmitFrames(Function admit) {
       if (const ListedFrame* later = &listed + kRelayPrefetchDistance;
           later < frames.data() + frames.size() &&
           later->header.type() == lane::FrameType::kEndpointReply) {
-        table_.PrefetchRelay(later->frame, later->header);
+        table_.PrefetchRelay(*later->lane, later->frame, later->header);
       }
       Lane* const lane = listed.lane;
       if (lane->schedule != Schedule::kPolled) [[unlikely]] {
@@ -228,8 +231,8 @@ size_t LanePort::SubmitSlice(const FairScheduler::Slice& slice) {
   // Replies first. In turn with several channels they would queue up, unseen by the channels'
   // credits as long as one endpoint keeps up.
   for (const lane::Role role : {lane::Role::kEndpoint, lane::Role::kChannel}) {
-    ListReadyLanes(
-        [&](const Lane& lane) { return lane.tenant_id == slice.tenant_id && lane.role == role; });
+    ListReadyLanes(std::ranges::equal_range(polled_lanes_, std::pair(slice.tenant_id, role), {},
+                                            GetScanOrder));
     for (const Cursor& cursor : std::span(cursors_).first(cursor_count_)) {
       backlog_time = std::min(backlog_time, cursor.lane->backlog_time.value_or(scan_time_));
     }

@@ -66,8 +66,7 @@ class LanePort {
   void StartPolling(Lane& lane);
   void Block(Lane& lane);
   // Sets `cursors_`.
-  template <typename Predicate>
-  void ListReadyLanes(Predicate is_eligible);
+  void ListReadyLanes(std::span<Lane* const> lanes);
   // Takes one frame from each cursor in turn, while `admit(lane, byte_count)` allows it, until they
   // fill a batch.
   template <typename Function>
@@ -94,6 +93,7 @@ class LanePort {
   const FileDescriptor epoll_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;
+  // By tenant ID and role, so that a slice scans only its own, and like programs run in a row.
   std::vector<Lane*> polled_lanes_;
   std::vector<Lane*> blocked_lanes_;
   std::vector<Lane*> closing_lanes_;

@@ -147,10 +147,11 @@ class LaneTable {
   // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints.
   EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
   // Prefetches what RelayReply writes for `frame`, which may be malformed.
-  void PrefetchRelay(const Word* frame, lane::FrameHeader header) const {
+  void PrefetchRelay(const SwitchLane& source, const Word* frame, lane::FrameHeader header) const {
     const Word client = __atomic_load_n(
         &reinterpret_cast<const lane::EndpointFrame*>(frame)->client, __ATOMIC_RELAXED);
-    if (SwitchLane* channel = FindLane(client)) {
+    if (SwitchLane* channel = FindLane(client);
+        channel != nullptr && channel->tenant_id == source.tenant_id) {
       channel->PrefetchOutput(lane::kFrameWords<lane::ReplyFrame> + header.result_count());
     }
   }
