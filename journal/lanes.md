@@ -24,6 +24,34 @@ A frame is copied into an ordinary capsule record, so authentication, admission,
 
 `spec/lanes.pml` checks the change between a lane and UDP: 7.5 million states, and each of six safeguards is needed.
 
+## Measurements
+
+`lane_bench` loads one packet thread with 15 tenants of four channels and one endpoint each. All runs shared the machine with builds, and its
+threads were not pinned, so the times are rough. They are the packet thread's CPU time for each verified capsule, in alternating runs.
+
+| Version | ns, first series | Second series |
+|---|---|---|
+| The first | 210, 290, 294 | 288, 242, 236 |
+| With prefetches of the output, and each lane holding its scheduler account | 217, 239, 224 | 219, 221, 187 |
+| With the polled lanes sorted by tenant | | 203, 248, 187 |
+
+The two changes of the second row were not timed apart. Writing the output had taken about 30% of the thread's samples, because each store waited for
+a line of the tenant's core. Sorting gains nothing measurable with 75 lanes, but makes a slice's scan independent of other tenants' lanes.
+The roofline is about 120 ns: 1,070 instructions at three a cycle. At 20,000 capsules/s an unpinned thread used 0.15 of a core, in one run.
+
+**Instructions.** Admission, execution and output take about 1,400 for each capsule of `lane_bench`. `bench/instructions` counts 2,220 for the whole
+thread, against 2,600 to 2,950 with rings. Much of the difference to 1,400 comes from the tool: callgrind makes the thread about 50 times slower,
+the scheduler measures that, and its slices shrink to a few frames that each pay for a scan and a commit. The count with real slices is not measured.
+
+**Wrong guess.** The first version read the clock once for a turn, and took frames that arrived later. A preempted switch would have given those a
+`time` before their send. A batch now lists its frames first.
+
+**Not done.**
+- Capsules of lanes never form groups. One channel that sent only cache reads cost 260 ns for each.
+- Probes stay on the packet thread. Their answer is the proof that this thread runs, and in a pinned switch another thread would take the same core.
+
+The last commit with datagram rings to switches and endpoints is 4acd51a.
+
 ## For tenants on other hosts
 
 Not built. A lane to the host agent would carry the same frames. A capsule would have a flag and, after its target, the three words
