@@ -7,6 +7,7 @@
 #include "allocator/ledger_format.h"
 #include "replica/fleet_clock.h"
 #include "replica/request_times.h"
+#include "replica/tenant_keys.h"
 #include "requests/request_id.h"
 #include "store/store_fixture.h"
 
@@ -69,6 +70,25 @@ TEST_F(TenantDirectoryTest, ALateDeletionSparesTheNextTenantOfTheSameName) {
   EXPECT_EQ(RunTask(tenants.Apply(deletion, deadline_)).deleted_tenant_id(), first_id);
   EXPECT_TRUE(RunTask(tenants.IsDeleted("alpha", first_id, deadline_)));
   EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", second_id, deadline_)));
+}
+
+TEST_F(TenantDirectoryTest, AnUpdateKeepsTheCachedRecordsOfOtherGroups) {
+  ASSERT_NE(GetTenantGroup("alpha"), GetTenantGroup("beta"));
+  TenantDirectory& writer = StartDirectory();
+  TenantDirectory& reader = StartDirectory();
+  CreateTenant(writer, "alpha");
+  CreateTenant(writer, "beta");
+  RunTask(reader.Find("alpha", deadline_));
+  const TenantRecordPointer neighbor = RunTask(reader.Find("beta", deadline_));
+
+  TenantChange update = MakeChange(TenantChange::Kind::kUpdate, "alpha");
+  update.suspended = true;
+  RunTask(writer.Apply(update, deadline_));
+
+  EXPECT_TRUE(RunTask(reader.Find("alpha", deadline_))->tenant().suspended());
+  EXPECT_EQ(RunTask(reader.Find("beta", deadline_)), neighbor);
+  EXPECT_EQ(reader.GetGeneration(GetTenantGroup("alpha")), 1);
+  EXPECT_EQ(reader.GetGeneration(GetTenantGroup("beta")), 0);
 }
 
 class TenantDirectoryRecoveryTest : public TenantDirectoryTest {

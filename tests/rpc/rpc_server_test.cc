@@ -45,7 +45,7 @@ class RpcServerTest : public testing::Test {
     ++handled_count_;
     if (call->path() == kWatchMethod.path) return WriteLists(call);
     const std::string text =
-        DecodeMessage<proto::PutTenantRequest>(call->request())->tenant().name();
+        DecodeMessage<proto::PutTenantRequest>(*call->LockRequest())->tenant().name();
     call->AddTrailer("key", std::string(call->FindHeader("key").value_or("none")));
     if (text == "fail") return call->Finish(absl::NotFoundError(std::string(5000, '%')));
     proto::TenantCredential response;

@@ -188,6 +188,18 @@ namespace capsule::replica {
 inline constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
 // The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
 inline constexpr size_t kMaxRequestBytes = 15 << 20;
+// For TLS, HTTP/2 and watches. See journal/front-end-threads.md.
+inline constexpr size_t kFrontEndThreadCount = 4;
+// The descriptors that the control API leaves to the bus, the store and files, within an eighth and
+// a half of all.
+inline constexpr size_t kReservedDescriptorCount = 1024;
+inline constexpr size_t kReservedDescriptorsPerSwitch = 4;
+// See LoadShedder. The first is 200 ms of work at 5,000 changes/s.
+inline constexpr size_t kMaxBacklogCount = 1024;
+inline constexpr uint32_t kMaxTenantBacklogCount = 8;
+inline constexpr Duration kMaxBacklogAge = std::chrono::seconds(1);
+// A batch that arrives within this time is admitted whole.
+inline constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(250);
 inline constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 inline constexpr size_t kMaxSmallUpdateCount = 256;
 // A change whose outcome is unknown is charged as one of the largest record.
@@ -213,6 +225,7 @@ inline constexpr size_t kMaxSmallCommandBytes = size_t{256} << 10;
 // ---- Lists, watches and the mirror of allocations ----
 
 inline constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
+inline constexpr Duration kWatchHeartbeatGranularity = std::chrono::milliseconds(5);
 // Changes that follow an update within this time share the next one.
 inline constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
 // A list of every tenant is shared, so it does not use the deadline of any one caller.
@@ -241,6 +254,12 @@ inline constexpr Duration kTenantPollInterval = std::chrono::milliseconds(150);
 inline constexpr Duration kTenantCacheLease = std::chrono::milliseconds(250);
 // kTenantCacheLease on any clock is less than this on any other.
 inline constexpr Duration kTenantCacheLeaseWait = kTenantCacheLease * 112 / 100;
+// An update of a tenant drops the cached records of one of these groups. Stored keys depend on it.
+inline constexpr size_t kTenantGroupCount = 256;
+// For reading those records again.
+inline constexpr uint32_t kMaxTenantRefillTaskCount = 8;
+// A list of tenants leaves the main thread to other work after so many records.
+inline constexpr size_t kMaxTenantRecordsPerTurn = 128;
 inline constexpr Duration kPolicyReconciliationInterval = std::chrono::seconds(1);
 // The number of switches that get a copy of each changed tenant record.
 inline constexpr size_t kTenantLogCopyCount = 12;

@@ -4,15 +4,20 @@ capsule_add_library(capsule_cell_host
           leader_balancer.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
+# What the front-end threads run. Its tests run under TSan.
+capsule_add_library(capsule_watch
+  SOURCES watch_stream.cc watch_table.cc
+  DEPENDS capsule_cell_host capsule_rpc absl::btree)
+
 capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_file.cc audit_log.cc
           backup.cc control_server.cc
           credentials.cc default_tenant.cc
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
-          fleet_observer.cc tenant_change_log.cc tenant_directory.cc
-          fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
-  DEPENDS capsule_cell_host capsule_hashing capsule_migration capsule_monitor capsule_rpc capsule_store
+          fleet_observer.cc tenant_cache.cc tenant_change_log.cc tenant_directory.cc
+          authorization.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
+  DEPENDS capsule_hashing capsule_migration capsule_monitor capsule_store capsule_watch
           nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc

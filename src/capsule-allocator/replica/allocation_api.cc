@@ -216,7 +216,10 @@ ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
     lists = std::make_shared<const ListResult>(co_await ReadList(caller, request));
   }
   if (!lists->ok()) co_return lists->status();
-  const auto filter = [&lists, &request] { return FilterList(**lists, request.tenant_prefix()); };
+  // Freeing a long list would stall the event loop too.
+  const auto filter = [&lists, &request] {
+    return FilterList(**std::exchange(lists, nullptr), request.tenant_prefix());
+  };
   co_return co_await RunOnPool(pool_, filter);
 }
 
@@ -234,24 +237,6 @@ ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
     lookup.mutable_memory_change()->set_epoch(request.epoch());
   }
   co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline);
-}
-
-Task<absl::Status> AllocationApi::Watch(Caller caller, proto::ListAllocationsRequest request,
-                                        SendUpdate send_update) {
-  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
-  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-  std::optional<uint32_t> tenant_id;
-  if (caller.tenant) tenant_id = caller.tenant->tenant().id();
-  AllocationMirror::Subscription subscription(mirror_, tenant_id, request);
-  while (Clock::now() < caller.deadline) {
-    const bool has_changes = subscription.HasChanges();
-    CAPSULE_CO_ASSIGN_OR_RETURN(const bool has_more, co_await send_update(subscription));
-    if (has_changes && !has_more) co_await SleepFor(kMinWatchUpdateInterval);
-    const Duration timeout = std::min(kWatchHeartbeatInterval, caller.deadline - Clock::now());
-    co_await subscription.WaitForChanges(timeout);
-    CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckFreshness());
-  }
-  co_return absl::DeadlineExceededError("the watch has reached its grpc-timeout");
 }
 
 }  // namespace capsule::replica

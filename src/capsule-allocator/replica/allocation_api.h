@@ -12,12 +12,12 @@
 
 namespace capsule::replica {
 
-// Front-end thread only. control.proto documents the calls.
+// Main thread only. control.proto documents the calls.
 class AllocationApi {
  public:
-  AllocationApi(CellRouter& router, TenantDirectory& tenants, AllocationMirror& mirror,
-                MemoryRelay& relay, asio::thread_pool& pool)
-      : router_(router), tenants_(tenants), mirror_(mirror), relay_(relay), pool_(pool) {}
+  AllocationApi(CellRouter& router, TenantDirectory& tenants, MemoryRelay& relay,
+                asio::thread_pool& pool)
+      : router_(router), tenants_(tenants), relay_(relay), pool_(pool) {}
 
   ResultTask<proto::ChangeResult> Create(Caller caller, proto::CreateAllocationRequest request);
   ResultTask<proto::ChangeResult> Resize(Caller caller, proto::ResizeAllocationRequest request);
@@ -37,18 +37,11 @@ class AllocationApi {
   // it by itself, the request is first cancelled, so that no other copy of it runs later.
   Task<absl::Status> ConfirmRefusal(Caller caller, std::string request_id, absl::Status error);
 
-  // Calls `send_update` when the subscription has changes, or has had none for a while, until that
-  // fails, this replica falls behind or the caller's deadline passes. Returns that error.
-  // `send_update` takes one update and returns its `has_more`.
-  using SendUpdate = std::function<ResultTask<bool>(AllocationMirror::Subscription&)>;
-  Task<absl::Status> Watch(Caller caller, proto::ListAllocationsRequest request,
-                           SendUpdate send_update);
+  // Sets caller.tenant for an operator who names a tenant. A tenant may name only itself.
+  Task<absl::Status> SelectTenant(Caller& caller, std::string tenant_name);
 
  private:
   using ListResult = absl::StatusOr<proto::AllocationList>;
-
-  // Sets caller.tenant for an operator who names a tenant. A tenant may name only itself.
-  Task<absl::Status> SelectTenant(Caller& caller, std::string tenant_name);
 
   ResultTask<proto::AllocationList> ListTenant(Caller caller,
                                                proto::ListAllocationsRequest request);
@@ -65,7 +58,6 @@ class AllocationApi {
 
   CellRouter& router_;
   TenantDirectory& tenants_;
-  AllocationMirror& mirror_;
   MemoryRelay& relay_;
   asio::thread_pool& pool_;
   // The lists of every tenant that start at the first allocation.

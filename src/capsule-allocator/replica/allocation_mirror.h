@@ -1,5 +1,5 @@
-// This replica's copy of every allocation, kept current from the leader's change batches, and the
-// subscriptions that Watch streams read it through.
+// This replica's copy of every allocation, kept current from the leader's change batches. Watch
+// streams read it through its WatchTable.
 //
 // A gap in the batches is repaired by listing again, so a subscriber may skip
 // revisions but always receives the final state of an allocation.
@@ -9,89 +9,20 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "capsule/limits.h"
 #include "replica/cell_router.h"
 #include "replica/heartbeat_table.h"
+#include "replica/watch_table.h"
 
 namespace capsule::replica {
 
-using Token = std::array<uint8_t, kTokenBytes>;
-
-// An Allocation message and the fields of it that the mirror needs. Every replica handles every
-// change, and parsing and freeing whole messages was most of that cost.
-struct MirroredAllocation {
-  explicit MirroredAllocation(std::string serialized);
-
-  std::string bytes;
-  AllocationId id = 0;
-  std::string tenant;
-  uint32_t tenant_id = 0;
-  uint64_t revision = 0;
-  Token token{};
-  bool is_deleted = false;
-};
-
-// RESOURCE_EXHAUSTED if `byte_count` is too much for one tenant's list in a single message.
-absl::Status CheckUnpagedListSize(size_t byte_count);
-
-// One message of a Watch stream. The records are immutable, so any thread may read them.
-struct WatchUpdate {
-  bool is_complete = false;
-  // The next update is ready.
-  bool has_more = false;
-  // Of the records that the subscription's filter has left out, which cost time too.
-  size_t filtered_byte_count = 0;
-  std::vector<std::shared_ptr<const MirroredAllocation>> allocations;
-};
-
-// Front-end thread only.
+// Main thread only.
 class AllocationMirror {
  public:
-  // The changes that one watcher has not taken yet, the newest revision of each allocation only.
-  class Subscription {
-   public:
-    // Without `tenant_id` it covers every tenant whose name starts with the request's prefix. If
-    // the request has tokens, it covers only their allocations.
-    Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id,
-                 const proto::ListAllocationsRequest& request);
-    ~Subscription();
-    Subscription(const Subscription&) = delete;
-    Subscription& operator=(const Subscription&) = delete;
-
-    // False if TakeChanges() would return no allocation.
-    bool HasChanges() const { return listed_id_ || has_overflowed_ || !changes_.empty(); }
-    // Returns when there is a change to take, or after `timeout`.
-    Task<void> WaitForChanges(Duration timeout);
-    // The first list, or its last page, is complete unless the ledger is halted. UNAVAILABLE once
-    // the watcher has fallen too far behind, or can get the complete list that it lacks.
-    absl::StatusOr<WatchUpdate> TakeChanges();
-
-   private:
-    friend class AllocationMirror;
-    bool Covers(const MirroredAllocation& allocation) const;
-    void AddChange(const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count);
-    absl::StatusOr<WatchUpdate> TakeFirstListPage();
-
-    AllocationMirror& mirror_;
-    const uint32_t topic_;
-    const std::string tenant_prefix_;
-    const bool is_paged_;
-    // Sorted.
-    std::vector<Token> tokens_;
-    // The first list has been taken up to this ID. Absent once all of it has.
-    std::optional<AllocationId> listed_id_ = 0;
-    bool has_complete_list_ = true;
-    bool has_overflowed_ = false;
-    absl::flat_hash_map<AllocationId, std::shared_ptr<const MirroredAllocation>> changes_;
-    asio::steady_timer timer_;
-  };
-
   using AllocationCallback = std::function<void(std::shared_ptr<const MirroredAllocation>)>;
 
   // `on_new_allocation` gets each allocation that is new to the mirror.
@@ -113,7 +44,12 @@ class AllocationMirror {
   // long after a cold start. The mirror treats both alike.
   absl::Status CheckNotHalted() const { return feed_.halt_status; }
 
-  std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
+  // Any thread may use it.
+  WatchTable& watch_table() { return watch_table_; }
+
+  std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const {
+    return watch_table_.ListAllocationIds(tenant_id);
+  }
 
   // Null when the mirror does not have the allocation. Valid until the next suspension.
   const MirroredAllocation* Find(AllocationId id) const {
@@ -122,9 +58,6 @@ class AllocationMirror {
   }
 
  private:
-  // Tenant IDs start at 1.
-  static constexpr uint32_t kAllTenants = 0;
-
   struct Entry {
     std::shared_ptr<const MirroredAllocation> allocation;
   };
@@ -167,9 +100,7 @@ class AllocationMirror {
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
   absl::flat_hash_map<AllocationId, Entry> entries_;
   std::deque<std::pair<TimePoint, AllocationId>> tombstones_;
-  // Both are keyed by tenant ID or kAllTenants. No set is empty.
-  absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
-  absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
+  WatchTable watch_table_;
   uint64_t last_lookup_number_ = 0;
   // Of the lookups that have not had their first answer.
   absl::btree_set<uint64_t> unanswered_lookup_numbers_;

@@ -87,14 +87,17 @@ std::shared_ptr<const google::protobuf::Message> AuditLog::CopyRequest(
 void AuditLog::Append(AuditRecord record) {
   const bool is_denial =
       absl::IsUnauthenticated(record.status) || absl::IsPermissionDenied(record.status);
+  const bool is_queue_full = IsQueueFull();
+  std::unique_lock lock(mutex_);
   if (is_denial && Clock::now() >= denial_window_end_) {
     denial_window_end_ = Clock::now() + std::chrono::seconds(1);
     denial_count_in_window_ = 0;
   }
-  if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) || IsQueueFull()) {
+  if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) || is_queue_full) {
     ++omitted_count_;
     return;
   }
+  lock.unlock();
   Enqueue(std::move(record), nullptr);
 }
 

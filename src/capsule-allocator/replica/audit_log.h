@@ -36,7 +36,7 @@ struct AuditRecord {
 };
 
 // A thread of its own formats the queued lines and syncs them together, and repeats a failed write.
-// Use it from one thread. Destruction makes a last attempt to write the remaining lines.
+// Thread-safe. Destruction makes a last attempt to write the remaining lines.
 class AuditLog {
  public:
   static absl::StatusOr<std::unique_ptr<AuditLog>> Open(const std::filesystem::path& path);
@@ -78,18 +78,19 @@ class AuditLog {
   const std::filesystem::path path_;
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
-  // These four are guarded by mutex_.
+  // The rest is guarded by mutex_.
   std::vector<QueuedLine> queued_lines_;
   absl::Status write_status_;
   // When the write in progress counts as stalled.
   TimePoint stall_time_ = TimePoint::max();
   bool is_stopping_ = false;
-  std::thread writer_{&AuditLog::WriteQueuedLines, this};
   // Denials are rate limited, so that a flood of them cannot rotate the other lines away.
   TimePoint denial_window_end_;
   uint32_t denial_count_in_window_ = 0;
   // Since the last line that was queued.
   uint64_t omitted_count_ = 0;
+
+  std::thread writer_{&AuditLog::WriteQueuedLines, this};
 };
 
 }  // namespace capsule::replica

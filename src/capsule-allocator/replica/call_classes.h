@@ -15,6 +15,20 @@ inline bool IsChange(const proto::AccessMemoryRequest& request) {
   return request.clear() || !request.load().empty();
 }
 
+// Overload refuses only the changes that can lack memory too, so callers expect a refusal.
+template <typename Request>
+constexpr bool kCanBeShed = std::is_same_v<Request, proto::CreateAllocationRequest> ||
+                            std::is_same_v<Request, proto::ResizeAllocationRequest> ||
+                            std::is_same_v<Request, proto::MoveAllocationRequest>;
+
+template <typename Request>
+std::chrono::milliseconds GetQueueTimeout(const Request& request) {
+  if constexpr (requires { request.queue_timeout_ms(); }) {
+    return std::chrono::milliseconds(request.queue_timeout_ms());
+  }
+  return {};
+}
+
 template <typename Response>
 constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
                              std::is_same_v<Response, proto::TenantList> ||

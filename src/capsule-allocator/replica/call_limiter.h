@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 
 #include "allocator_limits/limits.h"
 #include "base/pacer.h"
@@ -13,6 +14,7 @@
 
 namespace capsule::replica {
 
+// Thread-safe.
 class CallLimiter {
  public:
   struct Admission {
@@ -24,6 +26,7 @@ class CallLimiter {
 
   // UNAVAILABLE when the tenant's credential has kMaxCallsInProgress calls.
   absl::StatusOr<Admission> Admit(uint64_t credential_nonce, TimePoint now) {
+    const std::scoped_lock lock(mutex_);
     TenantState& state = tenants_[credential_nonce];
     if (state.slot.use_count() > kMaxCallsInProgress) {
       return MakeError(absl::StatusCode::kUnavailable,
@@ -36,6 +39,7 @@ class CallLimiter {
 
   // Forgets the tenants that are idle.
   void Prune(TimePoint now) {
+    const std::scoped_lock lock(mutex_);
     absl::erase_if(tenants_, [now](const auto& entry) {
       return entry.second.slot.use_count() == 1 && entry.second.pacer.IsIdle(now);
     });
@@ -48,6 +52,8 @@ class CallLimiter {
     Pacer pacer;
   };
 
+  std::mutex mutex_;
+  // Guarded by mutex_.
   absl::flat_hash_map<uint64_t, TenantState> tenants_;
 };
 

@@ -42,7 +42,7 @@ inline constexpr SlotLimits kMemorySlots{4, std::chrono::microseconds(64)};
 inline constexpr SlotLimits kLargeMemorySlots{1, std::chrono::microseconds(64)};
 // 8 MB/s. A byte of a record costs several times as much as a byte of memory contents.
 inline constexpr SlotLimits kListSlots{1, std::chrono::microseconds(128)};
-// 32 MB/s or 10,000 updates per second, for all the tenant's watches.
+// 32 MB/s or 10,000 updates per second, for all the tenant's watches on one front-end thread.
 inline constexpr SlotLimits kWatchSlots{1, std::chrono::microseconds(32),
                                         std::chrono::microseconds(100)};
 
@@ -87,7 +87,7 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
   Semaphore::Permit permit_;
 };
 
-// Front-end thread only.
+// One thread only, as are its slots.
 class CallSlots {
  public:
   // Serves a tenant's calls in arrival order, and those without `tenant_key`, the operator's, at

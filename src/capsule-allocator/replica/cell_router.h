@@ -13,7 +13,7 @@ namespace capsule::replica {
 // too.
 bool IsStoredRefusal(const absl::Status& error);
 
-// Front-end thread only, except where noted.
+// Main thread only, except where noted.
 class CellRouter {
  public:
   CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHost& host,

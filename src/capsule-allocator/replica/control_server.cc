@@ -5,9 +5,11 @@
 #include "allocator/policy_table.h"
 #include "allocator_limits/limits.h"
 #include "replica/answer_check.h"
+#include "replica/authorization.h"
 #include "replica/call_classes.h"
 #include "replica/call_limiter.h"
 #include "replica/library_check.h"
+#include "replica/load_shedder.h"
 #include "replica/request_scan.h"
 #include "replica/request_times.h"
 #include "rpc/control_methods.h"
@@ -18,26 +20,28 @@ namespace {
 
 using CallPointer = std::shared_ptr<rpc::ServerCall>;
 
-// Pays for counting a first list that turns out to be too long.
-constexpr size_t kFailedUpdateChargeBytes = size_t{256} << 10;
-
-absl::Status MakeClosedStreamError() {
-  return absl::CancelledError("the client closed the stream");
-}
-
+// Thread-safe, as is CheckRequestSize.
 template <typename Request>
 absl::StatusOr<Request> DecodeRequest(const rpc::ServerCall& call) {
-  if (call.IsClosed()) return MakeClosedStreamError();
-  return rpc::DecodeMessage<Request>(call.request());
+  const auto serialized = call.LockRequest();
+  if (!serialized) return MakeClosedStreamError();
+  CAPSULE_ASSIGN_OR_RETURN(Request request, rpc::DecodeMessage<Request>(*serialized));
+  // The ledger stores and digests requests, so no field that this version lacks may reach it.
+  request.DiscardUnknownFields();
+  return request;
 }
 
+// Returns the size in bytes.
 template <typename Request>
-TimePoint ComputeDeadline(const rpc::ServerCall& call, const Request& request) {
-  Duration limit = kMaxCallDuration;
-  if constexpr (requires { request.queue_timeout_ms(); }) {
-    limit += std::chrono::milliseconds(request.queue_timeout_ms());
-  }
-  return std::min(Clock::now() + limit, call.deadline());
+absl::StatusOr<size_t> CheckRequestSize(const rpc::ServerCall& call) {
+  const auto serialized = call.LockRequest();
+  if (!serialized) return MakeClosedStreamError();
+  CAPSULE_RETURN_IF_ERROR(ScanRequest(*serialized, *Request::descriptor()));
+  return serialized->size();
+}
+
+TimePoint ComputeDeadline(const rpc::ServerCall& call, Duration queue_timeout = {}) {
+  return std::min(Clock::now() + kMaxCallDuration + queue_timeout, call.deadline());
 }
 
 // An unstored refusal of a change says nothing about its other copies, so it is an unknown outcome.
@@ -47,17 +51,30 @@ void FinishWithError(rpc::ServerCall& call, const absl::Status& error, bool is_c
   call.Finish(is_change ? absl::UnavailableError(error.message()) : error);
 }
 
-std::string EncodeUpdate(const WatchUpdate& update) {
-  proto::EncodedAllocationList list;
-  list.set_complete(update.is_complete);
-  for (const auto& allocation : update.allocations) list.add_allocations(allocation->bytes);
-  return rpc::EncodeMessage(list);
+size_t CountUsableDescriptors(const Fleet& fleet) {
+  const auto count = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
+  return count - std::clamp(kReservedDescriptorCount +
+                                kReservedDescriptorsPerSwitch * fleet.switches.size(),
+                            count / 8, count / 2);
 }
 
-Task<bool> WriteMessage(rpc::ServerCall& call, std::string message) {
-  return AwaitCallback<bool>([&call, message = std::move(message)](const auto& callback) mutable {
-    call.Write(std::move(message), callback);
-  });
+// A unary call. Its front-end thread waits while the main thread uses it.
+struct UnaryCall {
+  const rpc::ServerCall& call;
+  // For the wait before its handler starts.
+  TimePoint admission_deadline = ComputeDeadline(call);
+  size_t request_bytes = 0;
+  AuditRecord record{};
+  // The encoded response, and what goes with it. Any thread may release `resource`.
+  std::string message{};
+  std::optional<Address> leader{};
+  std::shared_ptr<const void> resource{};
+};
+
+CallSlots& GetThreadWatchSlots() {
+  // Never destroyed, because the thread ends before the coroutines that hold its slots.
+  thread_local auto* const kSlots = new CallSlots;
+  return *kSlots;
 }
 
 class ControlServer {
@@ -65,7 +82,9 @@ class ControlServer {
   explicit ControlServer(ControlServerParts parts) : parts_(parts) {}
 
   absl::Status Start(Address address, const TlsIdentity& tls);
-  void StartShutdown() { server_->StartShutdown(); }
+  void StartShutdown() {
+    asio::post(GetListenerContext(), [this] { server_->StartShutdown(); });
+  }
 
  private:
   template <typename Api, typename Request, typename Response>
@@ -75,29 +94,22 @@ class ControlServer {
     Audit audit;
   };
 
-  struct Watcher {
-    Identity identity;
-    Caller caller;
-    // Of the tenant cache when the credential was last checked.
-    uint64_t cache_generation = 0;
-  };
-
+  asio::io_context& GetListenerContext() { return parts_.front_end_loops.front().io_context(); }
   void AddMethods();
+
+  // These run on the front-end threads.
   void DispatchCall(CallPointer call);
   absl::StatusOr<Identity> VerifyCaller(const rpc::ServerCall& call) const;
   absl::StatusOr<rpc::ClientIdentity> IdentifyClient(const rpc::ServerCall& call) const;
-  ResultTask<Caller> Authenticate(const Identity& identity, TimePoint deadline,
-                                  bool accepts_revoked = false);
-  ResultTask<CallLimiter::Admission> WaitForAdmission(const Identity& identity);
+  // Sets the identity in `record`.
+  ResultTask<CallLimiter::Admission> WaitForAdmission(const rpc::ServerCall& call,
+                                                      AuditRecord& record);
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
-  void AddLeaderTrailer(rpc::ServerCall& call) const;
+  proto::AllocatorList ListAllocators() const;
   Task<void> ServeGetAllocators(CallPointer call);
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
-  // See AllocationApi::SendUpdate.
-  ResultTask<bool> SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
-                                   AllocationMirror::Subscription& subscription);
 
   template <typename Api, typename Request, typename Response>
   void AddUnary(rpc::Method<Request, Response> method, Api& api,
@@ -110,67 +122,88 @@ class ControlServer {
 
   template <typename Api, typename Request, typename Response>
   Task<void> ServeUnary(UnaryMethod<Api, Request, Response> method, CallPointer call) {
-    AuditRecord record;
-    std::shared_ptr<CallSlot> slot;
-    const size_t request_bytes = call->request().size();
-    absl::StatusOr<Response> response = co_await HandleUnary(method, *call, record, slot);
+    UnaryCall unary{*call};
+    const absl::Status status = co_await AdmitUnary(method, unary);
+    if (unary.leader) call->AddTrailer(rpc::kLeaderKey, unary.leader->ToString());
+    if (status.ok()) {
+      call->Finish(status, std::move(unary.message), std::move(unary.resource));
+    } else {
+      FinishWithError(*call, status, requires { Request().request_id(); });
+    }
+    AppendAuditRecord(*call, status, std::move(unary.record));
+  }
+
+  template <typename Api, typename Request, typename Response>
+  Task<absl::Status> AdmitUnary(UnaryMethod<Api, Request, Response> method, UnaryCall& unary) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(unary.request_bytes, CheckRequestSize<Request>(unary.call));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission,
+                                co_await WaitForAdmission(unary.call, unary.record));
+    co_return co_await RunOn(parts_.main_context, AnswerUnary(method, unary));
+  }
+
+  // This and the next three run on the main thread.
+  template <typename Api, typename Request, typename Response>
+  Task<absl::Status> AnswerUnary(UnaryMethod<Api, Request, Response> method, UnaryCall& unary) {
+    const std::shared_ptr<CallSlot> slot =
+        co_await slots_.Acquire(GetLimitKey(*unary.record.identity), GetSlotLimits<Response>());
+    absl::StatusOr<Response> response = co_await HandleUnary(method, unary);
     if (!response.ok()) {
       // A change goes on after its deadline.
-      const bool may_write = std::is_same_v<Response, proto::ChangeResult> && record.request &&
-                             absl::IsUnavailable(response.status()) &&
-                             Clock::now() >= call->deadline();
-      if (slot) slot->ChargeBytes(request_bytes + (may_write ? kUnansweredChangeChargeBytes : 0));
-      FinishWithError(*call, response.status(), requires { Request().request_id(); });
-    } else if constexpr (kCanBeLarge<Response>) {
+      const bool may_write = std::is_same_v<Response, proto::ChangeResult> &&
+                             unary.record.request && absl::IsUnavailable(response.status()) &&
+                             Clock::now() >= unary.call.deadline();
+      slot->ChargeBytes(unary.request_bytes + (may_write ? kUnansweredChangeChargeBytes : 0));
+      co_return response.status();
+    }
+    if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
+      unary.leader = parts_.router.FindRemoteLeader();
+    }
+    if constexpr (kCanBeLarge<Response>) {
       // Freeing a long list takes as long as encoding it.
       const auto encode = [&response] {
         return rpc::EncodeMessage(Response(*std::move(response)));
       };
-      std::string message = co_await RunOnPool(parts_.pool, encode);
-      slot->ChargeBytes(request_bytes + message.size());
-      call->Finish(absl::OkStatus(), std::move(message), slot);
+      unary.message = co_await RunOnPool(parts_.pool, encode);
+      unary.resource = ReleaseOnMainThread(slot);
     } else {
-      if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
-        AddLeaderTrailer(*call);
-      }
-      call->Finish(absl::OkStatus(), rpc::EncodeMessage(*response));
-      slot->ChargeBytes(request_bytes + response->GetCachedSize());
+      unary.message = rpc::EncodeMessage(*response);
     }
-    AppendAuditRecord(*call, response.status(), std::move(record));
+    slot->ChargeBytes(unary.request_bytes + unary.message.size());
+    co_return absl::OkStatus();
+  }
+
+  std::shared_ptr<const void> ReleaseOnMainThread(std::shared_ptr<CallSlot> slot) const {
+    return {nullptr, [this, slot = std::move(slot)](std::nullptr_t) mutable {
+              asio::post(parts_.main_context, [released = std::move(slot)] {});
+            }};
   }
 
   template <typename Api, typename Request, typename Response>
   ResultTask<Response> HandleUnary(const UnaryMethod<Api, Request, Response>& method,
-                                   rpc::ServerCall& call, AuditRecord& record,
-                                   std::shared_ptr<CallSlot>& slot) {
-    CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
-    const TimePoint deadline = ComputeDeadline(call, proto::Empty());
-    CAPSULE_CO_ASSIGN_OR_RETURN(record.identity, VerifyCaller(call));
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(*record.identity));
-    slot = co_await slots_.Acquire(GetLimitKey(*record.identity), GetSlotLimits<Response>());
+                                   UnaryCall& unary) {
+    const rpc::ServerCall& call = unary.call;
+    AuditRecord& record = unary.record;
     // After the wait, during which the tenant may have been suspended or its credential revoked.
     constexpr bool kIsGet = std::is_same_v<Request, proto::GetAllocationRequest>;
-    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
-                                co_await Authenticate(*record.identity, deadline, kIsGet));
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        Caller caller,
+        co_await Authenticate(parts_.tenants, *record.identity, unary.admission_deadline, kIsGet));
     if (!std::is_same_v<Api, AllocationApi> && !caller.is_operator) {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           GetMethodName(call));
     }
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
-    caller.deadline = ComputeDeadline(call, request);
-    if (Clock::now() >= deadline)
+    caller.deadline = ComputeDeadline(call, GetQueueTimeout(request));
+    if (Clock::now() >= unary.admission_deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");
-    // The ledger stores and digests requests, so fields that this version does not know must not
-    // reach it.
-    request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
     const bool is_change = record.request && IsChange(request);
     const absl::Status log_status = is_change ? parts_.audit_log.CheckWritable() : absl::OkStatus();
     if (!log_status.ok()) co_return rpc::MarkDiscarded(log_status);
     absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
-      response = co_await HandleChange(method, caller, std::move(request));
+      response = co_await HandleChange(method, unary, caller, std::move(request));
     } else {
       response = co_await (method.api->*method.handler)(caller, std::move(request));
     }
@@ -187,15 +220,25 @@ class ControlServer {
   }
 
   template <typename Api, typename Request, typename Response>
-  ResultTask<Response> HandleChange(UnaryMethod<Api, Request, Response> method, Caller caller,
-                                    Request request) {
+  ResultTask<Response> HandleChange(UnaryMethod<Api, Request, Response> method,
+                                    const UnaryCall& unary, Caller caller, Request request) {
     if (caller.tenant && caller.tenant->tenant().suspended()) {
       co_return allocator::MakeSuspendedError();
     }
     const std::string request_id = request.request_id();
     CAPSULE_CO_ASSIGN_OR_RETURN(caller.request_time_ms,
                                 GetRequestTimeMs(request, parts_.clock.GetTimeMs()));
+    const bool may_queue = GetQueueTimeout(request).count() > 0;
+    if (kCanBeShed<Request> && !may_queue && !unary.call.FindHeader(rpc::kPreviousAttemptsKey)) {
+      const absl::Status status = shedder_.CheckCapacity(Clock::now());
+      if (!status.ok()) co_return rpc::MarkDiscarded(status);
+    }
+    std::optional<LoadShedder::Ticket> ticket;
+    if (std::is_same_v<Response, proto::ChangeResult> && !may_queue) {
+      ticket = shedder_.BeginChange(GetLimitKey(*unary.record.identity), Clock::now());
+    }
     auto response = co_await (method.api->*method.handler)(caller, std::move(request));
+    if (ticket) shedder_.EndChange(*ticket);
     constexpr bool kChangesCell = std::is_same_v<Response, proto::ChangeResult> ||
                                   std::is_same_v<Response, proto::SwitchStatus>;
     if (response.ok() || !kChangesCell) co_return response;
@@ -218,8 +261,13 @@ class ControlServer {
   // By path.
   absl::flat_hash_map<std::string_view, std::function<Task<void>(CallPointer)>> handlers_;
   std::unique_ptr<rpc::Server> server_;
+  const std::function<proto::AllocatorList()> list_allocators_ = [this] {
+    return ListAllocators();
+  };
   CallLimiter limiter_;
+  // These two belong to the main thread.
   CallSlots slots_;
+  LoadShedder shedder_;
 };
 
 absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
@@ -228,12 +276,16 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
   options.address = address;
   CAPSULE_ASSIGN_OR_RETURN(options.tls_context, rpc::CreateServerTlsContext(tls));
   options.limits.max_request_bytes = kMaxRequestBytes;
-  // The other half of the descriptors is for the bus, the store and files.
   options.limits.max_connection_count =
-      std::min<size_t>(options.limits.max_connection_count, sysconf(_SC_OPEN_MAX) / 2);
+      std::min(options.limits.max_connection_count, CountUsableDescriptors(parts_.fleet));
+  for (EventLoop& loop : parts_.front_end_loops) {
+    options.connection_contexts.push_back(&loop.io_context());
+    SpawnTask(loop.io_context(),
+              RepeatForever(kLimiterPruneInterval, [] { GetThreadWatchSlots().Prune(); }));
+  }
   options.authenticate = std::bind_front(&ControlServer::IdentifyClient, this);
   options.handle_call = std::bind_front(&ControlServer::DispatchCall, this);
-  auto server = rpc::Server::Start(parts_.io_context, std::move(options));
+  auto server = rpc::Server::Start(GetListenerContext(), std::move(options));
   if (!server.ok()) {
     return MakeError(
         absl::StatusCode::kFailedPrecondition,
@@ -241,7 +293,7 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
         address.ToString());
   }
   server_ = *std::move(server);
-  SpawnTask(parts_.io_context, RepeatForever(kLimiterPruneInterval, [this] {
+  SpawnTask(parts_.main_context, RepeatForever(kLimiterPruneInterval, [this] {
               limiter_.Prune(Clock::now());
               slots_.Prune();
             }));
@@ -280,7 +332,8 @@ void ControlServer::DispatchCall(CallPointer call) {
   if (handler == handlers_.end()) {
     return call->Finish(absl::UnimplementedError("control.proto has no such method"));
   }
-  SpawnTask(parts_.io_context, handler->second(std::move(call)));
+  const asio::any_io_executor executor = call->executor();
+  SpawnTask(executor, handler->second(std::move(call)));
 }
 
 absl::StatusOr<Identity> ControlServer::VerifyCaller(const rpc::ServerCall& call) const {
@@ -299,22 +352,11 @@ absl::StatusOr<rpc::ClientIdentity> ControlServer::IdentifyClient(
       identity->is_operator};
 }
 
-ResultTask<Caller> ControlServer::Authenticate(const Identity& identity, TimePoint deadline,
-                                               bool accepts_revoked) {
-  Caller caller{identity.is_operator, nullptr, deadline};
-  if (caller.is_operator) co_return caller;
-  const auto tenant = co_await parts_.tenants.Find(identity.tenant_name, deadline);
-  caller.is_revoked = tenant.ok() && (*tenant)->credential_nonce() != identity.credential_nonce;
-  accepts_revoked &= tenant.ok() && IsNonceOfTenant(identity.credential_nonce, **tenant);
-  if (absl::IsNotFound(tenant.status()) || (caller.is_revoked && !accepts_revoked))
-    co_return allocator::MakeRevokedCredentialError();
-  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
-  co_return caller;
-}
-
-ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Identity& identity) {
-  if (identity.is_operator) co_return CallLimiter::Admission();
-  auto admission = limiter_.Admit(identity.credential_nonce, Clock::now());
+ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const rpc::ServerCall& call,
+                                                                   AuditRecord& record) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(record.identity, VerifyCaller(call));
+  if (record.identity->is_operator) co_return CallLimiter::Admission();
+  auto admission = limiter_.Admit(record.identity->credential_nonce, Clock::now());
   if (admission.ok() && admission->delay > Duration::zero()) co_await SleepFor(admission->delay);
   co_return admission;
 }
@@ -329,23 +371,19 @@ void ControlServer::AppendAuditRecord(const rpc::ServerCall& call, const absl::S
   parts_.audit_log.Append(std::move(record));
 }
 
-void ControlServer::AddLeaderTrailer(rpc::ServerCall& call) const {
-  if (const auto address = parts_.router.FindRemoteLeader()) {
-    call.AddTrailer(rpc::kLeaderKey, address->ToString());
-  }
-}
-
-Task<void> ControlServer::ServeGetAllocators(CallPointer call) {
-  const absl::Status status = VerifyCaller(*call).status();
-  AppendAuditRecord(*call, status, {});
-  if (!status.ok()) co_return call->Finish(status);
+proto::AllocatorList ControlServer::ListAllocators() const {
   proto::AllocatorList list;
   for (const AllocatorConfig& allocator : parts_.fleet.allocators) {
     list.add_addresses(allocator.api_address.ToString());
   }
   list.set_time_ms(parts_.clock.GetTimeMs());
   list.set_protocol_version(kProtocolVersion);
-  call->Finish(status, rpc::EncodeMessage(list));
+  return list;
+}
+
+// IdentifyClient has verified the credential.
+Task<void> ControlServer::ServeGetAllocators(CallPointer call) {
+  co_return call->Finish(absl::OkStatus(), rpc::EncodeMessage(ListAllocators()));
 }
 
 Task<void> ControlServer::ServeWatch(CallPointer call) {
@@ -357,53 +395,22 @@ Task<void> ControlServer::ServeWatch(CallPointer call) {
 
 Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord& record) {
   using Request = proto::ListAllocationsRequest;
-  CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
+  CAPSULE_CO_RETURN_IF_ERROR(CheckRequestSize<Request>(call).status());
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(call, record));
   CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
-  request.DiscardUnknownFields();
-  CAPSULE_CO_ASSIGN_OR_RETURN(record.identity, VerifyCaller(call));
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(*record.identity));
-  CAPSULE_CO_ASSIGN_OR_RETURN(
-      Caller caller, co_await Authenticate(*record.identity, ComputeDeadline(call, request),
-                                           /*accepts_revoked=*/!request.tokens().empty()));
-  caller.deadline = call.deadline();
-  Watcher watcher{*record.identity, caller};
-  const AllocationApi::SendUpdate send_update = [this, &call, &watcher](auto& subscription) {
-    return SendWatchUpdate(call, watcher, subscription);
-  };
-  co_return co_await parts_.allocation_api.Watch(caller, request, send_update);
-}
-
-ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
-                                                AllocationMirror::Subscription& subscription) {
-  std::shared_ptr<CallSlot> slot;
-  if (subscription.HasChanges())
-    slot = co_await slots_.Acquire(GetLimitKey(watcher.identity), kWatchSlots);
-  if (call.IsClosed()) co_return MakeClosedStreamError();
-  absl::StatusOr<WatchUpdate> changes = subscription.TakeChanges();
-  if (!changes.ok() && slot) slot->ChargeBytes(kFailedUpdateChargeBytes);
-  CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, std::move(changes));
-  // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
-  const uint64_t generation = parts_.tenants.cache_generation();
-  const bool has_tokens = !update.allocations.empty();
-  const bool may_be_revoked = std::exchange(watcher.cache_generation, generation) != generation;
-  if ((has_tokens || may_be_revoked) && !watcher.caller.is_revoked) {
-    const auto current = co_await Authenticate(watcher.identity, ComputeDeadline(call, update));
-    if (has_tokens || absl::IsUnauthenticated(current.status())) {
-      CAPSULE_CO_RETURN_IF_ERROR(current.status());
-    }
-  }
-  const auto encode = [&update] { return EncodeUpdate(update); };
-  std::string message;
-  if (update.allocations.size() <= kMaxSmallUpdateCount) {
-    message = encode();
-  } else {
-    message = co_await RunOnPool(parts_.pool, encode);
-  }
-  if (slot) std::exchange(slot, nullptr)->ChargeBytes(message.size() + update.filtered_byte_count);
-  update.allocations.clear();
-  const bool is_written = co_await WriteMessage(call, std::move(message));
-  if (!is_written) co_return MakeClosedStreamError();
-  co_return update.has_more;
+  const WatchGrantParts grant_parts{parts_.main_context, parts_.tenants, parts_.allocation_api,
+                                    parts_.mirror};
+  auto grant_task = GrantWatch(grant_parts, *record.identity, request, ComputeDeadline(call));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto grant,
+                              co_await RunOn(parts_.main_context, std::move(grant_task)));
+  const WatchStreamParts stream_parts{call,
+                                      *grant,
+                                      parts_.mirror.watch_table(),
+                                      GetThreadWatchSlots(),
+                                      GetLimitKey(*record.identity),
+                                      parts_.pool,
+                                      list_allocators_};
+  co_return co_await RunWatchStream(stream_parts, std::move(request));
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
-// The gRPC Control service. It authenticates each call, runs its handler as a coroutine on the
-// front-end thread, and writes the audit log.
+// The gRPC Control service. Front-end threads own the connections, check each call's credential and
+// rate, and serve the watches. The handlers of the other calls are coroutines on the main thread.
 #pragma once
 
+#include <deque>
+
+#include "net/event_loop.h"
 #include "replica/allocation_api.h"
 #include "replica/audit_log.h"
 #include "replica/fleet_clock.h"
@@ -12,12 +15,14 @@ namespace capsule::replica {
 
 // Everything here must outlive the server.
 struct ControlServerParts {
-  asio::io_context& io_context;
+  asio::io_context& main_context;
+  std::deque<EventLoop>& front_end_loops;
   // Serializes the large responses.
   asio::thread_pool& pool;
   const AllocatorSecrets& secrets;
   const CellRouter& router;
   TenantDirectory& tenants;
+  AllocationMirror& mirror;
   AllocationApi& allocation_api;
   OperatorApi& operator_api;
   FleetObserver& observer;

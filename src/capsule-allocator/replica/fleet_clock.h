@@ -16,7 +16,7 @@
 
 namespace capsule::replica {
 
-// The tasks run on the front-end thread only. The other functions are thread-safe.
+// The tasks run on the main thread only. The other functions are thread-safe.
 class FleetClock {
  public:
   explicit FleetClock(store::StoreClient& store, uint32_t replica_id = 0,

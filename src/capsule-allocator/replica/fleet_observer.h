@@ -10,7 +10,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Main thread only.
 class FleetObserver {
  public:
   using ViewPointer = std::shared_ptr<const monitor::FleetView>;

@@ -10,7 +10,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Main thread only.
 class MemoryRelay {
  public:
   MemoryRelay(CellRouter& router, const ReplicaBus& bus) : router_(router), bus_(bus) {}

@@ -31,7 +31,11 @@ ResultTask<UsageTotals> CollectUsage(CellRouter& router, const Caller& caller, T
   request.mutable_usage();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router.Call(request, deadline));
   UsageTotals totals;
-  for (const proto::TenantUsage& usage : response.tenant_usage()) totals[usage.tenant_id()] = usage;
+  totals.reserve(response.tenant_usage_size());
+  for (const proto::TenantUsage& usage : response.tenant_usage()) {
+    totals[usage.tenant_id()] = usage;
+    if (totals.size() % kMaxTenantRecordsPerTurn == 0) co_await YieldToEventLoop();
+  }
   co_return totals;
 }
 
@@ -174,15 +178,12 @@ ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenant
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto records, co_await tenants_.ListRecords());
-  proto::TenantList list;
-  for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
   auto totals = co_await CollectUsage(router_, caller, Clock::now() + kStatusTimeout);
-  if (!totals.ok()) co_return list;
-  list.clear_tenants();
-  for (const TenantRecordPointer& record : records) {
-    *list.add_tenants() = DescribeTenantWithUsage(*record, *totals);
-  }
+  proto::TenantList list;
+  const std::function add_tenant = [&](const proto::TenantRecord& record) {
+    *list.add_tenants() = totals.ok() ? DescribeTenantWithUsage(record, *totals) : record.tenant();
+  };
+  CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.VisitRecords(add_tenant));
   co_return list;
 }
 

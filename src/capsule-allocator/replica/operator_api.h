@@ -10,7 +10,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only. control.proto documents the calls.
+// Main thread only. control.proto documents the calls.
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,

@@ -12,7 +12,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Main thread only.
 class OrphanCollector {
  public:
   OrphanCollector(asio::io_context& io_context, CellRouter& router, TenantDirectory& tenants)

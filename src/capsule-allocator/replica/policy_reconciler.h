@@ -1,7 +1,8 @@
 // While this replica leads, brings the allocations in line with their tenants' records.
 //
 // A tenant update stores the record and then tells the leader, and its replica can crash in
-// between.
+// between. The directory has the record of every tenant with an allocation, because the
+// OrphanCollector looks each one up.
 #pragma once
 
 #include <map>
@@ -12,7 +13,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Main thread only.
 class PolicyReconciler {
  public:
   PolicyReconciler(CellHost& host, CellRouter& router, TenantDirectory& tenants)
@@ -21,8 +22,7 @@ class PolicyReconciler {
   Task<void> RunForever() {
     while (true) {
       co_await SleepFor(kPolicyReconciliationInterval);
-      const absl::Status status = co_await RefreshRecords();
-      if (status.ok() && host_.runner().IsLeading()) co_await ApplyRecords();
+      if (host_.runner().IsLeading()) co_await ApplyRecords();
     }
   }
 
@@ -34,19 +34,10 @@ class PolicyReconciler {
     std::map<uint32_t, uint64_t> revisions{};
   };
 
-  Task<absl::Status> RefreshRecords() {
-    const uint64_t generation = tenants_.cache_generation();
-    if (generation == generation_ || !host_.runner().IsLeading()) co_return absl::OkStatus();
-    CAPSULE_CO_ASSIGN_OR_RETURN(records_, co_await tenants_.ListRecords());
-    generation_ = generation;
-    std::erase_if(records_,
-                  [](const TenantRecordPointer& record) { return record->revision() == 1; });
-    co_return absl::OkStatus();
-  }
-
   Task<void> ApplyRecords() {
     if (const uint64_t term = host_.GetLeader().term; term != progress_.term) progress_ = {term};
-    for (const TenantRecordPointer& record : records_) {
+    const std::vector<TenantRecordPointer> records = tenants_.ListUpdatedRecords();
+    for (const TenantRecordPointer& record : records) {
       uint64_t& revision = progress_.revisions[record->tenant().id()];
       if (revision == record->revision()) continue;
       Caller caller = MakeOperatorCaller();
@@ -62,10 +53,6 @@ class PolicyReconciler {
   CellHost& host_;
   CellRouter& router_;
   TenantDirectory& tenants_;
-  // Of the tenants that have ever been updated, as of the directory's cache generation
-  // `generation_`.
-  std::vector<TenantRecordPointer> records_;
-  uint64_t generation_ = 0;
   Progress progress_;
 };
 

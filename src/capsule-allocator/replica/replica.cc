@@ -74,11 +74,15 @@ absl::Status Replica::Start() {
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
   OpenEventFile();
+  for (size_t index = 0; index < kFrontEndThreadCount; ++index) {
+    front_end_loops_.emplace_back(fmt::format("front-{}", index));
+  }
   CAPSULE_ASSIGN_OR_RETURN(
       start_server_shutdown_,
-      StartControlServer(config.api_address, node_secrets.tls,
-                         {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
-                          *operator_api_, *observer_, *audit_log_, fleet, *clock_}));
+      StartControlServer(
+          config.api_address, node_secrets.tls,
+          {io_context_, front_end_loops_, pool_, secrets_, *router_, *tenants_, *mirror_,
+           *allocation_api_, *operator_api_, *observer_, *audit_log_, fleet, *clock_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -124,7 +128,7 @@ void Replica::CreateComponents() {
   mirror_.emplace(io_context_, *router_, heartbeats_,
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   relay_.emplace(*router_, *bus_);
-  allocation_api_.emplace(*router_, *tenants_, *mirror_, *relay_, pool_);
+  allocation_api_.emplace(*router_, *tenants_, *relay_, pool_);
   operator_api_.emplace(*router_, *tenants_, *tenant_log_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
@@ -250,7 +254,9 @@ absl::Status Replica::Run() {
   event_file_loop_.Start();
   store_loop_.Start();
   ledger_loop_.Start();
+  for (EventLoop& loop : front_end_loops_) loop.Start();
   io_context_.run();
+  for (EventLoop& loop : front_end_loops_) loop.Stop();
   store_loop_.Stop();
   ledger_loop_.Stop();
   bus_loop_.Stop();

@@ -1,7 +1,8 @@
 // One allocator replica: its etcd member, its copy of the ledger and the control API.
 //
-// Four kinds of event loop share the work. They exchange messages and share no other state:
-// - the front end, on the main thread: gRPC handlers, tenants, routing, the mirror and watches;
+// Five kinds of event loop share the work, and exchange messages:
+// - front-end threads: the clients' connections and watches;
+// - the main thread: the handlers of other calls, tenants, routing and the mirror;
 // - the bus: TLS and datagrams to switches and replicas, and the replicas' heartbeats;
 // - the ledger's thread;
 // - the store: the connections to etcd, and the merging of transactions.
@@ -53,8 +54,8 @@ class Replica {
   // Loads the secrets, locks the data directory and binds the addresses.
   absl::Status Start();
 
-  // Runs the front end on this thread until SIGINT, SIGTERM or a fatal error. After a signal it
-  // hands over its leadership. Then it stops the etcd member and completes the audit log.
+  // Runs the main event loop on this thread until SIGINT, SIGTERM or a fatal error. After a signal
+  // it hands over its leadership. Then it stops the etcd member and completes the audit log.
   absl::Status Run();
 
  private:
@@ -78,8 +79,9 @@ class Replica {
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
   const ReplicaOptions options_;
-  // The front end's.
+  // The main thread's.
   asio::io_context io_context_{1};
+  std::deque<EventLoop> front_end_loops_;
   EventLoop bus_loop_{"bus"};
   // Waits for the disk, so it runs nothing else.
   EventLoop event_file_loop_{"events"};

@@ -57,9 +57,16 @@ Task<std::invoke_result_t<Function>> RunOnPool(asio::thread_pool& pool, Function
       });
 }
 
-// Starts `task` without waiting for it. An exception ends the event loop.
-inline void SpawnTask(asio::io_context& io_context, Task<void> task) {
-  asio::co_spawn(io_context, std::move(task), [](const std::exception_ptr& exception) {
+// Runs `task` on the thread of `io_context`, and resumes on the caller's.
+template <typename Value>
+Task<Value> RunOn(asio::io_context& io_context, Task<Value> task) {
+  return asio::co_spawn(io_context, std::move(task), asio::use_awaitable);
+}
+
+// Starts `task` on an io_context or an executor, without waiting for it. An exception ends the
+// event loop.
+void SpawnTask(auto& context, Task<void> task) {
+  asio::co_spawn(context, std::move(task), [](const std::exception_ptr& exception) {
     if (exception) std::rethrow_exception(exception);
   });
 }
@@ -67,6 +74,12 @@ inline void SpawnTask(asio::io_context& io_context, Task<void> task) {
 inline Task<void> SleepFor(Duration duration) {
   asio::steady_timer timer(co_await asio::this_coro::executor, duration);
   co_await timer.async_wait(asio::use_awaitable);
+}
+
+// Lets the handlers that are ready run first.
+inline Task<void> YieldToEventLoop() {
+  const auto executor = co_await asio::this_coro::executor;
+  co_await asio::post(executor, asio::use_awaitable);
 }
 
 // Calls `function` now and then again `interval` after each call.

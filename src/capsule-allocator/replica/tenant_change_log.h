@@ -14,7 +14,7 @@
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Main thread only.
 class TenantChangeLog {
  public:
   // By tenant name.

@@ -30,7 +30,7 @@ ResultTask<uint64_t> TenantDirectory::SetDeletionMark(std::string name, uint32_t
     }
     if (IsMarkedForDeletion(record) == is_marked) co_return record.deletion_sequence();
     record.set_deletion_sequence(record.deletion_sequence() + 1);
-    store::Transaction transaction{key, value, {MakeNewVersion()}, {}};
+    store::Transaction transaction{key, value, MakeInvalidation(name), {}};
     transaction.puts.push_back({key, record.SerializeAsString()});
     const store::CommitResult result = co_await Commit(store_, transaction);
     if (result.outcome == store::CommitOutcome::kCommitted) co_return record.deletion_sequence();

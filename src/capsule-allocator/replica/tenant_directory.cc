@@ -145,34 +145,6 @@ void TenantDirectory::Start(std::function<absl::Status()> check_store, LogChange
   SpawnTask(io_context_, PollVersion());
 }
 
-Task<void> TenantDirectory::PollVersion() {
-  while (true) {
-    const TimePoint start_time = Clock::now();
-    (co_await RefreshCache()).IgnoreError();
-    if (absl::IsFailedPrecondition(check_store_())) DiscardReservedIds();
-    co_await SleepFor(start_time + kTenantPollInterval - Clock::now());
-  }
-}
-
-Task<absl::Status> TenantDirectory::RefreshCache() {
-  const std::function<Task<absl::Status>()> read = [this] { return ReadVersion(); };
-  const auto status = co_await version_read_.Get(read);
-  co_return *status;
-}
-
-Task<absl::Status> TenantDirectory::ReadVersion() {
-  const TimePoint start_time = Clock::now();
-  const store::ReadResult version = co_await ReadKeyThroughLog(store_, kVersionKey);
-  if (!version.ok()) co_return MakeStoreUnavailableError(version.status());
-  if (version_ != *version) {
-    version_ = *version;
-    cache_.clear();
-    ++cache_generation_;
-  }
-  cache_expiry_ = start_time + kTenantCacheLease;
-  co_return absl::OkStatus();
-}
-
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
   CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
@@ -185,7 +157,8 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   if (Clock::now() >= cache_expiry_ && cache_.contains(name)) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await RefreshCache());
   }
-  if (const auto cached = cache_.find(name); cached != cache_.end()) co_return cached->second;
+  if (const auto cached = cache_.find(name); cached != cache_.end())
+    co_return cached->second.record;
   CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
   co_return co_await ReadSharedTenant(name, deadline);
 }
@@ -205,7 +178,8 @@ ResultTask<TenantRecordPointer> TenantDirectory::ReadSharedTenant(std::string na
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::ReadTenant(std::string name) {
-  const uint64_t generation = cache_generation_;
+  const size_t group = GetTenantGroup(name);
+  const uint64_t generation = GetGeneration(group);
   const std::string key = kTenantKeyPrefix + name;
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
   const store::ReadResult result = co_await ReadKeyThroughLog(store_, key);
@@ -216,7 +190,11 @@ ResultTask<TenantRecordPointer> TenantDirectory::ReadTenant(std::string name) {
   if (!record.has_tenant()) co_return MakeNotFoundError(name);
   record.clear_requests();
   const auto pointer = std::make_shared<const proto::TenantRecord>(std::move(record));
-  if (generation == cache_generation_) cache_[name] = pointer;
+  if (generation == GetGeneration(group)) {
+    cache_[name] = {pointer, group, pointer->revision() > 1};
+  } else {
+    ScheduleRefill(name);
+  }
   co_return pointer;
 }
 
@@ -301,12 +279,12 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
   if (absl::IsAborted(status)) co_return status;
   if (status.ok() && change.kind != Kind::kDelete) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
-    if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
+    if (ChangeTenant(change, fleet_, record)) transaction.puts = MakeInvalidation(change.name);
   } else if (status.ok() && record.has_tenant()) {
     RemoveTenant(record);
     record.clear_last_allocation_ids();
     record.add_last_allocation_ids(change.last_allocation_id);
-    transaction.puts.push_back(MakeNewVersion());
+    transaction.puts = MakeInvalidation(change.name);
   }
 
   requests::HistoryEntry entry = change.request;
@@ -340,20 +318,19 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
   co_return *std::move(record);
 }
 
-ResultTask<std::vector<TenantRecordPointer>> TenantDirectory::ListRecords() {
+Task<absl::Status> TenantDirectory::VisitRecords(
+    std::function<void(const proto::TenantRecord&)> visit) {
   CAPSULE_CO_RETURN_IF_ERROR(check_store_());
-  const absl::StatusOr<store::KeyRange> range =
-      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
+  absl::StatusOr<store::KeyRange> range = co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  std::vector<TenantRecordPointer> records;
-  for (const store::KeyValue& entry : range->entries) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
+  for (size_t index = 0; index < range->entries.size(); ++index) {
+    const store::KeyValue entry = std::move(range->entries[index]);
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
                                 ParseRecord<proto::TenantRecord>(entry.key, entry.value));
-    if (!record.has_tenant()) continue;
-    record.clear_requests();
-    records.push_back(std::make_shared<const proto::TenantRecord>(std::move(record)));
+    if (record.has_tenant()) visit(record);
+    if ((index + 1) % kMaxTenantRecordsPerTurn == 0) co_await YieldToEventLoop();
   }
-  co_return records;
+  co_return absl::OkStatus();
 }
 
 }  // namespace capsule::replica

@@ -1,7 +1,8 @@
 // The tenant records in the store, with a cache that never hides an acknowledged change.
 //
-// Changing or deleting a tenant also replaces the value of one version key. Every replica polls
-// that key, empties its cache when it changes, and uses the cache only for a lease that starts
+// Changing or deleting a tenant also replaces the values of one version key, and of the key of the
+// tenant's group. Every replica polls the first. When that changes, it drops the records of the
+// groups that have changed, and reads them again. It uses the cache only for a lease that starts
 // before the poll. A writer waits out the lease before it reports success. Creating a tenant does
 // not wait, because absence is not cached. Every read passes through etcd's Raft log.
 //
@@ -9,13 +10,18 @@
 // even a refusal, for later copies of the request.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <bitset>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "allocator_limits/limits.h"
 #include "capsule/control.pb.h"
 #include "capsule/store.pb.h"
 #include "fleet/fleet_file.h"
@@ -75,7 +81,7 @@ struct HaltFence {
   bool has_recovered = false;
 };
 
-// Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by
+// Main thread only. Every call fails with UNAVAILABLE when the store does not answer by
 // `deadline`.
 class TenantDirectory {
  public:
@@ -108,10 +114,17 @@ class TenantDirectory {
   // Whether a recent poll has reached a quorum of the store.
   bool IsStoreReachable() const { return Clock::now() < cache_expiry_ + kStoreUnreachableTimeout; }
 
-  // Rises within kTenantPollInterval of each update or deletion of a tenant. 0 before the first.
-  uint64_t cache_generation() const { return cache_generation_; }
-  // Both are in name order.
-  ResultTask<std::vector<TenantRecordPointer>> ListRecords();
+  // These two are thread-safe. A record that Find() has returned is current if HasCacheLease()
+  // holds, and after that the generation of its GetTenantGroup() is still the one from before
+  // Find().
+  bool HasCacheLease() const { return Clock::now() < confirmed_cache_expiry_.load(); }
+  uint64_t GetGeneration(size_t group) const { return generations_[group]; }
+
+  // The cached records whose revision exceeds 1. Each tenant that Find() has returned is cached
+  // until its deletion, except while its record is read again.
+  std::vector<TenantRecordPointer> ListUpdatedRecords() const;
+  // Calls `visit` with the stored record of each tenant, in name order.
+  Task<absl::Status> VisitRecords(std::function<void(const proto::TenantRecord&)> visit);
   // For a store that has lost writes: another replica may reserve this replica's IDs again.
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
   // Makes later IDs exceed `max_lost_id`, and returns the stored records by name.
@@ -128,10 +141,25 @@ class TenantDirectory {
   Task<absl::Status> RevokeAllCredentials(HaltFence& fence, TimePoint deadline);
 
  private:
+  using GroupSet = std::bitset<kTenantGroupCount>;
+  // The last one is that of all groups.
+  using GroupVersions = std::array<std::string, kTenantGroupCount + 1>;
+
+  struct CacheEntry {
+    TenantRecordPointer record;
+    size_t group = 0;
+    // Spares ListUpdatedRecords a cache miss for each record.
+    bool is_updated = false;
+  };
+
   Task<void> PollVersion();
   // On success the cache has every change that was acknowledged before the call.
   Task<absl::Status> RefreshCache();
   Task<absl::Status> ReadVersion();
+  Task<absl::Status> DropChangedGroups();
+  void DropGroups(const GroupSet& groups);
+  void ScheduleRefill(const std::string& name);
+  Task<void> RefillCache();
   // Concurrent calls for one name share a read, because absence is not cached.
   ResultTask<TenantRecordPointer> ReadSharedTenant(std::string name, TimePoint deadline);
   ResultTask<TenantRecordPointer> ReadTenant(std::string name);
@@ -155,12 +183,17 @@ class TenantDirectory {
   std::function<absl::Status()> check_store_;
   LogChange log_change_;
 
-  absl::flat_hash_map<std::string, TenantRecordPointer> cache_;
+  absl::flat_hash_map<std::string, CacheEntry> cache_;
   // The version key at the last poll.
   std::optional<std::string> version_;
-  // Rises when the cache is emptied. A read that began before that is not cached.
-  uint64_t cache_generation_ = 0;
+  GroupVersions group_versions_;
+  // Each rises when its group is dropped. A read that began before that is not cached.
+  std::array<std::atomic<uint64_t>, kTenantGroupCount> generations_{};
   TimePoint cache_expiry_;
+  // The same, but in the past if check_store_ failed at the last poll.
+  std::atomic<TimePoint> confirmed_cache_expiry_{};
+  absl::btree_set<std::string> dropped_names_;
+  uint32_t refill_task_count_ = 0;
   SharedRead<absl::Status> version_read_;
   // By name, while a call waits for one.
   absl::flat_hash_map<std::string, std::shared_ptr<SharedRead<absl::StatusOr<TenantRecordPointer>>>>

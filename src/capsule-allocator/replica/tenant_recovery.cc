@@ -55,7 +55,7 @@ ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange&
     if (old_nonces.try_emplace(key, nonce).first->second != nonce) continue;
     if (batches.empty() || batches.back().puts.size() > kRevocationBatchSize ||
         byte_count > store::kMaxBatchBytes) {
-      batches.push_back({key, value, {MakeNewVersion()}, {}});
+      batches.push_back({key, value, MakeInvalidation(std::nullopt), {}});
       byte_count = 0;
     } else {
       batches.back().preconditions.push_back({key, value});
@@ -103,7 +103,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                                 ParseRecord<proto::TenantRecord>(key, value.value_or("")));
     if (record.change_unix_us() >= copy.change_unix_us()) co_return record;
-    store::Transaction transaction{key, value, {MakeNewVersion()}, {}};
+    store::Transaction transaction{key, value, MakeInvalidation(std::nullopt), {}};
     // Another ID alone proves no deletion: the copy may be from the restore of an older backup.
     if (record.has_tenant() && ProvesDeletion(copy, record.tenant().id())) {
       RemoveTenant(record);

@@ -70,8 +70,6 @@ class ClientConnection final : public Http2Connection {
     SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
   }
 
-  bool HasCalls() const { return !calls_.empty(); }
-
   // False after a GOAWAY frame, and when the stream IDs are used up.
   bool CanStartCall() const {
     return !is_closed() && nghttp2_session_check_request_allowed(session_) == 1;
@@ -273,12 +271,6 @@ void Channel::Connect() {
   next_connect_time_ = now + backoff_.TakeDelay();
   connection_ = std::make_shared<ClientConnection>(io_context_, options_);
   connection_->Dial(*options_, has_failed ? kHandshakeTimeout : kConnectTimeout);
-}
-
-void Channel::CancelUnusedDial() {
-  if (IsConnecting() && !connection_->HasCalls()) {
-    connection_->Close("the connection attempt was cancelled");
-  }
 }
 
 bool Channel::HasConnectedSince(TimePoint time) const {

@@ -89,8 +89,6 @@ class Channel {
   bool IsConnecting() const;
   // Whether it is connected, by a handshake that ended after `time`.
   bool HasConnectedSince(TimePoint time) const;
-  // Abandons a connection attempt that no call waits for.
-  void CancelUnusedDial();
   const ChannelOptions& options() const { return *options_; }
 
   // `callback` takes an absl::StatusOr<Response>, and optionally the trailers. It runs once.

@@ -10,6 +10,10 @@ inline constexpr char kAuthorizationKey[] = "authorization";
 // In the trailers of a change that a replica forwarded: the API address of the replica that leads
 // the cell in the allocation's ID.
 inline constexpr char kLeaderKey[] = "capsule-leader";
+// Present in a later attempt of a call, which overload does not refuse. gRPC's own retries set it.
+inline constexpr char kPreviousAttemptsKey[] = "grpc-previous-rpc-attempts";
+// See ListAllocationsRequest.redundant.
+inline constexpr Duration kRedundantHeartbeatInterval = std::chrono::seconds(2);
 
 #define CAPSULE_CONTROL_METHOD(name, request, response)              \
   inline constexpr Method<proto::request, proto::response> k##name { \

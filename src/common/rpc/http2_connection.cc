@@ -161,13 +161,16 @@ void Http2Connection::ProcessInput(size_t byte_count) {
       establishment_timer_.expiry() < Clock::now() + kConnectTimeout) {
     SetEstablishmentTimeout(kConnectTimeout);
   }
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> large_input;
+  std::span<char> buffer = input_;
   for (size_t total_bytes = 0; byte_count > 0;) {
-    if (!ConsumeInput({input_.data(), byte_count})) return;
+    if (!ConsumeInput({buffer.data(), byte_count})) return;
     total_bytes += byte_count;
-    if (byte_count < input_.size() || total_bytes >= kMaxBytesPerTurn) break;
+    if (byte_count < buffer.size() || total_bytes >= kMaxBytesPerTurn) break;
+    buffer = large_input;
     // The next asynchronous read reports an error.
     asio::error_code ignored;
-    byte_count = socket_.read_some(asio::buffer(input_), ignored);
+    byte_count = socket_.read_some(asio::buffer(large_input), ignored);
   }
   DeliverEvents();
   Flush();

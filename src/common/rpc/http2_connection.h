@@ -16,6 +16,7 @@
 #include <string_view>
 
 #include "rpc/grpc_format.h"
+#include "rpc/limits.h"
 #include "security/tls_session.h"
 
 namespace capsule::rpc {
@@ -111,7 +112,7 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   bool is_write_blocked_ = false;
   // What the socket has not accepted yet.
   std::string output_;
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> input_;
+  std::array<char, kFirstReadBytes> input_;
 };
 
 }  // namespace capsule::rpc

@@ -13,6 +13,8 @@ namespace capsule::rpc {
 inline constexpr Duration kWriteTimeout = std::chrono::seconds(10);
 // What one connection may read, and write, in one turn of the event loop.
 inline constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
+// Every connection holds a buffer of this size. It fits a handshake message or a usual call.
+inline constexpr size_t kFirstReadBytes = 1536;
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 
 // ---- Clients ----
@@ -20,7 +22,7 @@ inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 inline constexpr Duration kFirstReconnectDelay = std::chrono::milliseconds(100);
 // A failover may need a store member that has just restarted, and that has only a few clients.
 inline constexpr Duration kMaxNodeReconnectDelay = std::chrono::milliseconds(150);
-// For a connection or a watch. Shorter than the time that restarted allocators need to serve.
+// Shorter than the time that restarted allocators need to serve.
 inline constexpr Duration kMaxTenantReconnectDelay = std::chrono::milliseconds(500);
 // A connection that ends sooner, as an evicted one can, does not reset the backoff.
 inline constexpr Duration kMinStableConnectionAge = std::chrono::seconds(1);
@@ -34,6 +36,8 @@ inline constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 // For handshakes, in one turn of the event loop.
 inline constexpr Duration kMaxHandshakeTimePerTurn = std::chrono::milliseconds(2);
+// Of a check or a shutdown of all connections, in one turn of the event loop.
+inline constexpr size_t kMaxVisitedConnectionsPerTurn = 256;
 // Keeps the kernel from buffering megabytes for each client that does not read.
 inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
 // Such a request is accepted even while its client has no room for larger ones.

@@ -1,5 +1,6 @@
 #include "rpc/server.h"
 
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 
 #include "base/check.h"
@@ -19,20 +20,20 @@ Address ToAddress(const tcp::endpoint& endpoint) {
   return {endpoint.address().to_v4().to_uint(), endpoint.port()};
 }
 
-// A copy, so that the caller may close them.
-std::vector<std::shared_ptr<ServerConnection>> ListConnections(const ServerState& state) {
-  std::vector<std::shared_ptr<ServerConnection>> connections;
-  connections.reserve(state.connections.size());
-  for (const auto& [id, connection] : state.connections) connections.emplace_back(connection);
-  return connections;
+// Takes a few in each turn of the event loop, so that calls are served in between.
+void VisitInTurns(const std::shared_ptr<ServerLoop>& loop, void (*visit)(ServerConnection&),
+                  ConnectionId last_id) {
+  for (size_t count = 0; count < kMaxVisitedConnectionsPerTurn; ++count) {
+    // `visit` may close connections.
+    const auto next = loop->connections.upper_bound(last_id);
+    if (next == loop->connections.end()) return;
+    last_id = next->first;
+    visit(*next->second.lock());
+  }
+  asio::post(loop->io_context, [=] { VisitInTurns(loop, visit, last_id); });
 }
 
 }  // namespace
-
-std::string_view ServerCall::request() const {
-  std::string_view body = request_body_;
-  return TakeMessage(body).value_or("");
-}
 
 void ServerCall::AddTrailer(std::string name, std::string value) {
   trailers_.emplace_back(std::move(name), std::move(value));
@@ -79,19 +80,30 @@ Server::Server(asio::io_context& io_context, ServerOptions options)
     : state_(std::make_shared<ServerState>(std::move(options))),
       acceptor_(io_context),
       retry_timer_(io_context),
-      check_timer_(io_context) {}
+      check_timer_(io_context) {
+  std::vector<asio::io_context*> contexts = state_->options.connection_contexts;
+  if (contexts.empty()) contexts.push_back(&io_context);
+  for (asio::io_context* context : contexts)
+    loops_.push_back(std::make_shared<ServerLoop>(*context));
+}
 
 Server::~Server() { state_->is_stopped = true; }
 
-void Server::StartShutdown() {
-  acceptor_.close();
-  for (const auto& connection : ListConnections(*state_)) {
-    connection->SendGoaway(NGHTTP2_NO_ERROR, "the server is stopping");
+void Server::VisitConnections(void (*visit)(ServerConnection&)) {
+  for (const std::shared_ptr<ServerLoop>& loop : loops_) {
+    asio::dispatch(loop->io_context, [loop, visit] { VisitInTurns(loop, visit, 0); });
   }
 }
 
+void Server::StartShutdown() {
+  acceptor_.close();
+  VisitConnections([](ServerConnection& connection) {
+    connection.SendGoaway(NGHTTP2_NO_ERROR, "the server is stopping");
+  });
+}
+
 void Server::CheckTimeouts() {
-  for (const auto& connection : ListConnections(*state_)) connection->CheckTimeouts(Clock::now());
+  VisitConnections([](ServerConnection& connection) { connection.CheckTimeouts(Clock::now()); });
   check_timer_.expires_after(state_->options.limits.transfer_timeout / kChecksPerTransferTimeout);
   check_timer_.async_wait([this, state = state_](const asio::error_code&) {
     if (!state->is_stopped) CheckTimeouts();
@@ -101,7 +113,9 @@ void Server::CheckTimeouts() {
 Address Server::GetAddress() const { return ToAddress(acceptor_.local_endpoint()); }
 
 void Server::AcceptConnections() {
-  acceptor_.async_accept([this, state = state_](const asio::error_code& error, tcp::socket socket) {
+  const std::shared_ptr<ServerLoop>& loop = loops_[accepted_count_++ % loops_.size()];
+  const auto on_accepted = [this, state = state_, loop](const asio::error_code& error,
+                                                        tcp::socket socket) {
     if (state->is_stopped || !acceptor_.is_open()) return;
     if (error) {
       retry_timer_.expires_after(kAcceptRetryDelay);
@@ -109,13 +123,15 @@ void Server::AcceptConnections() {
         if (!state->is_stopped) AcceptConnections();
       });
     }
-    asio::error_code peer_error;
-    const tcp::endpoint peer = socket.remote_endpoint(peer_error);
-    if (!peer_error) {
-      std::make_shared<ServerConnection>(std::move(socket), ToAddress(peer), state_)->Start();
-    }
+    asio::dispatch(loop->io_context, [state, loop, socket = std::move(socket)]() mutable {
+      asio::error_code peer_error;
+      const tcp::endpoint peer = socket.remote_endpoint(peer_error);
+      if (peer_error) return;
+      std::make_shared<ServerConnection>(std::move(socket), ToAddress(peer), state, loop)->Start();
+    });
     AcceptConnections();
-  });
+  };
+  acceptor_.async_accept(asio::any_io_executor(loop->io_context.get_executor()), on_accepted);
 }
 
 }  // namespace capsule::rpc

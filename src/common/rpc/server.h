@@ -1,7 +1,7 @@
-// A gRPC server that runs on its caller's event loop. It serves unary and server-streaming methods
+// A gRPC server that runs on its caller's event loops. It serves unary and server-streaming methods
 // over TLS, without compression. journal/grpc-server.md compares it with grpc++.
 //
-// Use everything here on the thread of the io_context only.
+// Each connection stays on one event loop, with its calls. The limits apply to all loops together.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -12,6 +12,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "capsule/address.h"
 #include "rpc/connection_table.h"
@@ -21,11 +22,14 @@
 namespace capsule::rpc {
 
 class ServerConnection;
+struct ServerLoop;
 struct ServerState;
 
 // A call whose request has arrived. It may outlive its stream and connection; writes then fail.
+// Any thread may use the methods before IsClosed(). The others need the thread of executor().
 class ServerCall {
  public:
+  const asio::any_io_executor& executor() const { return executor_; }
   // Such as "/capsule.proto.Control/GetAllocation".
   std::string_view path() const { return FindHeader(":path").value_or(""); }
   std::optional<std::string_view> FindHeader(std::string_view name) const {
@@ -36,10 +40,12 @@ class ServerCall {
   Address peer() const { return peer_; }
   // The client has sent a TLS server name.
   bool has_server_name() const { return has_server_name_; }
+  // The serialized request, or null once IsClosed(). Release it soon, because the limits on a
+  // client's bytes count it only while the call is open.
+  std::shared_ptr<const std::string_view> LockRequest() const { return shared_request_.lock(); }
+
   // The client has cancelled the call or is gone, or the response has been sent.
   bool IsClosed() const { return connection_.expired(); }
-  // Serialized. Empty once IsClosed().
-  std::string_view request() const;
 
   // `name` is in lower case, and `value` is printable ASCII.
   void AddTrailer(std::string name, std::string value);
@@ -57,6 +63,12 @@ class ServerCall {
  private:
   friend class ServerConnection;
 
+  struct CompleteRequest {
+    std::string body;
+    // Points into `body`.
+    std::string_view message;
+  };
+
   // Null once the stream has closed.
   std::weak_ptr<ServerConnection> connection_;
   asio::any_io_executor executor_;
@@ -66,7 +78,11 @@ class ServerCall {
   TimePoint deadline_ = TimePoint::max();
   Metadata headers_;
   size_t header_bytes_ = 0;
+  // Until the request is complete.
   std::string request_body_;
+  // From then until the stream closes.
+  std::shared_ptr<const CompleteRequest> request_;
+  std::weak_ptr<const std::string_view> shared_request_;
   // In the server's ConnectionTable.
   int64_t charged_bytes_ = 0;
   // For the request or the response that is in transit.
@@ -89,6 +105,9 @@ struct ServerOptions {
   Address address;
   TlsContext tls_context;
   ServerLimits limits;
+  // New connections go to these in turn, and the two functions below run there. Empty: to the
+  // listener's. Destroy none of them before all have stopped.
+  std::vector<asio::io_context*> connection_contexts;
   // Sees the headers of each call before any of its request is buffered. An error is the call's
   // answer. A connection counts toward the limits of the first identity returned for it. It must
   // not call Write() or Finish().
@@ -96,7 +115,8 @@ struct ServerOptions {
   std::function<void(std::shared_ptr<ServerCall>)> handle_call;
 };
 
-// Destruction closes the listener. Open connections then refuse new calls.
+// Use it on the thread of the listener's `io_context`. Destruction closes the listener. Open
+// connections then refuse new calls.
 class Server {
  public:
   // FAILED_PRECONDITION if the address cannot be bound.
@@ -116,8 +136,12 @@ class Server {
 
   void AcceptConnections();
   void CheckTimeouts();
+  // Calls `visit` with each open connection, on that connection's thread.
+  void VisitConnections(void (*visit)(ServerConnection&));
 
   const std::shared_ptr<ServerState> state_;
+  std::vector<std::shared_ptr<ServerLoop>> loops_;
+  size_t accepted_count_ = 0;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_;
   asio::steady_timer check_timer_;

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <ctime>
 
@@ -35,15 +36,14 @@ bool HasGrpcContentType(const ServerCall& call) {
 void FreeBuffer(std::string& buffer) { std::string().swap(buffer); }
 
 // A few steps for each turn of the event loop, so established connections are served in between.
-void PostHandshakeStep(const asio::any_io_executor& executor,
-                       const std::shared_ptr<ServerState>& state) {
-  if (std::exchange(state->is_handshake_step_posted, true)) return;
-  asio::post(executor, [executor, state] {
-    state->is_handshake_step_posted = false;
+void PostHandshakeStep(const std::shared_ptr<ServerLoop>& loop) {
+  if (std::exchange(loop->is_handshake_step_posted, true)) return;
+  asio::post(loop->io_context, [loop] {
+    loop->is_handshake_step_posted = false;
     const TimePoint deadline = Clock::now() + kMaxHandshakeTimePerTurn;
-    while (const HandshakeQueue::Step step = state->handshakes.TakeNext()) {
+    while (const HandshakeQueue::Step step = loop->handshakes.TakeNext()) {
       step();
-      if (Clock::now() >= deadline) return PostHandshakeStep(executor, state);
+      if (Clock::now() >= deadline) return PostHandshakeStep(loop);
     }
   });
 }
@@ -51,10 +51,12 @@ void PostHandshakeStep(const asio::any_io_executor& executor,
 }  // namespace
 
 ServerConnection::ServerConnection(asio::ip::tcp::socket socket, Address peer,
-                                   std::shared_ptr<ServerState> state)
+                                   std::shared_ptr<ServerState> state,
+                                   std::shared_ptr<ServerLoop> loop)
     : Http2Connection(std::move(socket),
                       TlsSession(state->options.tls_context->native_handle(), Role::kServer)),
       state_(std::move(state)),
+      loop_(std::move(loop)),
       limits_(state_->options.limits),
       id_(++state_->last_connection_id),
       peer_(peer),
@@ -76,8 +78,14 @@ void ServerConnection::Start() {
   SetSocketOption(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetSocketOption(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetSocketOption(SOL_SOCKET, SO_KEEPALIVE, 1);
-  state_->connections[id_] = std::static_pointer_cast<ServerConnection>(shared_from_this());
-  state_->table.Add(id_, {"address " + peer_.FormatIp()});
+  const auto self = std::static_pointer_cast<ServerConnection>(shared_from_this());
+  loop_->connections[id_] = self;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    state_->connections[id_] = self;
+    state_->table.Add(id_, {"address " + peer_.FormatIp()});
+    is_in_table_ = true;
+  }
   SetEstablishmentTimeout(kHandshakeTimeout);
   StartTransfers();
   EnforceLimits();
@@ -137,8 +145,10 @@ absl::Status ServerConnection::CheckHeaders(ServerCall& call) {
   }
   if (state_->is_stopped) return absl::UnavailableError("the server has stopped");
   CAPSULE_ASSIGN_OR_RETURN(const ClientIdentity client, state_->options.authenticate(call));
-  if (!std::exchange(is_authenticated_, true)) state_->table.SetClient(id_, client);
-  state_->table.MarkUsed(id_);
+  UseTable([&](ConnectionTable& table) {
+    if (!std::exchange(is_authenticated_, true)) table.SetClient(id_, client);
+    table.MarkUsed(id_);
+  });
   active_time_ = Clock::now();
   return absl::OkStatus();
 }
@@ -150,7 +160,11 @@ absl::Status ServerConnection::ReserveRequest(ServerCall& call) {
     return MakeError(absl::StatusCode::kResourceExhausted, "the request exceeds {} bytes",
                      limits_.max_request_bytes);
   }
-  if (byte_count > kMaxSmallRequestBytes && !state_->table.HasRoomForRequest(id_, byte_count)) {
+  bool has_room = byte_count <= kMaxSmallRequestBytes;
+  if (!has_room) {
+    UseTable([&](ConnectionTable& table) { has_room = table.HasRoomForRequest(id_, byte_count); });
+  }
+  if (!has_room) {
     return MakeError(absl::StatusCode::kUnavailable,
                      "the client's calls in progress would exceed {} bytes; repeat the call later",
                      limits_.max_client_request_bytes);
@@ -172,15 +186,23 @@ void ServerConnection::ScheduleDispatch(const std::shared_ptr<ServerCall>& call,
                                         absl::Status refusal) {
   call->is_dispatched_ = true;
   call->transfer_deadline_ = TimePoint::max();
-  if (!refusal.ok()) FreeBuffer(call->request_body_);
+  if (refusal.ok()) {
+    const auto request = std::make_shared<ServerCall::CompleteRequest>();
+    request->body = std::move(call->request_body_);
+    request->message = std::string_view(request->body).substr(kMessagePrefixBytes);
+    call->request_ = request;
+    call->shared_request_ = std::shared_ptr<const std::string_view>(request, &request->message);
+  }
+  FreeBuffer(call->request_body_);
   call->refusal_ = std::move(refusal);
   UpdateCharge(*call);
   complete_calls_.push_back(call);
 }
 
 void ServerConnection::DetachCall(ServerCall& call) {
-  state_->table.AddBytes(id_, -std::exchange(call.charged_bytes_, 0));
+  UseTable([&](ConnectionTable& table) { table.AddBytes(id_, -call.charged_bytes_); });
   call.connection_.reset();
+  call.request_.reset();
   FreeBuffer(call.request_body_);
   FreeBuffer(call.response_body_);
   CompleteWrite(call, false);
@@ -191,20 +213,41 @@ void ServerConnection::CompleteWrite(ServerCall& call, bool is_written) {
   asio::post(call.executor_, std::bind_front(std::exchange(call.on_written_, {}), is_written));
 }
 
+void ServerConnection::UseTable(absl::FunctionRef<void(ConnectionTable&)> function) {
+  const std::scoped_lock lock(state_->mutex);
+  if (is_in_table_) function(state_->table);
+}
+
+void ServerConnection::RemoveFromTable() {
+  is_in_table_ = false;
+  state_->table.Remove(id_);
+  state_->connections.erase(id_);
+}
+
 void ServerConnection::UpdateCharge(ServerCall& call) {
+  const std::string& request_body = call.request_ ? call.request_->body : call.request_body_;
   const auto byte_count =
-      static_cast<int64_t>(kCallOverheadBytes + call.header_bytes_ + call.request_body_.capacity() +
+      static_cast<int64_t>(kCallOverheadBytes + call.header_bytes_ + request_body.capacity() +
                            call.response_body_.capacity());
-  state_->table.AddBytes(id_, byte_count - std::exchange(call.charged_bytes_, byte_count));
+  const int64_t added_bytes = byte_count - std::exchange(call.charged_bytes_, byte_count);
+  if (added_bytes != 0) UseTable([&](ConnectionTable& table) { table.AddBytes(id_, added_bytes); });
 }
 
 void ServerConnection::EnforceLimits() {
-  while (!is_closed()) {
-    const std::optional<ConnectionTable::Eviction> eviction = state_->table.FindEviction(id_);
+  while (true) {
+    std::unique_lock lock(state_->mutex);
+    std::optional<ConnectionTable::Eviction> eviction;
+    if (is_in_table_) eviction = state_->table.FindEviction(id_);
     if (!eviction) return;
-    const std::shared_ptr<ServerConnection> evicted = state_->connections.at(eviction->id).lock();
-    evicted->SendGoaway(NGHTTP2_ENHANCE_YOUR_CALM, eviction->reason);
-    evicted->Close(eviction->reason);
+    std::shared_ptr<ServerConnection> evicted = state_->connections.at(eviction->id).lock();
+    evicted->RemoveFromTable();
+    lock.unlock();
+    asio::io_context& io_context = evicted->loop_->io_context;
+    asio::dispatch(io_context,
+                   [evicted = std::move(evicted), reason = std::move(eviction->reason)] {
+                     evicted->SendGoaway(NGHTTP2_ENHANCE_YOUR_CALM, reason);
+                     evicted->Close(reason);
+                   });
   }
 }
 
@@ -267,7 +310,7 @@ void ServerConnection::RecordStreamClose(int32_t stream_id) {
 
 ssize_t ServerConnection::ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) {
   ServerCall& call = *calls_.at(stream_id);
-  state_->table.MarkUsed(id_);
+  UseTable([this](ConnectionTable& table) { table.MarkUsed(id_); });
   const size_t byte_count =
       call.response_body_.copy(buffer.data(), buffer.size(), call.sent_bytes_);
   call.sent_bytes_ += byte_count;
@@ -304,19 +347,21 @@ void ServerConnection::HandleRead(size_t byte_count) {
   // Handshakes take turns instead of being charged, so that a flood from an address leaves no debt
   // for others there.
   if (!is_established()) {
-    state_->handshakes.Add(peer_.ip, id_, [this, weak = weak_from_this(), byte_count] {
+    loop_->handshakes.Add(peer_.ip, id_, [this, weak = weak_from_this(), byte_count] {
       const auto self = weak.lock();
       if (!self) return;
       if (HasPeerClosed(socket_.native_handle())) return Close("the client has disconnected");
       Http2Connection::HandleRead(byte_count);
     });
-    return PostHandshakeStep(socket_.get_executor(), state_);
+    return PostHandshakeStep(loop_);
   }
   const Duration start_cpu_time = GetThreadCpuTime();
   ProcessInput(byte_count);
   if (is_closed()) return;
-  const Duration delay =
-      state_->table.ChargeReadTime(id_, Clock::now(), GetThreadCpuTime() - start_cpu_time);
+  const Duration cpu_time = GetThreadCpuTime() - start_cpu_time;
+  Duration delay{};
+  UseTable(
+      [&](ConnectionTable& table) { delay = table.ChargeReadTime(id_, Clock::now(), cpu_time); });
   if (delay == Duration::zero()) return StartRead();
   read_timer_.expires_after(delay);
   read_timer_.async_wait([this, self = shared_from_this()](const asio::error_code&) {
@@ -327,9 +372,9 @@ void ServerConnection::HandleRead(size_t byte_count) {
 void ServerConnection::HandleClose(const std::string& /*reason*/) {
   for (const auto& [stream_id, call] : std::exchange(calls_, {})) DetachCall(*call);
   read_timer_.cancel();
-  state_->handshakes.Remove(peer_.ip, id_);
-  state_->table.Remove(id_);
-  state_->connections.erase(id_);
+  loop_->handshakes.Remove(peer_.ip, id_);
+  loop_->connections.erase(id_);
+  UseTable([this](ConnectionTable&) { RemoveFromTable(); });
 }
 
 }  // namespace capsule::rpc

@@ -2,8 +2,12 @@
 // what they hold within the server's limits.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "rpc/handshake_queue.h"
@@ -18,18 +22,29 @@ struct ServerState {
       : options(std::move(server_options)), table(options.limits) {}
 
   const ServerOptions options;
-  bool is_stopped = false;
-  // Both hold the open connections.
+  std::atomic<bool> is_stopped = false;
+  std::atomic<ConnectionId> last_connection_id = 0;
+  std::mutex mutex;
+  // Both are guarded by `mutex`, and hold the connections that are neither closed nor evicted.
   ConnectionTable table;
   absl::flat_hash_map<ConnectionId, std::weak_ptr<ServerConnection>> connections;
-  ConnectionId last_connection_id = 0;
+};
+
+// What the connections of one event loop share. Its thread only.
+struct ServerLoop {
+  explicit ServerLoop(asio::io_context& context) : io_context(context) {}
+
+  asio::io_context& io_context;
+  // The open ones.
+  absl::btree_map<ConnectionId, std::weak_ptr<ServerConnection>> connections;
   HandshakeQueue handshakes;
   bool is_handshake_step_posted = false;
 };
 
 class ServerConnection final : public Http2Connection {
  public:
-  ServerConnection(asio::ip::tcp::socket socket, Address peer, std::shared_ptr<ServerState> state);
+  ServerConnection(asio::ip::tcp::socket socket, Address peer, std::shared_ptr<ServerState> state,
+                   std::shared_ptr<ServerLoop> loop);
   ~ServerConnection() override;
 
   void Start();
@@ -49,6 +64,10 @@ class ServerConnection final : public Http2Connection {
   void ScheduleDispatch(const std::shared_ptr<ServerCall>& call, absl::Status refusal);
   void DetachCall(ServerCall& call);
   static void CompleteWrite(ServerCall& call, bool is_written);
+  // Calls `function` with the locked table, unless the connection has been evicted from it.
+  void UseTable(absl::FunctionRef<void(ConnectionTable&)> function);
+  // Requires the mutex of the state.
+  void RemoveFromTable();
   // Brings the table up to date with the bytes of `call`.
   void UpdateCharge(ServerCall& call);
   // May close any connection, so nghttp2's callbacks must not call it.
@@ -66,9 +85,12 @@ class ServerConnection final : public Http2Connection {
   void HandleClose(const std::string& reason) override;
 
   const std::shared_ptr<ServerState> state_;
+  const std::shared_ptr<ServerLoop> loop_;
   const ServerLimits& limits_;
   const ConnectionId id_;
   const Address peer_;
+  // Guarded by the mutex of the state.
+  bool is_in_table_ = false;
   // Until a call is authenticated, the connection's client is its IP address.
   bool is_authenticated_ = false;
   // When it last had an authenticated call.

@@ -17,7 +17,7 @@ struct ServerLimits {
   size_t max_request_bytes = size_t{4} << 20;
 
   size_t max_client_connection_count = 1024;
-  size_t max_connection_count = 16384;
+  size_t max_connection_count = 131'072;
 
   // A request over 16 KiB is refused with UNAVAILABLE if it would take its client's bytes past
   // this.

@@ -53,6 +53,9 @@ absl::StatusOr<TlsContext> CreateTlsContext(const TlsIdentity& identity) {
 absl::StatusOr<TlsContext> CreateClientTlsContext(const TlsIdentity& identity) {
   CAPSULE_ASSIGN_OR_RETURN(TlsContext context, CreateTlsContext(identity));
   SSL_CTX_set_verify(context->native_handle(), SSL_VERIFY_PEER, nullptr);
+  // Each handshake takes a key share of the first group. On a host whose default is P-384, that
+  // costs each end 3 ms. See journal/front-end-threads.md.
+  SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521");
   SSL_CTX_set_alpn_protos(context->native_handle(), kAlpnProtocols.data(), kAlpnProtocols.size());
   return context;
 }
@@ -60,6 +63,8 @@ absl::StatusOr<TlsContext> CreateClientTlsContext(const TlsIdentity& identity) {
 absl::StatusOr<TlsContext> CreateServerTlsContext(const TlsIdentity& identity) {
   CAPSULE_ASSIGN_OR_RETURN(TlsContext context, CreateTlsContext(identity));
   SSL_CTX_set_alpn_select_cb(context->native_handle(), &SelectProtocol, nullptr);
+  // Otherwise each handshake verifies the server's own certificate, and sends the CA's with it.
+  SSL_CTX_set_mode(context->native_handle(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   return context;
 }

@@ -11,5 +11,5 @@ capsule_add_library(capsule_channel
 capsule_add_library(capsule_client
   SOURCES allocation_lookup.cc client.cc openssl_cleanup.cc
           operator_calls.cc proto_conversion.cc rpc_loop.cc
-          replica_set.cc watcher.cc
+          replica_set.cc replica_stream.cc watcher.cc
   DEPENDS capsule_channel capsule_fleet capsule_proto capsule_requests capsule_rpc absl::time)

@@ -44,21 +44,9 @@ size_t ReplicaSet::CountMembers() const {
   return std::ranges::count(replicas_, false, &Replica::is_removed);
 }
 
-std::optional<size_t> ReplicaSet::FindConnectedSince(TimePoint time) const {
-  const auto found = std::ranges::find_if(replicas_, [time](const Replica& replica) {
-    return !replica.is_removed && replica.channel.HasConnectedSince(time);
-  });
-  if (found == replicas_.end()) return std::nullopt;
-  return found - replicas_.begin();
-}
-
 bool ReplicaSet::IsAwaitingConnection() const {
   return std::ranges::none_of(replicas_, &rpc::Channel::IsConnected, &Replica::channel) &&
          std::ranges::any_of(replicas_, &rpc::Channel::IsConnecting, &Replica::channel);
-}
-
-void ReplicaSet::CancelUnusedDials() {
-  for (Replica& replica : replicas_) replica.channel.CancelUnusedDial();
 }
 
 void ReplicaSet::ApplyList(const proto::AllocatorList& list) {

@@ -41,11 +41,8 @@ class ReplicaSet {
   std::vector<std::string> ListAddresses() const;
   size_t CountMembers() const;
 
-  // A replica whose handshake ended after `time`.
-  std::optional<size_t> FindConnectedSince(TimePoint time) const;
   // Whether no replica is connected, and a connection attempt is in progress.
   bool IsAwaitingConnection() const;
-  void CancelUnusedDials();
 
   // Adds the new addresses, and removes those that only earlier lists had.
   void ApplyList(const proto::AllocatorList& list);

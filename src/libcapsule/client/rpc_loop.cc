@@ -124,16 +124,29 @@ rpc::Channel& RpcLoop::GetChannel(size_t replica) {
   return replicas_[replica].channel;
 }
 
-Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count, Duration max_delay) {
+Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
   if (current_replica_ == replica) current_replica_ = replicas_.GetNextIndex(replica);
   const auto round_count = static_cast<int64_t>(failure_count / replicas_.CountMembers());
-  return ApplyJitter(std::min(max_delay, kCallRetryDelayStep * round_count));
+  return ApplyJitter(std::min(kMaxCallRetryDelay, kCallRetryDelayStep * round_count));
 }
 
-bool RpcLoop::SelectReplicaConnectedSince(TimePoint time) {
-  const std::optional<size_t> replica = replicas_.FindConnectedSince(time);
-  current_replica_ = replica.value_or(current_replica_);
-  return replica.has_value();
+void RpcLoop::HandleHeartbeat(const proto::AllocatorList& list) {
+  if (is_discovering_ || !discovered_addresses_) return;
+  const TimePoint now = Clock::now();
+  const Duration clock_error = now - *fleet_clock_origin_ - milliseconds(list.time_ms());
+  if (std::chrono::abs(clock_error) <= kMaxFleetClockError &&
+      std::ranges::equal(list.addresses(), *discovered_addresses_)) {
+    return ScheduleDiscovery(now + kStreamSilenceTimeout);
+  }
+  discovered_addresses_.reset();
+  ScheduleDiscovery(discovery_time_ + kDiscoveryInterval);
+}
+
+void RpcLoop::ScheduleDiscovery(TimePoint time) {
+  discovery_timer_.emplace(io_context_, time);
+  discovery_timer_->async_wait([this](const asio::error_code& cancellation) {
+    if (!cancellation) StartDiscovery(timeout_);
+  });
 }
 
 void RpcLoop::StartDiscovery(Duration timeout) {
@@ -149,16 +162,17 @@ void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& answer
   if (IsStopping()) return;
   const absl::StatusOr<proto::AllocatorList> list = CheckRelease(answer);
   is_discovering_ = false;
-  discovery_timer_.emplace(io_context_, kDiscoveryInterval);
-  discovery_timer_->async_wait([this](const asio::error_code& cancellation) {
-    if (!cancellation) StartDiscovery(timeout_);
-  });
+  discovery_time_ = Clock::now();
+  ScheduleDiscovery(discovery_time_ + kDiscoveryInterval);
+  discovered_addresses_.reset();
   if (list.ok()) {
+    discovered_addresses_.emplace(list->addresses().begin(), list->addresses().end());
     fleet_clock_origin_ =
         std::chrono::ceil<milliseconds>(Clock::now()) - milliseconds(list->time_ms());
     if (discovers_allocators_) replicas_.ApplyList(*list);
     chooser_.SetReplicaCount(replicas_.size());
     if (replicas_[current_replica_].is_removed) ReportFailure(current_replica_, 0);
+    if (on_discovery_) on_discovery_();
   }
   for (const CallPointer& call : std::exchange(calls_awaiting_clock_, {})) {
     const bool can_retry = IsUnknownOutcome(list.status()) &&
@@ -269,6 +283,9 @@ void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
   attempt.path = call->path;
   attempt.body = call->body;
   attempt.timeout = call->deadline - call->last_attempt_time;
+  if (call->attempt_count > 0) {
+    attempt.metadata = {{rpc::kPreviousAttemptsKey, std::to_string(call->attempt_count)}};
+  }
   attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
                                             const rpc::Metadata& trailers) {
     const bool is_discarded = IsDenial(status) || status.GetPayload(rpc::kDiscardedKey) ||

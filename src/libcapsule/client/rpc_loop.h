@@ -64,17 +64,20 @@ class RpcLoop {
               std::min(timeout_, timeout));
   }
 
-  // Loop thread. The replica that new attempts use.
-  size_t GetCurrentReplica() const { return current_replica_; }
+  asio::any_io_executor executor() { return io_context_.get_executor(); }
+
+  // Loop thread, as are the rest. A replica keeps its index after it has left the fleet.
+  size_t GetReplicaCount() const { return replicas_.size(); }
+  bool IsMember(size_t replica) const { return !replicas_[replica].is_removed; }
   rpc::Channel& GetChannel(size_t replica);
-  // Loop thread. Moves new attempts away from `replica`. Returns the delay before the retry that
-  // follows `failure_count` consecutive failures.
-  Duration ReportFailure(size_t replica, uint32_t failure_count,
-                         Duration max_delay = kMaxCallRetryDelay);
-  // Loop thread. Moves new attempts to a replica whose handshake ended after `time`, if any.
-  bool SelectReplicaConnectedSince(TimePoint time);
-  // Loop thread. Spares the replicas the handshakes that no call waits for.
-  void CancelUnusedDials() { replicas_.CancelUnusedDials(); }
+  // Moves new attempts away from `replica`. Returns the delay before the retry that follows
+  // `failure_count` consecutive failures.
+  Duration ReportFailure(size_t replica, uint32_t failure_count);
+  // `callback` runs whenever the replicas may have changed.
+  void SetDiscoveryCallback(std::function<void()> callback) { on_discovery_ = std::move(callback); }
+  // Postpones the next discovery while the heartbeats of the watches agree with the last one. They
+  // cannot replace it, because their age is unknown.
+  void HandleHeartbeat(const proto::AllocatorList& list);
 
  private:
   struct Answer {
@@ -163,6 +166,7 @@ class RpcLoop {
   void RequestStop();
   // Asks for the fleet's time and addresses, now and then periodically.
   void StartDiscovery(Duration timeout);
+  void ScheduleDiscovery(TimePoint time);
   void FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list);
   void StartCall(const CallPointer& call, Duration timeout);
   void ScheduleAttempt(const CallPointer& call, Duration delay);
@@ -190,6 +194,11 @@ class RpcLoop {
   std::optional<std::chrono::time_point<Clock, std::chrono::milliseconds>> fleet_clock_origin_;
   std::vector<CallPointer> calls_awaiting_clock_;
   bool is_discovering_ = false;
+  // When the last discovery ended, and its addresses. They are absent if it failed, or if a
+  // heartbeat has contradicted it.
+  TimePoint discovery_time_;
+  std::optional<std::vector<std::string>> discovered_addresses_;
+  std::function<void()> on_discovery_;
   // Absent before the first discovery has ended.
   std::optional<asio::steady_timer> discovery_timer_;
 

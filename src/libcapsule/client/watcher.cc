@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "client/proto_conversion.h"
 #include "client_limits/limits.h"
 
@@ -60,84 +59,100 @@ void Watcher::StartRefreshes() {
             ApplyRecord(FromProto(*record));
             if (tracker) tracker->MarkConfirmed(start_time);
           }
-          if (absl::IsNotFound(record.status())) ApplyDeletion(id);
+          if (absl::IsNotFound(record.status())) {
+            if (records_.contains(id)) IgnoreInStreams(id, nullptr);
+            ApplyDeletion(id);
+          }
           StartRefreshes();
         });
   }
 }
 
 void Watcher::CoverTenants(const std::string& tenant_prefix) {
-  if (!stream_) {
+  if (sources_.empty()) {
     tenant_prefix_ = tenant_prefix;
-    OpenStream();
-    CheckSilence();
+    loop_.SetDiscoveryCallback([this] { StartMissingStreams(); });
+    StartMissingStreams();
   } else if (!tenant_prefix.starts_with(tenant_prefix_) || is_credential_revoked_) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
-    is_replacing_ = true;
-    stream_->Cancel();
+    RestartStreams();
   }
 }
 
-void Watcher::OpenStream() {
-  is_replacing_ = false;
+void Watcher::StartMissingStreams() {
+  for (size_t replica = 0; replica < loop_.GetReplicaCount(); ++replica) {
+    if (replica == sources_.size()) {
+      Source& source = sources_.emplace_back();
+      source.stream.emplace(
+          loop_, replica,
+          ReplicaStream::Callbacks{std::bind_front(&Watcher::BeginAttempt, this, std::ref(source)),
+                                   std::bind_front(&Watcher::ApplyList, this, std::ref(source)),
+                                   std::bind_front(&Watcher::HandleStreamEnd, this)});
+    }
+    ReplicaStream& stream = *sources_[replica].stream;
+    if (stream.IsStopped() && loop_.IsMember(replica)) stream.Restart();
+  }
+}
+
+// Posted, so that many handles that are opened together cause one restart.
+void Watcher::RestartStreams() {
+  if (std::exchange(is_restart_posted_, true)) return;
+  loop_.RunAfter({}, [this] {
+    is_restart_posted_ = false;
+    for (Source& source : sources_) {
+      if (!source.stream->IsStopped()) source.stream->Restart();
+    }
+  });
+}
+
+proto::ListAllocationsRequest Watcher::BeginAttempt(Source& source) {
+  source.first_list_ids.emplace();
+  // A new stream has every change that was acknowledged before it.
+  source.deleted_ids.clear();
   proto::ListAllocationsRequest request;
   request.set_tenant_prefix(tenant_prefix_);
   if (is_credential_revoked_) request.set_tokens(ConcatenateTokens(registry_));
   request.set_paged(true);
-  first_list_ids_.emplace();
-  replica_ = loop_.GetCurrentReplica();
-  open_time_ = Clock::now();
-  silence_deadline_ =
-      open_time_ + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
-  const auto on_message = [this](const proto::AllocationList& list) {
-    ApplyList(list);
-    if (std::exchange(failure_count_, 0) > 0) loop_.CancelUnusedDials();
-    silence_deadline_ = Clock::now() + kStreamSilenceTimeout;
-  };
-  stream_ =
-      loop_.GetChannel(replica_).StartStream(rpc::kWatchAllocations, request, on_message,
-                                             std::bind_front(&Watcher::HandleStreamEnd, this));
+  request.set_redundant(true);
+  return request;
 }
 
 void Watcher::HandleStreamEnd(const absl::Status& status) {
-  if (is_replacing_) return OpenStream();
   if (absl::IsUnauthenticated(status) && !std::exchange(is_credential_revoked_, true)) {
-    return OpenStream();
+    RestartStreams();
   }
-  const bool is_permanent = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
-  const Duration delay =
-      is_permanent ? ApplyJitter(kPermanentErrorDelay)
-                   : loop_.ReportFailure(replica_, ++failure_count_, rpc::kMaxTenantReconnectDelay);
-  loop_.RunAfter(delay, [this] { OpenStream(); });
 }
 
-void Watcher::CheckSilence() {
-  const rpc::Channel& channel = loop_.GetChannel(replica_);
-  // Replicas with a backlog of handshakes are dialed in turn, and the first to answer is used.
-  is_replacing_ |= !channel.IsConnected() && loop_.SelectReplicaConnectedSince(open_time_);
-  const bool is_silent = Clock::now() > silence_deadline_ &&
-                         !channel.HasConnectedSince(Clock::now() - kStreamSilenceTimeout);
-  if (is_replacing_ || is_silent) stream_->Cancel();
-  const Duration delay = channel.IsConnected() ? silence_deadline_ - Clock::now() : Duration();
-  loop_.RunAfter(std::clamp(delay, kSilenceCheckInterval, kStreamSilenceTimeout),
-                 [this] { CheckSilence(); });
+void Watcher::IgnoreInStreams(AllocationId id, const Source* reporter) {
+  for (Source& source : sources_) {
+    if (&source != reporter && source.stream->IsOpen()) source.deleted_ids.insert(id);
+  }
 }
 
-void Watcher::ApplyList(const proto::AllocationList& list) {
+void Watcher::ApplyList(Source& source, const proto::AllocationList& list) {
   for (const proto::Allocation& record : list.allocations()) {
-    if (first_list_ids_) first_list_ids_->insert(record.id());
-    ApplyRecord(FromProto(record));
+    const AllocationId id = record.id();
+    if (source.first_list_ids) source.first_list_ids->insert(id);
+    if (record.state() == proto::ALLOCATION_STATE_DELETED) {
+      if (source.deleted_ids.erase(id) == 0) IgnoreInStreams(id, &source);
+      ApplyDeletion(id);
+      continue;
+    }
+    // A second copy would undo a redirect that a switch has sent since the first.
+    const auto known = records_.find(id);
+    const bool is_known = known != records_.end() && record.revision() <= known->second.revision;
+    if (!is_known && !source.deleted_ids.contains(id)) ApplyRecord(FromProto(record));
   }
-  if (!list.complete() || !first_list_ids_) return;
+  if (!list.complete() || !source.first_list_ids) return;
   // An absent allocation is deleted, or newer than the list. Only its leader knows which.
   absl::flat_hash_set<AllocationId> absent_ids;
   for (const auto& [id, info] : records_) absent_ids.insert(id);
   for (const auto& tracker : registry_.List()) {
     if (!tracker->GetRoute()->Load().deleted) absent_ids.insert(tracker->GetId());
   }
-  for (const AllocationId id : *first_list_ids_) absent_ids.erase(id);
-  first_list_ids_.reset();
+  for (const AllocationId id : *source.first_list_ids) absent_ids.erase(id);
+  source.first_list_ids.reset();
   for (const AllocationId id : absent_ids) Refresh(id);
 }
 

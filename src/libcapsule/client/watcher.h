@@ -1,4 +1,4 @@
-// The one WatchAllocations stream of a client.
+// The WatchAllocations streams of a client, one on each replica.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,20 +10,21 @@
 #include <vector>
 
 #include "client/allocation_registry.h"
-#include "client/rpc_loop.h"
+#include "client/replica_stream.h"
 
 namespace capsule::client {
 
-// Keeps the open allocations current, and changes replica when the stream fails or is silent.
-// The stream covers the longest prefix that the names of the tenants in use share.
-// Every method runs on the loop thread. Must outlive RpcLoop::Stop.
+// Keeps the open allocations current. The first copy of a revision counts, so no failure of a
+// replica has to be noticed before a notice can arrive. The streams cover the longest prefix that
+// the names of the tenants in use share. Every method runs on the loop thread. Must outlive
+// RpcLoop::Stop.
 class Watcher {
  public:
   using Subscriber = std::function<void(const AllocationInfo&)>;
 
   Watcher(RpcLoop& loop, AllocationRegistry& registry) : loop_(loop), registry_(registry) {}
 
-  // Starts the stream if needed, and applies what it delivered before `id` was opened.
+  // Starts the streams if needed, and applies what they delivered before `id` was opened.
   void Track(AllocationId id, const std::string& tenant);
   // `subscriber` may get the records of other tenants too.
   void Subscribe(const std::string& tenant_prefix, Subscriber subscriber);
@@ -31,13 +32,25 @@ class Watcher {
   void Refresh(AllocationId id);
 
  private:
-  // Starts the stream, or replaces it with a wider one, if needed.
+  struct Source {
+    std::optional<ReplicaStream> stream;
+    // The rest describes the stream's current attempt.
+    // Those in the pages of the first list, until its last page has arrived.
+    std::optional<absl::flat_hash_set<AllocationId>> first_list_ids;
+    // Known to be deleted, which this stream has yet to report. Its records of them are outdated.
+    absl::flat_hash_set<AllocationId> deleted_ids;
+  };
+
+  // Starts the streams, or replaces them with wider ones, if needed.
   void CoverTenants(const std::string& tenant_prefix);
+  void StartMissingStreams();
+  void RestartStreams();
   void StartRefreshes();
-  void OpenStream();
+  proto::ListAllocationsRequest BeginAttempt(Source& source);
   void HandleStreamEnd(const absl::Status& status);
-  void CheckSilence();
-  void ApplyList(const proto::AllocationList& list);
+  void ApplyList(Source& source, const proto::AllocationList& list);
+  // Makes the open streams, except `reporter`, ignore `id` until they report its deletion.
+  void IgnoreInStreams(AllocationId id, const Source* reporter);
   void ApplyRecord(const AllocationInfo& info);
   void ApplyDeletion(AllocationId id);
 
@@ -52,18 +65,11 @@ class Watcher {
   uint32_t refresh_call_count_ = 0;
 
   std::string tenant_prefix_;
-  // The stream was cancelled to be replaced at once: with a wider one, or on a connected replica.
-  bool is_replacing_ = false;
-  // The stream then covers only the open allocations, whose tokens the client presents.
+  // The streams then cover only the open allocations, whose tokens the client presents.
   bool is_credential_revoked_ = false;
-  // Absent until the first stream.
-  std::optional<rpc::CallHandle> stream_;
-  size_t replica_ = 0;
-  uint32_t failure_count_ = 0;
-  TimePoint open_time_;
-  TimePoint silence_deadline_;
-  // Those in the pages of the stream's first list, until its last page has arrived.
-  std::optional<absl::flat_hash_set<AllocationId>> first_list_ids_;
+  bool is_restart_posted_ = false;
+  // By replica. Empty until the first stream.
+  std::deque<Source> sources_;
 };
 
 }  // namespace capsule::client

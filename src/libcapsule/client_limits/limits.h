@@ -24,6 +24,8 @@ inline constexpr Duration kSlowCallThreshold = std::chrono::milliseconds(1000);
 inline constexpr Duration kCallRetryDelayStep = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxCallRetryDelay = std::chrono::milliseconds(100);
 inline constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(2000);
+// A heartbeat whose time differs more from the client's estimate causes a discovery.
+inline constexpr Duration kMaxFleetClockError = std::chrono::milliseconds(200);
 // A leader that this client cannot reach delays one burst of calls in this time.
 inline constexpr Duration kLeaderAvoidanceTime = std::chrono::seconds(30);
 // At exit, for RPC threads that are in a callback.
@@ -31,14 +33,10 @@ inline constexpr Duration kExitStopTimeout = std::chrono::seconds(5);
 
 // ---- Watches and probes ----
 
-// A replica sends at least an empty message every 250 ms. The client must leave a dead one within
-// the time of a failover, or a loss notice would be late.
-inline constexpr Duration kStreamSilenceTimeout = std::chrono::milliseconds(500);
-inline constexpr Duration kSilenceCheckInterval = std::chrono::milliseconds(100);
-// The first message holds every record, and can be slow on a loaded host.
-inline constexpr uint32_t kMaxSilenceTimeoutFactor = 6;
-// After an error that another replica would repeat, such as a revoked credential.
-inline constexpr Duration kPermanentErrorDelay = std::chrono::milliseconds(1000);
+// A replica sends a heartbeat every 2 s. No notice waits for this timeout while another replica's
+// stream is open.
+inline constexpr Duration kStreamSilenceTimeout = std::chrono::milliseconds(3500);
+inline constexpr Duration kMaxWatchRetryDelay = std::chrono::seconds(1);
 // When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
 inline constexpr uint32_t kMaxRefreshCallCount = 16;
 // The limit of ListAllocationsRequest.tokens.

@@ -21,6 +21,7 @@ from harness.network import add_nft_rules
 from harness.store import poll_for_allocations, restore_backup, save_backup
 from harness.udp_proxy import PROXY_PORT, UdpServer, create_balancer, create_clients, query_servers
 
+WATCH_HEARTBEAT_INTERVAL_S = 2
 SECOND_PORT = 7100
 
 
@@ -42,7 +43,7 @@ def isolate_proxy(balancer, keeps_switch):
     rules += [] if keeps_switch else [f"{match} drop"]
     add_nft_rules("proxy", "type filter hook output priority 0", rules)
     # Its watch ends with the next packet that it sends, which acknowledges a heartbeat.
-    time.sleep(2)
+    time.sleep(WATCH_HEARTBEAT_INTERVAL_S + 1.75)
 
 
 def check_second_proxy_agrees(clients, expected):
