@@ -28,3 +28,6 @@ overload their core make yields slow too, so the suspension kept the state that 
 | The first version, three runs | 3.8, 3.9, 6.0 | 57, 68, 106 |
 | With the rule for late sleeps, alternating with the first two of those | 3.6, 0.9 | 35, 23 |
 | Always yield (`wait = "poll"`), one run | 0.6 | 15 |
+
+With fewer compilers the policy had 0.8 and 22 ms, and always yielding 0.6 and 16. The runs last 4 s without a warm-up, and the cause of that tail is not known.
+At 3.6 M/s, three switch cores left the processes four, which they saturated at 1.1 us for each capsule. So the switches get at most a quarter of the machine beside processes.

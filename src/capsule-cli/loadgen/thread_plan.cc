@@ -37,7 +37,7 @@ constexpr double kMinLoadForDedicatedCore = 0.3;
 // Of the machine, at least, for threads that poll.
 constexpr double kMinPollingCoreFraction = 0.75;
 // Beside tenant processes.
-constexpr double kMaxSwitchCoreFraction = 0.375;
+constexpr double kMaxSwitchCoreFraction = 0.25;
 constexpr uint32_t kSwitchesPerPollingCore = 6;
 constexpr uint32_t kCoresPerControlCore = 8;
 constexpr double kMinWorkerCoreFraction = 0.85;
