@@ -57,3 +57,4 @@ The limit removed the path's queue after each sighting, so the backlog grew amon
 its lanes in turn, so a busy endpoint's lane fell 100 ms behind while the other endpoint's replies showed the channel no queue.
 
 What remains is the backlog of the first 30 ms, before the congestion is recognized. Those capsules were accepted, and take 250 ms to drain.
+- Recovery of merged UDP traffic after a stall is not shown. `test_rate_after_stall.py` failed its one run with credits, at 4.2 M/s with a saturated generator on a loaded machine, and keeps its mark.

@@ -35,7 +35,18 @@ about 40 are a clock reading that callgrind inflates, `Poll` 430, `Receive` 254 
 arena and completion, and `Poll` has a fixed cost for 1.1 completions. What remains is a call that returns the completions of all of a
 poller's channels in one pass. `Submit`'s time goes to two cache misses rather than to its instructions: the slot, and the ring's next line.
 
+Three switches and three polling generator threads with 130 tenants on eight cores, alternating with release 0.2.1. The machine's other cores were
+overloaded, so the tails say little. The generator's own gains are included.
+
+| Offered | 0.2.1: verified, p50, p99 | Lanes: verified, p50, p99 |
+|---|---|---|
+| 1.8 M/s | All, 461 to 858 us, 3.3 to 5.0 ms | All, 27 to 117 us, 1.5 to 3.1 ms |
+| 4.5 M/s | 3.3 to 3.6 M/s, 259 to 472 ms, 853 to 891 ms | Twice all, 141 and 257 us, 5.2 and 8.9 ms. Once 4.3 M/s, 87 ms, 363 ms |
+
+The run that saturated spent 699 ns of the tenants' time on each capsule, against a target of 450.
+
 ## What went wrong
 
 - An endpoint released its frames only in its next `Receive`. After one that had drained a full ring, a poller never returned it again, and the switch fell back to UDP.
 - A capsule now executes before the next `Poll`. The fork test relied on the old order.
+- The switch offered lanes to every endpoint of an allocation. The servers behind a UDP proxy are plain UDP servers, and took the offers for clients' datagrams.

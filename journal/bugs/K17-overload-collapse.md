@@ -1,4 +1,4 @@
-# K17: merged UDP traffic stays below its rate after a stall
+# K17: merged UDP traffic stays below its rate after a stall (open)
 
 **Found by** the project's own [measurements](../switch-turn-cost.md#merged-udp-in-overload).
 
@@ -26,4 +26,4 @@ The last two also refuse an origin's invalidations, and 900 to 36,000 cache oper
 enough. On four cores, 1.8 M/s fell to 1.1 after the pause, and 1.6 M/s recovered. The hypervisor withheld 3 to 5% of the time, and a
 run without the pause also fell, from 1.9 M/s to 0.9.
 
-**Later.** [Credits](../credits.md) fixed the remaining cases.
+**Later.** [Credits](../credits.md) bound the queues, but the test has failed once since and is still an expected failure.
