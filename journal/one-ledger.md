@@ -30,3 +30,23 @@ The last commit with the protocol between cells is the parent of "Keep the whole
 
 A fleet of two cells has five voters in the first. If that whole cell fails, the second gets new epochs but acknowledges no change until the operator
 acts. No majority survives the loss of either half.
+
+## Measurements
+
+The gate was 60 us for each change, and **it is not met**. The protocol between cells was deleted before it, against the planned order.
+
+`cell_core_bench --switches 2048 --allocations 50000 --changes-per-s 10000 --full-percent 68 --duration-s 2` fills 69% of the memory and refuses no
+change. All runs are of a release build, on a machine that also ran tests.
+
+| Run | Time for each change | Idle monitoring | Written for each change |
+|---|---|---|---|
+| One ledger | 88 us | 163 ms/s | 1,979 B |
+| The same commit under `perf` | 121 us | | |
+| With the liveness changes of the same day | 166 us | 132 ms/s | 1,993 B |
+
+One run each cannot separate the load of the machine from a regression: compare the two commits on an idle machine first. In the first run a cold
+takeover took 1.05 s (49 MiB, 61,713 keys), and a list without pages 239 ms. The profile shows no scan of switches. About 20% of it releases, grants
+and decodes the blocks of layouts that did not change.
+
+Two changes removed work in proportion to the fleet from each change. Placement reads an index of the switches by free memory. Usage is one log
+value for each transaction; deleting 32 old log keys in each tick delayed loss notices, so a transaction deletes at most 4.
