@@ -119,6 +119,9 @@ def test_wildcard_origin_answers_a_bypass_from_its_registered_address(ip, transp
 @pytest.mark.parametrize("delay_s", [0, 7])
 def test_first_forward_is_delivered_long_after_a_move(delay_s):
     _, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
+    # An endpoint refuses a forward that may predate its start, and clocks may drift by 0.1% of the
+    # 8 s for which this one waits.
+    time.sleep(0.1)
     call = run_in_background(try_call, capsule.Channel(timeout=15).call, allocation, FORWARD)
     time.sleep(1)
     client.move_allocation(allocation)
