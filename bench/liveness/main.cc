@@ -45,6 +45,7 @@ void MeasureSteadyState(TestFleet& fleet, std::string_view name) {
   fleet.RunFor(seconds(kSampleDurationS));
   fleet.node_message_filter = nullptr;
   std::vector<size_t> counts;
+  counts.reserve(counts_by_sender.size());
   for (const auto& [sender, count] : counts_by_sender) counts.push_back(count / kSampleDurationS);
   std::ranges::sort(counts);
   fmt::print("  {:<11}{:.1f} ms/s of the core; a switch sends {} datagrams/s, and at most {}\n",
