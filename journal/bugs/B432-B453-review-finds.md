@@ -1,6 +1,6 @@
-# Open finds of the reviews of 0.3.0
+# Finds of the reviews of 0.3.0
 
-None has a fix or an expected-failure test.
+This is the first evidence for each. All are fixed: B453 with B143, and the others as their own files describe.
 
 | ID | Evidence | Lead |
 |---|---|---|
