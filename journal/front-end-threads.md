@@ -59,6 +59,21 @@ was over 100, so CPU times are pessimistic and latencies say little.
 
 **Wrong guess.** The first load generator opened connections at a fixed rate from one thread, fell behind at 3.5 ms a handshake, and then timed out forever.
 
+## Arenas
+
+With these threads and the warm followers, the test of long records peaked at 259 MiB, above its limit of 256. Records are allocated on one thread and
+freed on another, and jemalloc keeps the freed pages in each thread's own arena. The same test on a release build, two runs each:
+
+| jemalloc's options | Peak, MiB |
+|---|---|
+| An arena for each thread, as by default | 240, 243 |
+| The same, returning freed pages after 1 s | 214, 216 |
+| **One arena** | 182, 182 |
+| Both | 173, 184 |
+
+Each thread's cache still serves small objects without a lock. With one arena, that release build completed about 4,000 of 10,000 resizes/s on the
+busy machine, with its main thread at 0.24 cores and its ledger thread at 0.31. There was no paired run with the default.
+
 ## Overload
 
 A limit on the changes in progress was the first idea. It refuses a batch that one program submits at once, it refuses during a failover, and

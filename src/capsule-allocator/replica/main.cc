@@ -11,6 +11,11 @@
 #include "fleet/logging.h"
 #include "replica/replica.h"
 
+// jemalloc's options. With an arena for each thread, the pages that one thread has freed are of no
+// use to the others. See journal/front-end-threads.md.
+// NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
+const char* malloc_conf = "narenas:1";
+
 namespace capsule::replica {
 namespace {
 
