@@ -16,6 +16,8 @@ proto::CellRequest MakeLongCreate(uint32_t tenant_id) {
 
 TEST(SpecLimitsTest, TheSpecsOfAllTenantsAreLimitedAndALedgerAboveTheLimitOpens) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  // Its cell raises the limit, but gets no allocation that would have to move later.
+  fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
   const int max_count =
       (18 << 20) / static_cast<int>(MakeLongCreate(1).create().spec().ByteSizeLong());
   proto::Allocation last;
@@ -26,9 +28,6 @@ TEST(SpecLimitsTest, TheSpecsOfAllTenantsAreLimitedAndALedgerAboveTheLimitOpens)
   fleet.RunChange(MakeLongCreate(5));
 
   // The removal of a cell lowers the limit.
-  fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
-  ASSERT_TRUE(fleet.RunUntil(
-      [&] { return fleet.GetCellStatus().switches(1).allocation_count() == 0; }, seconds(60)));
   fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 2));
   fleet.RestartReplica(fleet.FindLeader().value());
   fleet.RunFor(seconds(3));
