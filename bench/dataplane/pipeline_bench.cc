@@ -168,7 +168,7 @@ void MeasurePipeline(benchmark::State& state, const pipeline::PipelineOptions& o
 }
 
 template <typename... Arguments>
-void Register(const std::string& name, Arguments... arguments) {
+void Register(const std::string& name, const Arguments&... arguments) {
   benchmark::RegisterBenchmark(name.c_str(), arguments...)
       ->ArgNames({"switches", "mix", "grouped"})
       ->Args({1, 0, 1})
