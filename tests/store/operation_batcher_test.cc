@@ -92,17 +92,17 @@ TEST_F(OperationBatcherTest, NeverMergesTwoWritesOfOneKey) {
 
 TEST_F(OperationBatcherTest, StaysWithinTheLimitsOfEtcd) {
   AddTransaction("first");
-  AddTransaction("a", 125);
+  AddTransaction("a", kMaxTransactionOperations - 3);
   AddTransaction("b");
   EXPECT_EQ(calls_.size(), 1);
   AddTransaction("c");
   ASSERT_EQ(calls_.size(), 2);
   EXPECT_EQ(calls_[1].request.success_size(), 2);
-  AddTransaction("d", 127);
+  AddTransaction("d", kMaxTransactionOperations - 1);
   AddTransaction("e", 0, 1 << 20);
   AddTransaction("f", 0, 1 << 20);
   ASSERT_EQ(calls_.size(), 5);
-  EXPECT_EQ(calls_[3].request.success_size(), 128);
+  EXPECT_EQ(calls_[3].request.success_size(), kMaxTransactionOperations);
   EXPECT_EQ(calls_[4].request.success(0).request_put().key(), "e");
 }
 
