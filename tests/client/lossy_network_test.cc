@@ -187,7 +187,8 @@ TEST_F(LossyNetworkTest, SilentEndpointDoesNotHoldUpTheSwitchsReplies) {
 TEST_F(LossyNetworkTest, OverloadedPathGivesBackpressureInsteadOfTimeouts) {
   channel_ = Channel::Open({.timeout = 4s, .max_pending = 1 << 20}).value();
   network_.conditions = {.bytes_per_s = 1e6, .max_queueing_delay = 10ms};
-  // One that can forward would wait for credits, and never overflow the path's queue.
+  // One that can forward would wait for credits. They keep the path's queue from overflowing, and
+  // refuse nothing while the backlog is constant.
   program_ = pipeline::AssembleOrAbort(
       ".array counts\n.argument unused\n.result total\nadd_fetch total, counts[0], 1");
   size_t count = 0;
@@ -199,6 +200,18 @@ TEST_F(LossyNetworkTest, OverloadedPathGivesBackpressureInsteadOfTimeouts) {
   EXPECT_LT(count, 1 << 19);
   ExpectEachExecutedOnce(count);
   EXPECT_GT(channel_->GetCounters().recovered_datagrams, 0);
+}
+
+TEST_F(LossyNetworkTest, OverloadedPathCausesNoTimeoutForAProgramThatCanForward) {
+  channel_ = Channel::Open({.timeout = 4s, .max_pending = 1 << 20}).value();
+  network_.conditions = {.bytes_per_s = 1e6, .max_queueing_delay = 10ms};
+  size_t count = 0;
+  while (count < 1 << 17 && Submit(/*is_forwarded=*/false)) {
+    ++count;
+    while (channel_->GetPendingCount() > 45000) RunTurn();
+  }
+  ExpectEachExecutedOnce(count);
+  EXPECT_GT(count, 0);
 }
 
 TEST(ChannelWindowTest, BurstOfLossesHalvesItAndALateFirstReplyRestoresIt) {
