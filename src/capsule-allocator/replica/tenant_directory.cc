@@ -142,17 +142,32 @@ TenantDirectory::TenantDirectory(asio::io_context& io_context, store::StoreClien
 void TenantDirectory::Start(std::function<absl::Status()> check_store, LogChange log_change) {
   log_change_ = std::move(log_change);
   check_store_ = std::move(check_store);
+  is_starting_ = true;
   SpawnTask(io_context_, PollVersion());
 }
 
+// After a start, a follower learns of the leader's confirmation up to two renewals later.
+Task<absl::Status> TenantDirectory::CheckStoreAfterStart(TimePoint deadline) {
+  const TimePoint now = Clock::now();
+  const TimePoint end_time =
+      now + std::min<Duration>(4 * allocator::kRenewalInterval, (deadline - now) / 2);
+  absl::Status status = check_store_();
+  while (absl::IsUnavailable(status) && is_starting_ && Clock::now() < end_time) {
+    co_await SleepFor(allocator::kRenewalInterval / 10);
+    status = check_store_();
+  }
+  if (status.ok()) is_starting_ = false;
+  co_return status;
+}
+
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
-  CAPSULE_CO_RETURN_IF_ERROR(check_store_());
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CheckStoreAfterStart(deadline));
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
   co_return co_await ReadKeyUntil(store_, std::move(key), deadline);
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoint deadline) {
-  CAPSULE_CO_RETURN_IF_ERROR(check_store_());
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CheckStoreAfterStart(deadline));
   // The lease lapses under load, when one shared read costs less than a read for each call.
   if (Clock::now() >= cache_expiry_ && cache_.contains(name)) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await RefreshCache());

@@ -141,6 +141,7 @@ class TenantDirectory {
   Task<absl::Status> RevokeAllCredentials(HaltFence& fence, TimePoint deadline);
 
  private:
+  Task<absl::Status> CheckStoreAfterStart(TimePoint deadline);
   using GroupSet = std::bitset<kTenantGroupCount>;
   // The last one is that of all groups.
   using GroupVersions = std::array<std::string, kTenantGroupCount + 1>;
@@ -181,6 +182,8 @@ class TenantDirectory {
   store::StoreClient& store_;
   const Fleet& fleet_;
   std::function<absl::Status()> check_store_;
+  // From Start until a call has found the store confirmed.
+  bool is_starting_ = false;
   LogChange log_change_;
 
   absl::flat_hash_map<std::string, CacheEntry> cache_;
