@@ -1,5 +1,7 @@
 // The lanes of a running packet thread, from a tenant that speaks the format itself.
 #include <gmock/gmock.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <deque>
 #include <thread>
@@ -23,6 +25,26 @@ using testing::ElementsAre;
 bool WaitUntilReadable(int descriptor) {
   pollfd request{descriptor, POLLIN, 0};
   return poll(&request, 1, kTimeout / std::chrono::milliseconds(1)) == 1;
+}
+
+FileDescriptor SendTicketWithDescriptor(lane::Offer offer, const FileDescriptor& descriptor) {
+  FileDescriptor connection(socket(AF_UNIX, SOCK_SEQPACKET, 0));
+  sockaddr_un name{AF_UNIX, {}};
+  const char* end = fmt::format_to(&name.sun_path[1], "capsule-lanes-{:016x}", offer.socket_name);
+  EXPECT_EQ(connect(connection.get(), reinterpret_cast<sockaddr*>(&name),
+                    end - reinterpret_cast<char*>(&name)),
+            0);
+  iovec data{&offer.ticket, sizeof(offer.ticket)};
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))] = {};
+  const msghdr header{nullptr, 0, &data, 1, control, sizeof(control), 0};
+  cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+  rights->cmsg_len = CMSG_LEN(sizeof(int));
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  const int value = descriptor.get();
+  std::memcpy(CMSG_DATA(rights), &value, sizeof(value));
+  EXPECT_EQ(sendmsg(connection.get(), &header, 0), sizeof(offer.ticket));
+  return connection;
 }
 
 class RawLane {
@@ -144,6 +166,47 @@ TEST_F(LanePortTest, ATicketWorksOnce) {
   EXPECT_FALSE(RawLane(offer).is_attached());
   ++offer.ticket.secret[1];
   EXPECT_FALSE(RawLane(offer).is_attached());
+}
+
+TEST_F(LanePortTest, ADescriptorThatBlocksWhenClosedDelaysNoOtherLane) {
+  // The last close of `sender` waits until `listener` is closed.
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address = kLoopback.ToSockaddr();
+  auto* const name = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof(address);
+  ASSERT_EQ(bind(listener.get(), name, size) | listen(listener.get(), 1), 0);
+  ASSERT_EQ(getsockname(listener.get(), name, &size), 0);
+  FileDescriptor sender(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(connect(sender.get(), name, size), 0);
+  for (const std::vector<char> data(1 << 20);
+       send(sender.get(), data.data(), data.size(), MSG_DONTWAIT) > 0;) {
+  }
+  const linger option{1, /*l_linger=*/100};
+  ASSERT_EQ(setsockopt(sender.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option)), 0);
+  {
+    const FileDescriptor connection = SendTicketWithDescriptor(RequestOffer(), sender);
+    ASSERT_TRUE(WaitForLaneCount(1));
+    sender = FileDescriptor();
+  }
+  ASSERT_TRUE(WaitForLaneCount(0));
+  RawLane channel(RequestOffer());
+  ASSERT_TRUE(channel.is_attached());
+  EXPECT_THAT(RunIncrement(channel), ElementsAre(1, 1));
+}
+
+TEST_F(LanePortTest, KeepsTheRepliesOfAClosedLaneUntilItsTenantDisconnects) {
+  RawLane channel(RequestOffer());
+  ASSERT_TRUE(WaitForLaneCount(1));
+  constexpr size_t kCapsuleCount = 1500;
+  const Program reply = pipeline::AssembleOrAbort("reply");
+  for (size_t count = 0; count < kCapsuleCount; ++count)
+    ASSERT_TRUE(channel.SendCapsule(target_, reply));
+  channel.writer().Publish(lane::FrameHeader(FrameType::kReply), 1);
+  channel.Flush();
+  ASSERT_TRUE(WaitForLaneCount(0));
+  EXPECT_EQ(channel.Receive().size(), kCapsuleCount + 1);
+  channel.lane().Disconnect();
+  EXPECT_TRUE(WaitUntil([&] { return !lane::RingReader(channel.lane().to_tenant()).HasFrame(); }));
 }
 
 TEST_F(LanePortTest, RelaysBetweenAnEndpointAndAChannel) {
