@@ -46,7 +46,11 @@ the scheduler measures that, and its slices shrink to a few frames that each pay
 **Wrong guess.** The first version read the clock once for a turn, and took frames that arrived later. A preempted switch would have given those a
 `time` before their send. A batch now lists its frames first.
 
+**On the whole machine** a capsule cost a switch 440 ns, with six switches on each core. A quarter of the samples in `ParseCapsuleFrame` were the first loads of
+the program segment, which is then in no cache. A version that prefetched segments and further frames showed no gain in two noisy pairs of runs, and was not kept.
+
 **Not done.**
+- The residence of a backlogged lane's frames is estimated as half of the backlog's duration. For a lane that never empties, that far overstates it.
 - Capsules of lanes never form groups. One channel that sent only cache reads cost 260 ns for each.
 - Probes stay on the packet thread. Their answer is the proof that this thread runs, and in a pinned switch another thread would take the same core.
 
