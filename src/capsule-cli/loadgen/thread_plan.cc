@@ -19,7 +19,7 @@ constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 // With sockets for each tenant, a batch holds about one capsule.
 constexpr TrafficCost kUdpWorkerCost = {18e-6, 0};
 constexpr TrafficCost kUdpSwitchCost = {8e-6, 0};
-constexpr TrafficCost kRingWorkerCost = {1.4e-6, 0};
+constexpr TrafficCost kRingWorkerCost = {0.85e-6, 0};
 constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
 // The switch sends doorbells, and the tenants receive those and each other's.
 constexpr TrafficCost kEpollWorkerCost = {8e-6, 0, 35e-6};
@@ -115,7 +115,7 @@ Loads EstimateLoads(const Workload& workload, uint32_t switch_count, uint32_t co
 // A burst of control work delays every switch that shares its core, and busy switches starve the
 // allocators. 0: the control plane shares the switches' cores.
 size_t CountControlCores(const Workload& workload, double worker_load, double switch_load,
-                         size_t core_count) {
+                         size_t core_count, bool uses_lanes) {
   // One more for the generator's control calls.
   if (workload.fleet.control_core_count > 0) return workload.fleet.control_core_count + 1;
   if (!workload.generator.separate_control_cores) return 0;
@@ -128,7 +128,9 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
   }
   double churn_rate = 0;
   for (const Phase& phase : workload.phases) churn_rate = std::max(churn_rate, phase.churn.rate);
-  const double spare_count = core_count - worker_load - switch_load;
+  // With lanes, each further core of a worker shortens the tail at any rate.
+  const double spare_count =
+      uses_lanes ? 1.0 * core_count / kCoresPerControlCore : core_count - worker_load - switch_load;
   const auto base_count = static_cast<size_t>(
       std::max(kMinControlCoreCount, std::min(spare_count, core_count * kControlCoreFraction)));
   return std::min<size_t>(base_count + std::lround(churn_rate / kChangesPerControlCore),
@@ -224,9 +226,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   }
 
   const uint32_t fixed_count = workload.fleet.switch_core_count;
-  const uint32_t control_count =
-      std::min<uint32_t>(CountControlCores(workload, load, switch_load, free_count),
-                         free_count - std::min(std::max(fixed_count, 1U), free_count));
+  const uint32_t control_count = std::min<uint32_t>(
+      CountControlCores(workload, load, switch_load, free_count,
+                        UsesLanes(workload, has_local_cluster) && config.wait != WaitMode::kEpoll),
+      free_count - std::min(std::max(fixed_count, 1U), free_count));
   plan.client_core_count = workload.fleet.control_core_count > 0
                                ? std::min(control_count, 1U)
                                : std::lround(control_count * kClientCoreFraction);

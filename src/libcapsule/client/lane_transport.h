@@ -75,7 +75,7 @@ class LaneTransport {
         (slot.flow->forwards_need_udp && slot.program->can_forward()) || !lane->writer.HasRoom()) {
       return false;
     }
-    const TimePoint now = ReadPollingClock();
+    const TimePoint now = ReadCoarseClock();
     WriteAttempt(*lane, slot_index, contents, now);
     if (lane->unsignaled_count >= capsules_.options().max_batch) [[unlikely]] {
       Flush(now);

@@ -77,7 +77,7 @@ class OriginCore {
   bool MayShareResult(const CacheMiss& filling_miss, const CacheMiss& later_miss,
                       const StoreResult& result) const;
   bool HasOwnGeneration(const CacheMiss& miss) const;
-  bool MayReturn(const CacheMiss& miss, const StoreResult& result, TimePoint now) const;
+  bool MayReturn(const CacheMiss& miss, const StoreResult& result) const;
   // For a miss that may not get the value that the store has returned.
   void InvalidateOrRefuse(const CacheMiss& miss, std::string_view key_text, TimePoint now);
   // Returns whether a client got the value. The caller then counts the read in its class.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/polling_clock.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
 #include "services/cache_overload_policy.h"
@@ -50,6 +51,8 @@ StoreResult RunStoreCall(CacheStore& store, const StoreCall& call);
 class OriginIo : public CapsuleSink {
  public:
   virtual TimePoint GetTime() const = 0;
+  // May be microseconds old, so it must decide no lease.
+  virtual TimePoint GetCoarseTime() const { return GetTime(); }
   // As in Endpoint.
   virtual void Reply(const ReplyTarget& target, std::span<const Word> results,
                      std::string_view payload) = 0;
@@ -86,6 +89,7 @@ class SocketOriginIo : public OriginIo {
     return channel_->Submit(allocation_, program, request);
   }
   TimePoint GetTime() const final { return Clock::now(); }
+  TimePoint GetCoarseTime() const final { return ReadCoarseClock(); }
   void Reply(const ReplyTarget& target, std::span<const Word> results,
              std::string_view payload) final {
     endpoint_->Reply(target, results, payload);

@@ -33,7 +33,7 @@ constexpr uint64_t kReadsPerMaintenanceCheck = 64;
   }
   if (!words.empty()) ownership_.Observe(words[kMissGeneration], forward.target.epoch);
   if (words.empty() || counters_.reads % kReadsPerMaintenanceCheck == 0) Maintain(io_.GetTime());
-  miss.timing = {io_.GetTime(), programs_.GetClientTimeout(forward)};
+  miss.timing = {io_.GetCoarseTime(), programs_.GetClientTimeout(forward)};
   if (ownership_.has_earlier_writes() && !words.empty()) {
     ownership_.ObserveSwitchTime(std::chrono::microseconds(words[kMissTime]));
   }
@@ -101,7 +101,7 @@ void OriginCore::FinishPendingRead(const CacheKey& key, const StoreResult& resul
     answers_.EndWait(miss);
     if (miss.source != Source::kRefill && answers_.RepeatAnswer(miss.target)) continue;
     if (!is_current || !MayShareResult(pending.misses[*pending.read.filling_index], miss, result) ||
-        !MayReturn(miss, result, now)) {
+        !MayReturn(miss, result)) {
       next_misses.push_back(miss);
     } else if (AnswerRead(miss, result, now)) {
       filler_.RecordMiss(miss, result.value);
@@ -121,18 +121,18 @@ bool OriginCore::MayShareResult(const CacheMiss& filling_miss, const CacheMiss& 
 
 ReadCounter OriginCore::FinishRead(const StoreRead& read, std::span<const CacheMiss> misses,
                                    std::string_view key_text, const StoreResult& result) {
-  const TimePoint now = io_.GetTime();
+  const TimePoint now = io_.GetCoarseTime();
   ReadCounter lease_class = nullptr;
   if (read.filling_index && read.skip_reason == nullptr && result.status.ok() &&
-      MayReturn(misses[*read.filling_index], result, now)) {
+      MayReturn(misses[*read.filling_index], result)) {
     lease_class = filler_.FitsShape(result.value)
                       ? filler_.Fill(misses[*read.filling_index], result)
                       : &CacheOriginCounters::oversized_reads;
     if (lease_class == &CacheOriginCounters::filled_reads) ++counters_.fills;
   }
   for (const CacheMiss& miss : misses) {
-    if (result.status.ok() && !MayReturn(miss, result, now)) [[unlikely]] {
-      InvalidateOrRefuse(miss, key_text, now);
+    if (result.status.ok() && !MayReturn(miss, result)) [[unlikely]] {
+      InvalidateOrRefuse(miss, key_text, io_.GetTime());
     } else if (AnswerRead(miss, result, now)) {
       ReadCounter counter = filler_.RecordMiss(miss, result.value);
       if (counter == nullptr) counter = lease_class != nullptr ? lease_class : read.skip_reason;
@@ -147,9 +147,10 @@ bool OriginCore::HasOwnGeneration(const CacheMiss& miss) const {
   return miss.source == Source::kSwitch && miss.words[kMissGeneration] == ownership_.generation();
 }
 
-bool OriginCore::MayReturn(const CacheMiss& miss, const StoreResult& result, TimePoint now) const {
-  return (HasOwnGeneration(miss) && !ownership_.may_overlap_writes()) ||
-         (ownership_.HoldsLease(now) && !filler_.MayHoldOtherValue(miss.key, result.value, now));
+bool OriginCore::MayReturn(const CacheMiss& miss, const StoreResult& result) const {
+  if (HasOwnGeneration(miss) && !ownership_.may_overlap_writes()) return true;
+  const TimePoint now = io_.GetTime();
+  return ownership_.HoldsLease(now) && !filler_.MayHoldOtherValue(miss.key, result.value, now);
 }
 
 [[gnu::noinline]] void OriginCore::InvalidateOrRefuse(const CacheMiss& miss,
