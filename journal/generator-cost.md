@@ -31,3 +31,19 @@ Tenant processes get the same choice, at their own cost of 100 us for each capsu
 ## Not kept
 
 A hint from the origin to its store, so that a batch of misses prefetches its keys. It cost about 30 instructions in all, and its gain could not be timed.
+
+## The whole machine, with lanes
+
+Lanes cut the tenants' instructions by half, and **their time not at all**. On one 32-vCPU machine, in single runs of `tenants.toml`, 0.2.1 had a p99 of 1.0 ms at 14.4 M/s, and lanes
+15 to 930 ms. Both saturated near 19 M/s. A capsule cost the tenants 880 ns and the switch 440.
+
+The rows below are from other 32-vCPU machines (AMD EPYC), with three runs of 4 or 5 s each. Compare within a row only.
+
+| Change | Measure | Before | After | Verdict |
+|---|---|---|---|---|
+| No exact clock reading for a capsule or a cache miss | M/s at saturation, 16 workers | 11.5, 14.0, 15.8 | 14.9, 15.6, 13.1 | No measurable gain. The profile's 16% in `clock_gettime` was probably the wait for earlier misses. Kept, because a batch of prefetches needs it |
+| 10 switch cores and 18 workers, for 8 and 20 | p99 at 14.4 M/s, ms, with the row above | 1,796, 1,240, 2,004 | 31, 592, 977 | The default. With 8 the switches saturated, and with 12 the workers |
+| `MALLOC_CONF=thp:always`, in all processes | M/s at saturation, 16 workers | 10.4, 10.7, 10.0 | 14.1, 14.9, 13.7 | **A third more,** in alternating runs with 2 to 5% steal. The generator grew from 0.7 to 4.2 GiB. Not a default |
+
+So the tenants wait for memory, above all for page walks, and instruction counts did not predict their time. The next step is to put the hot state of a thread's channels,
+endpoints and services on a few huge pages, and to touch fewer pages of each lane.

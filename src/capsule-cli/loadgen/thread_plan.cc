@@ -20,7 +20,7 @@ constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 constexpr TrafficCost kUdpWorkerCost = {18e-6, 0};
 constexpr TrafficCost kUdpSwitchCost = {8e-6, 0};
 constexpr TrafficCost kRingWorkerCost = {0.85e-6, 0};
-constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
+constexpr TrafficCost kRingSwitchCost = {0.45e-6, 0};
 // The switch sends doorbells, and the tenants receive those and each other's.
 constexpr TrafficCost kEpollWorkerCost = {8e-6, 0, 35e-6};
 constexpr TrafficCost kEpollSwitchCost = {3e-6, 0, 14e-6};
@@ -226,10 +226,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   }
 
   const uint32_t fixed_count = workload.fleet.switch_core_count;
-  const uint32_t control_count = std::min<uint32_t>(
-      CountControlCores(workload, load, switch_load, free_count,
-                        UsesLanes(workload, has_local_cluster) && config.wait != WaitMode::kEpoll),
-      free_count - std::min(std::max(fixed_count, 1U), free_count));
+  const bool uses_lanes = UsesLanes(workload, has_local_cluster) && config.wait != WaitMode::kEpoll;
+  const uint32_t control_count =
+      std::min<uint32_t>(CountControlCores(workload, load, switch_load, free_count, uses_lanes),
+                         free_count - std::min(std::max(fixed_count, 1U), free_count));
   plan.client_core_count = workload.fleet.control_core_count > 0
                                ? std::min(control_count, 1U)
                                : std::lround(control_count * kClientCoreFraction);
@@ -238,9 +238,11 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   const uint32_t usable_count =
       fixed_count > 0 ? free_count - std::min(fixed_count, free_count) + 1 : free_count;
   const double worker_fraction = load / (load + switch_load + kIdleSwitchLoad * switch_count);
-  const uint32_t core_limit = fixed_count > 0
-                                  ? std::max(usable_count - 1, 1U)
-                                  : CountWorkerCores(free_count, worker_fraction, switch_count);
+  // With lanes the workers saturate first, so they give up no core for an even number of switches.
+  const uint32_t share_count =
+      uses_lanes ? std::max<uint32_t>(std::lround(free_count * worker_fraction), 1)
+                 : CountWorkerCores(free_count, worker_fraction, switch_count);
+  const uint32_t core_limit = fixed_count > 0 ? std::max(usable_count - 1, 1U) : share_count;
   plan.worker_count = CountWorkers(workload, load, core_limit, free_count);
   // Workers on cores of their own poll, and would then pay for a wake-up of a switch each time.
   const bool sleeps = config.wait == WaitMode::kAuto && UsesLanes(workload, has_local_cluster) &&
