@@ -71,8 +71,19 @@ class Fleet:
 
     def start_all(self):
         self.write_fleet_file()
-        self.start(*self.allocators, *self.switches)
+        # Of an even number of switches, one is no voter. Tests expect that to be the last, but a
+        # switch that has joined early stays a voter.
+        switches = list(self.switches)
+        late_switches = switches[-1:] if len(switches) % 2 == 0 else []
+        self.start(*self.allocators, *switches[: len(switches) - len(late_switches)])
+        if late_switches:
+            wait_until(lambda: self._count_up_switches() == len(switches) - 1, timeout_s=60)
+            self.start(*late_switches)
         self.wait_until_ready()
+
+    def _count_up_switches(self):
+        cells = self.list_cells() or []
+        return sum(switch["state"] == "up" for cell in cells for switch in cell["switches"])
 
     def start(self, *nodes, arguments=()):
         """Does not wait. An allocator's data directory is `directory / node`."""
