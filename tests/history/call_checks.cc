@@ -87,6 +87,17 @@ void CheckRepeatedCalls(CheckContext& context) {
   }
 }
 
+// Only the silence of most voters justifies the refusal of a delete.
+void CheckRefusedDelete(CheckContext& context, const Call& call) {
+  if (call.kind != CallKind::kDelete || call.status != "FAILED_PRECONDITION" || call.is_repeat) {
+    return;
+  }
+  const bool may_lack_voters = !context.history.header.has_faults ||
+                               !context.GetFaultyNodes(true, call.invoked, call.completed).empty();
+  if (may_lack_voters && call.message.find("most voters") != std::string::npos) return;
+  context.AddViolation("availability", "a delete was refused needlessly: " + FormatEvent(call));
+}
+
 // A listing is one snapshot for each cell, except for the allocations that changed cell during the
 // call, which are read later.
 bool WasImportedDuring(const CheckContext& context, const Record& record, const Listing& listing) {
@@ -172,6 +183,7 @@ void CheckCalls(CheckContext& context) {
   std::set<uint64_t> created_ids;
   for (const Call& call : context.history.calls) {
     if (call.status == "RESOURCE_EXHAUSTED") context.Count("refusals");
+    CheckRefusedDelete(context, call);
     if (call.kind != CallKind::kCreate || !call.IsOk() || call.is_repeat) continue;
     if (!created_ids.insert(call.result.allocation).second) {
       context.AddViolation("grants", "an allocation ID was reused: " + FormatEvent(call));

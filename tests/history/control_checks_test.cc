@@ -124,5 +124,18 @@ TEST_F(CheckerTest, AScenarioMustContainTheOperationsThatItTests) {
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, ADeleteIsRefusedOnlyForSilentVoters) {
+  Call& deletion = AddCall(CallKind::kDelete, 4000);
+  deletion.result = {};
+  deletion.status = "FAILED_PRECONDITION";
+  deletion.message = "most voters must confirm each change";
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  deletion.message = "the allocation is busy";
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
+  deletion.message = "most voters must confirm each change";
+  history.faults.front().ready = deletion.invoked - 1;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
+}
+
 }  // namespace
 }  // namespace capsule::history
