@@ -98,34 +98,7 @@ void CheckRefusedDelete(CheckContext& context, const Call& call) {
   context.AddViolation("availability", "a delete was refused needlessly: " + FormatEvent(call));
 }
 
-// A listing is one snapshot for each cell, except for the allocations that changed cell during the
-// call, which are read later.
-bool WasImportedDuring(const CheckContext& context, const Record& record, const Listing& listing) {
-  const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
-  bool was_in_other_cell = false;
-  // An allocation that changes cell while it is lost was last installed in an earlier epoch.
-  for (auto epoch = context.epochs.lower_bound({record.allocation, 0});
-       epoch != context.epochs.upper_bound({record.allocation, record.epoch}); ++epoch) {
-    for (const auto& [revision, other] : epoch->second.installed_records) {
-      if (revision > record.revision) break;
-      if (cells.at(other->switch_id) != cells.at(record.switch_id)) {
-        was_in_other_cell = true;
-      } else if (other->time < listing.invoked) {
-        was_in_other_cell = false;
-      }
-    }
-  }
-  return was_in_other_cell;
-}
-
-// Whether `previous` can have released a block to `next` between the two reads of `listing`.
-bool CanBeRegranted(const CheckContext& context, const Record& previous, const Record& next,
-                    const Listing& listing) {
-  return previous.allocation != next.allocation && WasImportedDuring(context, next, listing) &&
-         (previous.state != "serving" || !context.IsServingAfter(previous, listing.completed));
-}
-
-// A create whose switch fails is visible until its cell refuses it, but never as installed.
+// A create whose switch fails is visible until it is refused, but never as installed.
 bool IsPendingRefusal(const CheckContext& context, const Record& record, const Listing& listing) {
   return !record.IsInstalled() && std::ranges::any_of(context.history.calls, [&](const Call& call) {
     return call.kind == CallKind::kCreate && call.name == record.name && !call.IsOk() &&
@@ -136,21 +109,15 @@ bool IsPendingRefusal(const CheckContext& context, const Record& record, const L
 }
 
 void CheckGrants(CheckContext& context, const Listing& listing) {
-  std::map<std::pair<uint32_t, uint32_t>, std::vector<const Record*>> owners;
+  std::map<std::pair<uint32_t, uint32_t>, const Record*> owners;
   for (const Record& record : listing.records) {
     for (const uint32_t block : record.blocks) {
       context.Count("granted_blocks");
-      std::vector<const Record*>& block_owners = owners[{record.switch_id, block}];
-      for (const Record* owner : block_owners) {
-        if (CanBeRegranted(context, *owner, record, listing) ||
-            CanBeRegranted(context, record, *owner, listing)) {
-          continue;
-        }
-        return context.AddViolation("grants",
-                                    fmt::format("block {} is granted twice: {} and {}", block,
-                                                FormatEvent(*owner), FormatEvent(record)));
-      }
-      block_owners.push_back(&record);
+      const auto [owner, is_first] = owners.try_emplace({record.switch_id, block}, &record);
+      if (is_first) continue;
+      return context.AddViolation("grants",
+                                  fmt::format("block {} is granted twice: {} and {}", block,
+                                              FormatEvent(*owner->second), FormatEvent(record)));
     }
   }
 }

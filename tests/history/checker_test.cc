@@ -166,48 +166,18 @@ TEST_F(CheckerTest, RejectsARepeatedCreateAndItsOverlappingBlocks) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("grants", "idempotence"));
 }
 
-TEST_F(CheckerTest, AcceptsOverlappingBlocksOnlyForAnImportDuringTheListing) {
+TEST_F(CheckerTest, RejectsOverlappingBlocksAfterAMoveBetweenCells) {
   history.header.switch_cells[4] = 1;
   Call& create = AddCall(CallKind::kCreate, 4000);
   create.row_counts = create.result.row_counts;
   create.result.allocation = kAllocation + 1;
   create.result.switch_id = 4;
-  Record imported = MakeRecord(5001, 2);
-  imported.allocation = kAllocation + 1;
-  history.listings[0].records.push_back(imported);
+  Record moved = MakeRecord(5001, 2);
+  moved.allocation = kAllocation + 1;
+  history.listings[0].records.push_back(moved);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+  history.listings[0].records[1].blocks.clear();
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
-
-  // The previous owner still has the blocks after the listing.
-  history.listings.push_back({1, 5'100'000, 5'101'000, {MakeRecord(5101, 2), imported}});
-  history.listings[1].records[1].blocks.clear();
-  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
-  history.listings[1].records[0].version = 2;
-  EXPECT_THAT(GetFailedChecks(), IsEmpty());
-
-  history.listings[0].records[1].blocks = {3, 3};
-  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
-  history.listings[0].records[1].blocks = imported.blocks;
-
-  imported.time = 4'900'000;
-  history.records.push_back(imported);
-  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
-}
-
-TEST_F(CheckerTest, AcceptsOverlappingBlocksForALostAllocationOnlyIfItChangedCellDuringTheListing) {
-  history.faults.push_back({"kill", true, 4, 4'500'000, 4'501'000, 6'000'000, 6'100'000});
-  Call& create = AddCall(CallKind::kCreate, 500);
-  create.row_counts = create.result.row_counts;
-  create.result.allocation = kAllocation + 1;
-  create.result.switch_id = 4;
-  Record imported = MakeRecord(5001, 2);
-  imported.allocation = kAllocation + 1;
-  history.listings[0].records.push_back(imported);
-  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
-  history.header.switch_cells[4] = 1;
-  EXPECT_THAT(GetFailedChecks(), IsEmpty());
-  imported.time = 4'900'000;
-  history.records.push_back(imported);
-  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
 }
 
 TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
