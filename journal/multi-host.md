@@ -93,7 +93,7 @@ The cheaper leases changed nothing here, as intended: the timeouts decide these 
 compared by hand. They equal the leader's count of lost allocations for 7 of 8 faults of switches whose log
 survived, with 11 of 12 for the other, and are 657 of 693 after the loss of all power. A tenant that is
 being created or deleted gets no notice, and about 60 deletions were waiting for that outage to end. The
-[history check](../docs/guarantees.md#history-check) tests this promise for each tenant, on one machine.
+[history check](../docs/verification.md#history-check) tests this promise for each tenant, on one machine.
 
 ### Packet loss during moves
 
