@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "placement/cell_memory.h"
+#include "placement/fleet_memory.h"
 
 namespace capsule::placement {
 
@@ -25,8 +25,8 @@ class Allocator {
   virtual void Remove(AllocationId id) = 0;
 };
 
-using RefusalObserver =
-    std::function<void(const CellMemory&, AllocationId, const std::vector<uint32_t>& block_counts)>;
+using RefusalObserver = std::function<void(const FleetMemory&, AllocationId,
+                                           const std::vector<uint32_t>& block_counts)>;
 
 // The production planner.
 std::unique_ptr<Allocator> MakeBlockMapAllocator(uint32_t switch_count,

@@ -71,7 +71,7 @@ class BlockMapAllocator final : public Allocator {
 
   const Demand settings_;
   const RefusalObserver on_refusal_;
-  CellMemory memory_;
+  FleetMemory memory_;
   std::map<AllocationId, SwitchId> hosts_;
 };
 

@@ -1,6 +1,6 @@
 capsule_add_library(capsule_allocator_test_support
   SOURCES memory_store.cc requests.cc test_fleet.cc
-  DEPENDS capsule_allocator capsule_switch_test_support)
+  DEPENDS capsule_authority capsule_switch_test_support)
 
 capsule_add_test(allocator_test
   SOURCES  spec_limits_test.cc

@@ -2,7 +2,7 @@
 #include <set>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -10,8 +10,8 @@ namespace {
 // With kStageCount arrays, an allocation of this many rows takes one tenth of a switch.
 constexpr uint32_t kTenthRows = kBlocksPerStage / 10 * kBlockWords;
 
-proto::CellRequest MakeQueuedCreate(uint32_t row_count, uint32_t tenant_id, Duration timeout) {
-  proto::CellRequest request = MakeCreate(row_count, kStageCount, tenant_id);
+proto::LedgerRequest MakeQueuedCreate(uint32_t row_count, uint32_t tenant_id, Duration timeout) {
+  proto::LedgerRequest request = MakeCreate(row_count, kStageCount, tenant_id);
   request.mutable_create()->set_queue_timeout_ms(timeout / milliseconds(1));
   return request;
 }
@@ -20,7 +20,7 @@ TEST(AdmissionTest, ARefusedGrowthChangesNothingAndShrinkAndDeleteWorkWhenFull) 
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation first = fleet.Create(kStageWords / 2, kStageCount);
   const proto::Allocation second = fleet.Create(kStageWords / 2, kStageCount);
-  const proto::CellRequest refused = MakeCreate(1);
+  const proto::LedgerRequest refused = MakeCreate(1);
   EXPECT_THAT(fleet.Run(refused), FailsWith(StatusCode::kResourceExhausted, "no room"));
   EXPECT_THAT(fleet.Run(MakeResize(first, {kStageWords / 2 + 1})),
               FailsWith(StatusCode::kResourceExhausted, ""));
@@ -49,7 +49,7 @@ TEST(AdmissionTest, BlocksAreReusedOnlyAfterTheSwitchConfirmsTheirRevocation) {
 
 TEST(AdmissionTest, AGrowthThatDoesNotFitMovesTheRequesterEvenIfAnotherTableShrinks) {
   RunningFleet fleet({.switches_per_cell = 2});
-  proto::CellRequest create = MakeCreate(kTenthRows, kStageCount / 2);
+  proto::LedgerRequest create = MakeCreate(kTenthRows, kStageCount / 2);
   *create.mutable_create()->mutable_spec()->add_tables() = create.create().spec().tables(0);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
   fleet.CreateInRack(allocation.rack(), 8 * kTenthRows, kStageCount);
@@ -156,7 +156,7 @@ TEST_F(ReservationTest, LaterResizesOfTheRequesterRunAfterItsGrowth) {
 
 TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
   RunningFleet fleet;
-  const auto with_quota = [](proto::CellRequest request, uint64_t quota_words) {
+  const auto with_quota = [](proto::LedgerRequest request, uint64_t quota_words) {
     request.mutable_tenant()->set_quota_words(quota_words);
     return request;
   };
@@ -177,7 +177,7 @@ TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
 TEST(AdmissionTest, AQuotaCountsRequestedWordsAndLimitsThePaddingOfBlocks) {
   RunningFleet fleet;
   const auto create = [&](uint32_t array_count, uint64_t quota_words) {
-    proto::CellRequest request = MakeCreate(1, array_count);
+    proto::LedgerRequest request = MakeCreate(1, array_count);
     request.mutable_tenant()->set_quota_words(quota_words);
     return fleet.Run(request);
   };
@@ -210,10 +210,10 @@ TEST(AdmissionTest, TheQueueAlternatesBetweenTenants) {
 
 TEST(AdmissionTest, ACancelledRequestNeverRunsEvenIfItArrivesLate) {
   RunningFleet fleet({.switches_per_cell = 1});
-  const proto::CellRequest granted = MakeCreate(kStageWords, kStageCount);
+  const proto::LedgerRequest granted = MakeCreate(kStageWords, kStageCount);
   const proto::Allocation occupant = fleet.RunChange(granted).allocation();
-  const proto::CellRequest queued = MakeQueuedCreate(1, 1, seconds(60));
-  const proto::CellRequest late = MakeQueuedCreate(1, 1, seconds(60));
+  const proto::LedgerRequest queued = MakeQueuedCreate(1, 1, seconds(60));
+  const proto::LedgerRequest late = MakeQueuedCreate(1, 1, seconds(60));
   const auto call = fleet.Submit(queued);
   EXPECT_OK(GetStatus(fleet.Run(MakeCancel(queued))));
   EXPECT_OK(GetStatus(fleet.Run(MakeCancel(late))));
@@ -231,7 +231,7 @@ TEST(AdmissionTest, AQueuedGrowthDoesNotBlockTheDeletionOfItsAllocation) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation allocation = fleet.Create(kTenthRows, kStageCount);
   fleet.Create(9 * kTenthRows, kStageCount);
-  proto::CellRequest growth = MakeResize(allocation, {2 * kTenthRows});
+  proto::LedgerRequest growth = MakeResize(allocation, {2 * kTenthRows});
   growth.mutable_resize()->set_queue_timeout_ms(60'000);
   const auto call = fleet.Submit(growth);
   fleet.RunChange(MakeDelete(allocation));
@@ -249,7 +249,7 @@ TEST(AdmissionTest, AFullQueueRefusesAtOnce) {
 TEST(AdmissionTest, AffinityGroupsShareARackAndAntiAffinityGroupsDoNot) {
   RunningFleet fleet({.switches_per_cell = 6, .switches_per_rack = 2});
   const auto create_member = [&](bool is_affine) {
-    proto::CellRequest request = MakeCreate(kTenthRows, kStageCount);
+    proto::LedgerRequest request = MakeCreate(kTenthRows, kStageCount);
     proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
     *(is_affine ? racks.mutable_affinity_group() : racks.mutable_anti_affinity_group()) = "group";
     return fleet.Run(request);
@@ -273,7 +273,7 @@ TEST(AdmissionTest, AffinityGroupsShareARackAndAntiAffinityGroupsDoNot) {
 TEST(AdmissionTest, TheCopiesOfAQueuedRequestAreReleasedAtTheirTimeouts) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation blocker = fleet.Create(kStageWords, kStageCount);
-  proto::CellRequest request = MakeCreate(100);
+  proto::LedgerRequest request = MakeCreate(100);
   request.mutable_create()->set_queue_timeout_ms(10'000);
   const auto first = fleet.Submit(request);
   fleet.RunFor(milliseconds(10));
@@ -290,7 +290,7 @@ TEST(AdmissionTest, TheCopiesOfAQueuedRequestAreReleasedAtTheirTimeouts) {
 
 // Two tables of one array each, with the first word at 1.
 proto::Allocation CreateTwoTables(RunningFleet& fleet) {
-  proto::CellRequest request = MakeCreate(700'000);
+  proto::LedgerRequest request = MakeCreate(700'000);
   auto& tables = *request.mutable_create()->mutable_spec()->mutable_tables();
   *tables.Add() = proto::Table(tables[0]);
   tables[1].set_row_count(1000);
@@ -310,7 +310,7 @@ TEST(AdmissionTest, AResizeGrowsIntoTheMemoryThatItsOwnShrinkFrees) {
       const auto call = fleet.Submit(MakeResize(allocation, {1000, 1'000'000}));
       fleet.RunFor(step_count * kStepDuration);
       fleet.KillReplica(*fleet.FindLeader());
-      const proto::CellResponse response = fleet.Wait(call);
+      const proto::LedgerResponse response = fleet.Wait(call);
       ASSERT_OK(GetStatus(response));
       const proto::Allocation& resized = response.change().allocation();
       EXPECT_EQ(resized.spec().tables(0).row_count(), 1000);
@@ -372,7 +372,7 @@ TEST(AdmissionTest, AResizeShrinksFirstIfBothSizesTogetherExceedTheQuota) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = CreateTwoTables(fleet);
   fleet.CreateInRack(allocation.rack(), 600'000);
-  proto::CellRequest resize = MakeResize(allocation, {1000, 400'000});
+  proto::LedgerRequest resize = MakeResize(allocation, {1000, 400'000});
   resize.mutable_tenant()->set_quota_words(kQuotaWords + 600'000);
   resize.set_tenant_revision(1);
   const auto call = fleet.Submit(resize);
@@ -397,7 +397,7 @@ TEST(AdmissionTest, ACreateInACellThatHasJustFailedServesInAnother) {
 TEST(AdmissionTest, TheDefaultQuotaCountsOnceForEachCellThatHasASwitch) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 3});
   const auto create = [&fleet](uint32_t tenant_id, uint32_t row_count) {
-    proto::CellRequest request = MakeCreate(row_count, 1, tenant_id);
+    proto::LedgerRequest request = MakeCreate(row_count, 1, tenant_id);
     request.mutable_tenant()->set_quota_words(100);
     request.mutable_tenant()->set_is_quota_per_cell(true);
     return fleet.Run(request);

@@ -1,8 +1,8 @@
 // Create, resize, update and delete without faults.
-#include "allocator/eviction_cache.h"
 #include "allocator/fleet_fixture.h"
-#include "allocator/request_log.h"
 #include "allocator_limits/limits.h"
+#include "request_handling/eviction_cache.h"
+#include "request_handling/request_log.h"
 
 namespace capsule::allocator {
 namespace {
@@ -35,7 +35,7 @@ TEST(ChangeTest, AcknowledgedChangesAreInForceOnTheSwitch) {
 
 TEST(ChangeTest, InvalidSpecsAreRefusedWithTheLimit) {
   RunningFleet fleet;
-  const auto expect_invalid = [&](const proto::CellRequest& request, const std::string& text) {
+  const auto expect_invalid = [&](const proto::LedgerRequest& request, const std::string& text) {
     EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kInvalidArgument, text));
   };
   expect_invalid(MakeCreate(0), "at least 1");
@@ -43,7 +43,7 @@ TEST(ChangeTest, InvalidSpecsAreRefusedWithTheLimit) {
   expect_invalid(MakeCreate(1, UINT32_MAX), "the limit is 20");
   expect_invalid(MakeCreate(UINT32_MAX), "stages");
   expect_invalid(MakeCreate(kStageWords + 1, 11), "need 22 stages");
-  proto::CellRequest request = MakeCreate(1);
+  proto::LedgerRequest request = MakeCreate(1);
   request.mutable_create()->clear_spec();
   expect_invalid(request, "at least one table");
   request.mutable_create()->clear_request_id();
@@ -61,7 +61,7 @@ TEST(ChangeTest, EndpointsStayInsideTheTenantsNetworksAndOutsideTheFleet) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const auto set_endpoint = [&](const std::string& address) {
-    proto::CellRequest request = MakeUpdate(allocation);
+    proto::LedgerRequest request = MakeUpdate(allocation);
     request.mutable_update()->mutable_endpoints()->add_addresses("");
     request.mutable_update()->mutable_endpoints()->add_addresses(address);
     return fleet.Run(request);
@@ -83,7 +83,7 @@ TEST(ChangeTest, AnEndpointThatStaysKeepsItsIndex) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const auto set_endpoints = [&](const std::vector<std::string>& addresses) {
-    proto::CellRequest request = MakeUpdate(allocation);
+    proto::LedgerRequest request = MakeUpdate(allocation);
     request.mutable_update()->mutable_endpoints()->mutable_addresses()->Add(addresses.begin(),
                                                                             addresses.end());
     return fleet.Run(request);
@@ -100,7 +100,7 @@ TEST(ChangeTest, MetadataChangesOnlyAtTheExpectedVersion) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const auto set_metadata = [&](const std::string& metadata, uint64_t expected_version) {
-    proto::CellRequest request = MakeUpdate(allocation);
+    proto::LedgerRequest request = MakeUpdate(allocation);
     request.mutable_update()->set_metadata(metadata);
     request.mutable_update()->set_expected_metadata_version(expected_version);
     return fleet.Run(request);
@@ -118,12 +118,12 @@ TEST(ChangeTest, TenantsCannotSeeOrChangeEachOthersAllocations) {
   const proto::Allocation allocation = fleet.Create(100);
   proto::Allocation foreign = allocation;
   foreign.set_tenant_id(2);
-  for (const proto::CellRequest& request :
+  for (const proto::LedgerRequest& request :
        {MakeGet(foreign), MakeResize(foreign, {1}), MakeMove(foreign), MakeUpdate(foreign),
         MakeDelete(foreign)}) {
     EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, "does not exist"));
   }
-  proto::CellRequest request = MakeGet(foreign);
+  proto::LedgerRequest request = MakeGet(foreign);
   request.mutable_list();
   EXPECT_EQ(fleet.Run(request).allocations().allocations_size(), 0);
   request.mutable_status();
@@ -134,7 +134,7 @@ TEST(ChangeTest, TenantsCannotSeeOrChangeEachOthersAllocations) {
 TEST(ChangeTest, ARotatedTokenIsValidOnlyForItsGracePeriod) {
   RunningFleet fleet;
   const proto::Allocation first = fleet.Create(100);
-  proto::CellRequest request = MakeUpdate(first);
+  proto::LedgerRequest request = MakeUpdate(first);
   request.mutable_update()->set_rotate_token(true);
   request.mutable_update()->set_previous_token_ttl_ms(2000);
   const proto::Allocation second = fleet.RunChange(request).allocation();
@@ -154,7 +154,7 @@ TEST(ChangeTest, ARotatedTokenIsValidOnlyForItsGracePeriod) {
 TEST(ChangeTest, ClientsSeeARotatedTokenOnlyOnceTheSwitchAcceptsIt) {
   RunningFleet fleet;
   const proto::Allocation original = fleet.Create(100);
-  proto::CellRequest request = MakeUpdate(original);
+  proto::LedgerRequest request = MakeUpdate(original);
   request.mutable_update()->set_rotate_token(true);
   request.mutable_update()->set_previous_token_ttl_ms(1000);
   fleet.node_message_filter = [](const auto& message) { return !message.has_configure(); };
@@ -178,7 +178,7 @@ TEST(ChangeTest, ClientsSeeARotatedTokenOnlyOnceTheSwitchAcceptsIt) {
 TEST(ChangeTest, ANewPolicyReachesExistingAllocationsAndAStaleOneDoesNotUndoIt) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   *request.mutable_tenant() = MakeTenant(1);
   request.mutable_tenant()->set_allowed_networks(0, "192.0.2.0/24");
   request.set_tenant_revision(5);
@@ -211,16 +211,16 @@ TEST(ChangeTest, ConcurrentRequestsOnOneAllocationRunInArrivalOrder) {
 
 TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
   RunningFleet fleet;
-  const proto::CellRequest create = MakeCreate(100);
+  const proto::LedgerRequest create = MakeCreate(100);
   const auto concurrent_copy = fleet.Submit(create);
-  const proto::CellResponse first = fleet.Run(create);
+  const proto::LedgerResponse first = fleet.Run(create);
   fleet.RunChange(MakeDelete(first.change().allocation()));
   fleet.KillReplica(*fleet.FindLeader());
   EXPECT_EQ(fleet.Run(create).SerializeAsString(), first.SerializeAsString());
   EXPECT_EQ(fleet.Wait(concurrent_copy).SerializeAsString(), first.SerializeAsString());
   EXPECT_EQ(fleet.List().allocations_size(), 0);
 
-  proto::CellRequest other = create;
+  proto::LedgerRequest other = create;
   other.mutable_create()->mutable_spec()->set_name("other");
   EXPECT_THAT(fleet.Run(other), FailsWith(StatusCode::kInvalidArgument, "different request"));
   *other.mutable_tenant() = MakeTenant(2);
@@ -229,7 +229,7 @@ TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
 
 // The store holds these values, so a change breaks retries across an upgrade.
 TEST(ChangeTest, RequestKeysAndDigestsAreStable) {
-  proto::CellRequest request = MakeCreate(100, 2, 7);
+  proto::LedgerRequest request = MakeCreate(100, 2, 7);
   request.mutable_create()->set_request_id("id");
   request.mutable_create()->set_queue_timeout_ms(5);
   ASSERT_OK_AND_ASSIGN(const RequestIdentity identity, IdentifyRequest(request));
@@ -239,7 +239,7 @@ TEST(ChangeTest, RequestKeysAndDigestsAreStable) {
 
 TEST(ChangeTest, StoredResultsAreBounded) {
   RunningFleet fleet;
-  proto::CellRequest create = MakeCreate(100);
+  proto::LedgerRequest create = MakeCreate(100);
   for (uint32_t index = 0; index < kMaxEndpoints; ++index) {
     create.mutable_create()->mutable_spec()->add_endpoints("10.100.100.100:10000");
   }
@@ -268,7 +268,7 @@ TEST(ChangeTest, ConcurrentChangesShareTransactions) {
 TEST(ChangeTest, TheSpecsOfOneTenantAreLimited) {
   RunningFleet fleet({.switches_per_cell = 2, .cell_count = 2});
   const auto make_create = [](uint32_t tenant_id) {
-    proto::CellRequest request = MakeCreate(1, 1, tenant_id);
+    proto::LedgerRequest request = MakeCreate(1, 1, tenant_id);
     request.mutable_tenant()->set_quota_words(uint64_t{kStageCount} * kStageWords);
     request.mutable_tenant()->set_is_quota_per_cell(true);
     auto& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
@@ -304,7 +304,7 @@ TEST(ChangeTest, AnOperatorDoesNotWaitBehindTheOwnersBacklog) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   for (int index = 0; index < 1100; ++index) fleet.Submit(MakeMove(allocation));
-  proto::CellRequest resize = MakeResize(allocation, {200});
+  proto::LedgerRequest resize = MakeResize(allocation, {200});
   resize.set_is_operator(true);
   EXPECT_LT(fleet.RunChange(resize).allocation().version(), 10);
 }
@@ -315,7 +315,7 @@ TEST(ChangeTest, ASuspensionIsAnsweredOnceTheSwitchEnforcesIt) {
   fleet.draw_link_delays = [](const auto&, const auto&) {
     return std::vector<Duration>{milliseconds(20)};
   };
-  proto::CellRequest suspension = MakeOperatorRequest();
+  proto::LedgerRequest suspension = MakeOperatorRequest();
   *suspension.mutable_tenant() = MakeTenant(1);
   suspension.mutable_tenant()->set_suspended(true);
   suspension.set_tenant_revision(2);
@@ -326,7 +326,7 @@ TEST(ChangeTest, ASuspensionIsAnsweredOnceTheSwitchEnforcesIt) {
 
 TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   RunningFleet fleet;
-  proto::CellRequest create = MakeCreate(2, 2);
+  proto::LedgerRequest create = MakeCreate(2, 2);
   create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(
       proto::RESIZE_POLICY_KEYED);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
@@ -344,7 +344,7 @@ TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
 TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyAfterAFailover) {
   for (const int evicted_count : {kMaxStoredEvictedKeys, kMaxStoredEvictedKeys + 1}) {
     RunningFleet fleet;
-    proto::CellRequest create = MakeCreate(256);
+    proto::LedgerRequest create = MakeCreate(256);
     create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(
         proto::RESIZE_POLICY_KEYED);
     const proto::Allocation allocation = fleet.RunChange(create).allocation();
@@ -355,7 +355,7 @@ TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyAfterAFailover) {
           Program::Assemble(fmt::format(".array keys\nwrite keys[{}], {}", row, row + 256));
       fleet.GetSwitch(allocation.switch_id()).process->Execute(target, *write, {});
     }
-    const proto::CellRequest shrink = MakeResize(allocation, {1});
+    const proto::LedgerRequest shrink = MakeResize(allocation, {1});
     const proto::ChangeResult expected = fleet.RunChange(shrink);
     ASSERT_EQ(expected.evictions().key_hashes_size(), evicted_count);
     EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
@@ -378,12 +378,12 @@ TEST(EvictionCacheTest, DropsTheOldestListsPastItsLimit) {
 
 TEST(ChangeTest, AnotherTenantsResultsDisplaceNoRecentOne) {
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest request = MakeCreate(1, 1, /*tenant_id=*/2);
+  proto::LedgerRequest request = MakeCreate(1, 1, /*tenant_id=*/2);
   request.set_request_time_ms(fleet.GetUnixTimeMs());
   const AllocationId first_id = fleet.RunChange(request).allocation().id();
   const TimePoint start_time = fleet.now();
 
-  proto::CellRequest create = MakeCreate(1);
+  proto::LedgerRequest create = MakeCreate(1);
   // Each result takes 5 KiB.
   auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
   racks.Add(fleet.GetSwitch(1).spec.rack());

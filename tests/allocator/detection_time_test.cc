@@ -72,7 +72,7 @@ TEST(DetectionTimeTest, ReplayedMessagesOfAnEndedProcessDoNotAffectItsSuccessor)
     allocation = fleet.WaitUntilServing(allocation, 2);
     TestFleet::Replica& leader = fleet.GetReplica(*fleet.FindLeader());
     for (Word expected = 1; expected <= 5; ++expected) {
-      for (const auto& message : messages) leader.cell->HandleNodeMessage(leader.now, message);
+      for (const auto& message : messages) leader.authority->HandleNodeMessage(leader.now, message);
       fleet.RunFor(milliseconds(50));
       EXPECT_EQ(fleet.Increment(allocation), expected);
     }

@@ -5,7 +5,7 @@ namespace capsule::allocator {
 namespace {
 
 proto::Allocation CreateWithTtl(RunningFleet& fleet, uint32_t ttl_s) {
-  proto::CellRequest request = MakeCreate(100);
+  proto::LedgerRequest request = MakeCreate(100);
   request.mutable_create()->mutable_spec()->set_ttl_s(ttl_s);
   return fleet.RunChange(request).allocation();
 }
@@ -91,7 +91,7 @@ TEST(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
   ASSERT_EQ(allocation.switch_id(), 1);
   SetMostSwitchesPaused(fleet, true);
   fleet.RunFor(seconds(1));
-  proto::CellRequest growth = MakeResize(allocation, {200});
+  proto::LedgerRequest growth = MakeResize(allocation, {200});
   growth.mutable_resize()->set_queue_timeout_ms(60'000);
   const auto call = fleet.Submit(growth);
   fleet.RunFor(seconds(15));
@@ -105,7 +105,7 @@ TEST(ExpiryTest, NothingExpiresWhileAGrowthWaitsForTheQuorumOfItsCell) {
 
 TEST(ExpiryTest, GetsAreNoActivity) {
   RunningFleet fleet({.switches_per_cell = 3});
-  const proto::CellRequest get = MakeGet(CreateWithTtl(fleet, 2));
+  const proto::LedgerRequest get = MakeGet(CreateWithTtl(fleet, 2));
   for (int round = 0; round < 7; ++round) {
     fleet.Run(get);
     fleet.RunFor(seconds(1));

@@ -2,7 +2,7 @@
 #include <set>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -29,7 +29,7 @@ TEST(FailoverTest, ANewLeaderServesWithinOneSecond) {
 
 TEST(FailoverTest, TheLeadershipCanBeTransferred) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 3});
-  fleet.GetReplica(*fleet.FindLeader()).cell->TransferLeadership(fleet.now(), 3);
+  fleet.GetReplica(*fleet.FindLeader()).authority->TransferLeadership(fleet.now(), 3);
   EXPECT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader() == 3; }, milliseconds(100)));
 }
 
@@ -37,7 +37,7 @@ TEST(FailoverTest, EachChangeHappensOnceWheneverTheLeaderDies) {
   for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
     SCOPED_TRACE(step_count);
     RunningFleet fleet;
-    const auto run_with_crash = [&](const proto::CellRequest& request) {
+    const auto run_with_crash = [&](const proto::LedgerRequest& request) {
       const auto call = fleet.Submit(request);
       fleet.RunFor(step_count * kStepDuration);
       const uint32_t leader_id = *fleet.FindLeader();
@@ -91,7 +91,7 @@ TEST(FailoverTest, AnElectionEndsEvenIfLoadingTakesLongerThanTheElectionTimeout)
         loads[id] = {head.term(), fleet.now() + seconds(1)};
       fleet.GetReplica(id).is_paused = fleet.now() < end_time;
     }
-    return fleet.store.values.contains(GetCellRecordKey());
+    return fleet.store.values.contains(GetFleetRecordKey());
   };
   EXPECT_TRUE(fleet.RunUntil(has_committed_after_loading));
 }
@@ -144,7 +144,7 @@ TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
   const uint32_t old_id = *fleet.FindLeader();
   fleet.GetReplica(old_id).is_paused = true;
   const proto::Allocation granted = fleet.Create(kStageWords, kStageCount);
-  ASSERT_TRUE(fleet.GetReplica(old_id).cell->IsLeader());
+  ASSERT_TRUE(fleet.GetReplica(old_id).authority->IsLeader());
 
   // In its own view the switch is empty and the allocation does not exist.
   fleet.GetReplica(old_id).is_paused = false;
@@ -237,7 +237,7 @@ TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
   fleet.KillReplica(*fleet.FindLeader());
   EXPECT_THAT(fleet.Run(MakeDelete(kept)), FailsWith(StatusCode::kFailedPrecondition, "halted"));
   EXPECT_THAT(fleet.Run(MakeGet(forgotten)), FailsWith(StatusCode::kFailedPrecondition, "halted"));
-  proto::CellRequest list = MakeOperatorRequest();
+  proto::LedgerRequest list = MakeOperatorRequest();
   list.mutable_list();
   EXPECT_THAT(fleet.Run(list), FailsWith(StatusCode::kFailedPrecondition, "halted"));
   EXPECT_EQ(fleet.Increment(forgotten), 1);
@@ -296,7 +296,7 @@ TEST(FailoverTest, AColdStartWaitsForTheVotersThatTheOperatorHasNotRemoved) {
   for (const SwitchId id : {3, 4, 5}) {
     fleet.RunFor(seconds(1));
     EXPECT_FALSE(get->response);
-    proto::CellRequest removal = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, id);
+    proto::LedgerRequest removal = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, id);
     removal.mutable_change_switch()->set_force(true);
     EXPECT_OK(GetStatus(fleet.Run(removal)));
   }
@@ -338,7 +338,7 @@ TEST(QueueDeadlineTest, AFailoverToAReplicaWithAnotherWallClockKeepsTheTimeout) 
   for (const int64_t lead_ms : {-600'000, 600'000}) {
     RunningFleet fleet({.switches_per_cell = 1});
     fleet.Create(kStageWords, kStageCount);
-    proto::CellRequest request = MakeCreate(100);
+    proto::LedgerRequest request = MakeCreate(100);
     request.mutable_create()->set_queue_timeout_ms(10'000);
     const TimePoint start_time = fleet.now();
     const auto call = fleet.Submit(request);

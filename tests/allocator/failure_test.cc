@@ -215,11 +215,11 @@ TEST(FailureTest, EveryChangeEndsWheneverItsSwitchDies) {
   for (int step_count = 0; step_count < 6; ++step_count) {
     SCOPED_TRACE(step_count);
     RunningFleet fleet;
-    const auto run_with_crash = [&](const proto::CellRequest& request, SwitchId switch_id) {
+    const auto run_with_crash = [&](const proto::LedgerRequest& request, SwitchId switch_id) {
       const auto call = fleet.Submit(request);
       fleet.RunFor(step_count * kStepDuration);
       fleet.KillSwitch(switch_id);
-      const proto::CellResponse response = fleet.Wait(call);
+      const proto::LedgerResponse response = fleet.Wait(call);
       EXPECT_OK(GetStatus(response));
       return response.change().allocation();
     };
@@ -283,7 +283,7 @@ TEST(FailureTest, NoChangeOfALostAllocationWaitsForItsSilentSwitch) {
   fleet.KillSwitch(allocation.switch_id());
   ASSERT_TRUE(WaitForNotice(fleet, allocation, kSilenceNoticeTimeout));
   const TimePoint notice_time = fleet.now();
-  proto::CellRequest rotation = MakeUpdate(allocation);
+  proto::LedgerRequest rotation = MakeUpdate(allocation);
   rotation.mutable_update()->set_rotate_token(true);
   for (const auto& request : {MakeResize(allocation, {50}), rotation, MakeDelete(allocation)}) {
     EXPECT_OK(GetStatus(fleet.Run(request)));

@@ -5,7 +5,7 @@
 
 namespace capsule::allocator {
 
-absl::Status GetStatus(const proto::CellResponse& response) {
+absl::Status GetStatus(const proto::LedgerResponse& response) {
   return {static_cast<StatusCode>(response.status_code()), response.status_message()};
 }
 
@@ -15,16 +15,16 @@ RunningFleet::RunningFleet(FleetShape shape) : TestFleet(shape) {
   RunFor(milliseconds(100));
 }
 
-proto::CellResponse RunningFleet::Wait(const std::shared_ptr<Call>& call) {
+proto::LedgerResponse RunningFleet::Wait(const std::shared_ptr<Call>& call) {
   if (RunUntil([&] { return call->response.has_value(); })) return *call->response;
   ADD_FAILURE() << "no answer to " << call->request.ShortDebugString();
-  proto::CellResponse timeout;
+  proto::LedgerResponse timeout;
   timeout.set_status_code(static_cast<int>(StatusCode::kDeadlineExceeded));
   return timeout;
 }
 
-proto::ChangeResult RunningFleet::RunChange(const proto::CellRequest& request) {
-  const proto::CellResponse response = Run(request);
+proto::ChangeResult RunningFleet::RunChange(const proto::LedgerRequest& request) {
+  const proto::LedgerResponse response = Run(request);
   EXPECT_OK(GetStatus(response)) << request.ShortDebugString();
   return response.change();
 }
@@ -36,7 +36,7 @@ proto::Allocation RunningFleet::Create(uint32_t row_count, uint32_t array_count,
 
 proto::Allocation RunningFleet::CreateInRack(uint32_t rack, uint32_t row_count,
                                              uint32_t array_count) {
-  proto::CellRequest request = MakeCreate(row_count, array_count);
+  proto::LedgerRequest request = MakeCreate(row_count, array_count);
   request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(rack);
   return RunChange(request).allocation();
 }
@@ -47,7 +47,7 @@ proto::Allocation RunningFleet::CreateOn(SwitchId switch_id, uint32_t row_count,
 }
 
 proto::Allocation RunningFleet::Get(const proto::Allocation& allocation) {
-  const proto::CellResponse response = Run(MakeGet(allocation));
+  const proto::LedgerResponse response = Run(MakeGet(allocation));
   EXPECT_OK(GetStatus(response));
   return response.allocation();
 }
@@ -66,13 +66,13 @@ proto::Allocation RunningFleet::WaitUntilServing(const proto::Allocation& alloca
 }
 
 proto::AllocationList RunningFleet::List() {
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_list()->set_include_layout(true);
   return Run(request).allocations();
 }
 
 proto::CellStatus RunningFleet::GetCellStatus() {
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_status();
   return Run(request).cell_status();
 }
@@ -107,7 +107,7 @@ std::optional<Word> RunningFleet::Increment(const proto::Allocation& allocation,
 void RunningFleet::ExpectConsistent() {
   RunFor(milliseconds(300));
 
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_verify();
   const proto::VerifyResult result = Run(request).verify_result();
   EXPECT_THAT(result.problems(), testing::IsEmpty());

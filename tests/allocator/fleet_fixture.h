@@ -13,7 +13,7 @@
 namespace capsule::proto {
 
 // For GoogleTest, whose own printer of messages makes GCC 12 warn.
-inline void PrintTo(const CellResponse& response, std::ostream* stream) {
+inline void PrintTo(const LedgerResponse& response, std::ostream* stream) {
   *stream << response.ShortDebugString();
 }
 
@@ -25,7 +25,7 @@ using absl::StatusCode;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-absl::Status GetStatus(const proto::CellResponse& response);
+absl::Status GetStatus(const proto::LedgerResponse& response);
 
 MATCHER_P2(FailsWith, code, text, "") {
   const absl::Status status = GetStatus(arg);
@@ -38,10 +38,10 @@ class RunningFleet : public TestFleet {
  public:
   explicit RunningFleet(FleetShape shape = {});
 
-  proto::CellResponse Wait(const std::shared_ptr<Call>& call);
-  proto::CellResponse Run(const proto::CellRequest& request) { return Wait(Submit(request)); }
+  proto::LedgerResponse Wait(const std::shared_ptr<Call>& call);
+  proto::LedgerResponse Run(const proto::LedgerRequest& request) { return Wait(Submit(request)); }
   // The request must succeed.
-  proto::ChangeResult RunChange(const proto::CellRequest& request);
+  proto::ChangeResult RunChange(const proto::LedgerRequest& request);
 
   proto::Allocation Create(uint32_t row_count, uint32_t array_count = 1, uint32_t tenant_id = 1);
   proto::Allocation CreateInRack(uint32_t rack, uint32_t row_count, uint32_t array_count = 1);

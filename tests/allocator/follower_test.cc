@@ -1,6 +1,6 @@
 // Replicas that follow the ledger, and what their takeover reads.
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -60,7 +60,7 @@ TEST_F(FollowerTest, ATakeoverReadsNothing) {
 TEST_F(FollowerTest, AFormerLeaderFollowsAgain) {
   const uint32_t first_id = *fleet_.FindLeader();
   TestFleet::Replica& first = fleet_.GetReplica(first_id);
-  first.cell->TransferLeadership(first.now, 2);
+  first.authority->TransferLeadership(first.now, 2);
   fleet_.RunFor(seconds(2));
   RunChanges();
   fleet_.KillReplica(3);

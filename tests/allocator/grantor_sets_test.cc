@@ -1,5 +1,5 @@
 // The choice of grantors, and the loss of a power domain.
-#include "allocator/grantor_sets.h"
+#include "ledger/grantor_sets.h"
 
 #include <functional>
 #include <random>

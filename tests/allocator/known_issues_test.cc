@@ -10,7 +10,7 @@ namespace {
 // K28.
 TEST(KnownIssueTest, ATenantsOwnResultsDisplaceNoRecentOne) {
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest create = MakeCreate(1);
+  proto::LedgerRequest create = MakeCreate(1);
   create.set_request_time_ms(fleet.GetUnixTimeMs());
   // Each result takes 5 KiB.
   auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();

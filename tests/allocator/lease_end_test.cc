@@ -1,6 +1,6 @@
 // Every switch needs a lease, and the loss notice of a silent switch follows the end of that lease.
-#include "allocator/ledger_format.h"
 #include "allocator/partition_fixture.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {

@@ -1,9 +1,9 @@
 // Group commit, with each outcome of a transaction.
-#include "allocator/ledger.h"
+#include "ledger/ledger.h"
 
 #include <gmock/gmock.h>
 
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 #include "memory_store.h"
 
 namespace capsule::allocator {

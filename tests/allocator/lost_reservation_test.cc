@@ -8,8 +8,8 @@ namespace capsule::allocator {
 namespace {
 
 // `percent` is of each stage.
-proto::CellRequest MakeSizedCreate(uint32_t percent, const proto::RackConstraints& racks = {}) {
-  proto::CellRequest request =
+proto::LedgerRequest MakeSizedCreate(uint32_t percent, const proto::RackConstraints& racks = {}) {
+  proto::LedgerRequest request =
       MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount);
   *request.mutable_create()->mutable_spec()->mutable_racks() = racks;
   return request;
@@ -38,7 +38,7 @@ class ReservationFleet : public RunningFleet {
   }
 
   std::shared_ptr<Call> QueueCreate(uint32_t percent, const proto::RackConstraints& racks = {}) {
-    proto::CellRequest request = MakeSizedCreate(percent, racks);
+    proto::LedgerRequest request = MakeSizedCreate(percent, racks);
     request.mutable_create()->set_queue_timeout_ms(60'000);
     auto call = Submit(request);
     RunFor(milliseconds(200));
@@ -249,7 +249,7 @@ TEST(LostReservationTest, AQueuedCreateGetsTheRackOfALostMemberOnceItsSwitchIsGi
     fleet.CrashSwitches({1});
     const auto call = fleet.QueueCreate(30, racks);
 
-    proto::CellRequest change = MakeSwitchChange(action, 1);
+    proto::LedgerRequest change = MakeSwitchChange(action, 1);
     change.mutable_change_switch()->set_force(action == Change::ACTION_REMOVE);
     ASSERT_OK(GetStatus(fleet.Run(change)));
 

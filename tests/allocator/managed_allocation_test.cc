@@ -7,7 +7,7 @@ TEST(ManagedAllocationTest, MarkingIsAnsweredAndShownOnlyOnceTheSwitchHasIt) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = fleet.Create(100);
   fleet.node_message_filter = [](const auto& message) { return !message.has_configure(); };
-  proto::CellRequest request = MakeUpdate(allocation);
+  proto::LedgerRequest request = MakeUpdate(allocation);
   request.mutable_update()->set_marks_managed(true);
 
   const auto call = fleet.Submit(request);
@@ -24,7 +24,7 @@ TEST(ManagedAllocationTest, OriginGenerationOnlyRisesFromItsExpectedValue) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const auto change_origin = [&](uint64_t expected_generation, uint64_t generation) {
-    proto::CellRequest request = MakeUpdate(allocation);
+    proto::LedgerRequest request = MakeUpdate(allocation);
     proto::OriginChange& origin = *request.mutable_update()->mutable_origin();
     origin.set_expected_generation(expected_generation);
     origin.set_generation(generation);

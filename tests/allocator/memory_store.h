@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "allocator/effects.h"
+#include "ledger/effects.h"
 
 namespace capsule::allocator {
 

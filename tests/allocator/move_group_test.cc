@@ -12,7 +12,7 @@ class GroupFleet : public RunningFleet {
   explicit GroupFleet(FleetShape shape = {}, const std::vector<SwitchId>& switch_ids = {1, 1, 1})
       : RunningFleet(shape) {
     for (const SwitchId switch_id : switch_ids) {
-      proto::CellRequest request = MakeCreate(100);
+      proto::LedgerRequest request = MakeCreate(100);
       request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
       const proto::Allocation created = RunChange(request).allocation();
       members.push_back(RunChange(MakeMove(created, switch_id)).allocation());

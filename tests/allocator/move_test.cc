@@ -2,8 +2,8 @@
 #include <tuple>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -146,9 +146,9 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   const proto::Allocation created = fleet.Create(100);
   uint64_t revision = created.revision();
   Word sum = 0;
-  std::map<uint64_t, proto::CellRequest> requests_by_revision;
+  std::map<uint64_t, proto::LedgerRequest> requests_by_revision;
   for (const SwitchId switch_id : {6, 11, 1, 12, 7}) {
-    const proto::CellRequest request = MakeMove(created, switch_id);
+    const proto::LedgerRequest request = MakeMove(created, switch_id);
     const proto::Allocation moved = fleet.RunChange(request).allocation();
     EXPECT_EQ(moved.switch_id(), switch_id);
     EXPECT_GT(moved.revision(), std::exchange(revision, moved.revision()));
@@ -161,7 +161,7 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   EXPECT_EQ(fleet.RunChange(MakeResize(created, {300})).allocation().switch_id(), 7);
   fleet.ExpectConsistent();
 
-  const proto::CellRequest deletion = MakeDelete(created);
+  const proto::LedgerRequest deletion = MakeDelete(created);
   fleet.RunChange(deletion);
   fleet.RunFor(seconds(4));
   EXPECT_OK(GetStatus(fleet.Run(deletion)));
@@ -257,7 +257,7 @@ TEST(MoveTest, AMoveWhoseDestinationFailsBeforeTheAnswerIsAborted) {
 // move fails, unless `resumes_move` lets it continue after 1 s.
 SwitchId CreateDuringBlockedMove(uint32_t cell_count, bool resumes_move, Duration max_duration) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = cell_count});
-  proto::CellRequest move = MakeMove(fleet.Create(40'000, kStageCount), 2);
+  proto::LedgerRequest move = MakeMove(fleet.Create(40'000, kStageCount), 2);
   const TimePoint resume_time = resumes_move ? fleet.now() + seconds(1) : TimePoint::max();
   fleet.node_message_filter = [&](const proto::NodeMessage& message) {
     return !message.has_transfer() || fleet.now() >= resume_time;

@@ -28,7 +28,7 @@ TEST(OperationsTest, ADrainMovesEverythingIntactAndSurvivesAFailover) {
   }
 
   fleet.RestartSwitch(1);
-  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  proto::LedgerRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
   *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
   EXPECT_OK(GetStatus(fleet.Run(addition)));
   fleet.WaitUntilSwitchesAreUp();
@@ -56,7 +56,7 @@ TEST(OperationsTest, TheDrainOfADeadSwitchCanBeEnded) {
   RunningFleet fleet;
   fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
   fleet.KillSwitch(1);
-  const proto::CellResponse response = fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1));
+  const proto::LedgerResponse response = fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1));
   EXPECT_OK(GetStatus(response));
   EXPECT_FALSE(response.switch_status().draining());
   EXPECT_NE(fleet.Create(100).switch_id(), 1);
@@ -78,7 +78,7 @@ TEST(OperationsTest, ThePagesOfAListHoldEachAllocationOnceInOrder) {
   std::set<AllocationId> created_ids;
   for (const auto& create : creates)
     created_ids.insert(fleet.Wait(create).change().allocation().id());
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_list()->set_paged(true);
   std::vector<AllocationId> listed_ids;
   do {
@@ -100,7 +100,7 @@ TEST(OperationsTest, InvalidSwitchChangesAreRefused) {
   EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 9)),
               FailsWith(StatusCode::kInvalidArgument, "data_address"));
   for (const SwitchId switch_id : {2, 9}) {
-    proto::CellRequest request = MakeSwitchChange(Change::ACTION_ADD, switch_id);
+    proto::LedgerRequest request = MakeSwitchChange(Change::ACTION_ADD, switch_id);
     *request.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
     request.mutable_change_switch()->mutable_spec()->set_id(switch_id);
     EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kAlreadyExists, "address"));
@@ -121,7 +121,7 @@ TEST(OperationsTest, ASwitchThatCannotBeFencedIsRemovedOnlyByForce) {
   EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
   EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),
               FailsWith(StatusCode::kFailedPrecondition, "force"));
-  proto::CellRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, 1);
+  proto::LedgerRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, 1);
   removal.mutable_change_switch()->set_force(true);
   EXPECT_OK(GetStatus(fleet.Run(removal)));
   fleet.node_message_filter = nullptr;
@@ -135,7 +135,7 @@ TEST(OperationsTest, ForceRemovesADeadSwitchWhileMostOfItsCellIsSilent) {
   std::vector<proto::Allocation> allocations;
   for (SwitchId id = 1; id <= 4; ++id) allocations.push_back(fleet.CreateOn(id, 100));
   const auto force_removal = [&](SwitchId id) {
-    proto::CellRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, id);
+    proto::LedgerRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, id);
     removal.mutable_change_switch()->set_force(true);
     return fleet.Run(removal);
   };
@@ -154,7 +154,7 @@ TEST(OperationsTest, OnlyAnIdleAllocationWithATtlExpires) {
   const proto::Allocation permanent = fleet.Create(100);
   std::vector<proto::Allocation> expiring(2);
   for (auto& allocation : expiring) {
-    proto::CellRequest request = MakeCreate(100);
+    proto::LedgerRequest request = MakeCreate(100);
     request.mutable_create()->mutable_spec()->set_ttl_s(2);
     allocation = fleet.RunChange(request).allocation();
   }
@@ -223,7 +223,7 @@ TEST(OperationsTest, ConcurrentVerificationsShareTheirInspections) {
     // The first one is lost.
     return !message.has_inspect() || ++inspect_count > 1;
   };
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_verify();
   std::vector<std::shared_ptr<Call>> calls(20);
   for (auto& call : calls) call = fleet.Submit(request);
@@ -245,7 +245,7 @@ TEST(OperationsTest, VerifyFindsASwitchThatDiffersFromTheLedger) {
   node.Configure(configure);
   fleet.RunFor(milliseconds(10));
 
-  proto::CellRequest request = MakeOperatorRequest();
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_verify();
   EXPECT_THAT(fleet.Run(request).verify_result().problems(),
               testing::ElementsAre(HasSubstr("allocation 0000000000000001 is not installed"),

@@ -229,7 +229,7 @@ TEST_F(FourSwitchPartitionTest, ASwitchThatIsRemovedAndAddedAgainGetsNoLeaseForI
     return message.configure().incarnation() != incarnation;
   };
   fleet_.draw_link_delays = nullptr;
-  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  proto::LedgerRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
   *addition.mutable_change_switch()->mutable_spec() = fleet_.GetSwitch(1).spec;
   ASSERT_OK(GetStatus(fleet_.Run(addition)));
   const auto is_served = [&] { return fleet_.Increment(allocation_).has_value(); };

@@ -4,16 +4,16 @@
 namespace capsule::allocator {
 namespace {
 
-proto::CellRequest MakeTenantUpdate(uint32_t tenant_id) {
-  proto::CellRequest request = MakeOperatorRequest();
+proto::LedgerRequest MakeTenantUpdate(uint32_t tenant_id) {
+  proto::LedgerRequest request = MakeOperatorRequest();
   *request.mutable_tenant() = MakeTenant(tenant_id);
   request.set_tenant_revision(2);
   request.mutable_apply_tenant();
   return request;
 }
 
-proto::CellRequest MakeSuspension(uint32_t tenant_id) {
-  proto::CellRequest request = MakeTenantUpdate(tenant_id);
+proto::LedgerRequest MakeSuspension(uint32_t tenant_id) {
+  proto::LedgerRequest request = MakeTenantUpdate(tenant_id);
   request.mutable_tenant()->set_suspended(true);
   return request;
 }
@@ -21,11 +21,11 @@ proto::CellRequest MakeSuspension(uint32_t tenant_id) {
 TEST(PolicyTest, AQueuedCreateFollowsTheNewQuotaAfterTheLastAllocationIsDeleted) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation first = fleet.Create(40'000, 20);
-  proto::CellRequest create = MakeCreate(40'000, 20);
+  proto::LedgerRequest create = MakeCreate(40'000, 20);
   create.mutable_create()->set_queue_timeout_ms(10'000);
   const auto call = fleet.Submit(create);
   fleet.RunFor(milliseconds(200));
-  proto::CellRequest update = MakeTenantUpdate(1);
+  proto::LedgerRequest update = MakeTenantUpdate(1);
   update.mutable_tenant()->set_quota_words(1000);
   ASSERT_OK(GetStatus(fleet.Run(update)));
   fleet.RunChange(MakeDelete(first));
@@ -35,14 +35,14 @@ TEST(PolicyTest, AQueuedCreateFollowsTheNewQuotaAfterTheLastAllocationIsDeleted)
 TEST(PolicyTest, ANewLeaderRefusesWhatWasAuthorizedBeforeASuspensionOrRotation) {
   RunningFleet fleet;
   ASSERT_OK(GetStatus(fleet.Run(MakeSuspension(1))));
-  proto::CellRequest rotation = MakeTenantUpdate(2);
+  proto::LedgerRequest rotation = MakeTenantUpdate(2);
   rotation.set_credential_nonce(22);
   ASSERT_OK(GetStatus(fleet.Run(rotation)));
   fleet.KillReplica(*fleet.FindLeader());
 
   EXPECT_THAT(fleet.Run(MakeCreate(1, 1, 1)),
               FailsWith(StatusCode::kPermissionDenied, "suspended"));
-  proto::CellRequest create = MakeCreate(1, 1, 2);
+  proto::LedgerRequest create = MakeCreate(1, 1, 2);
   create.set_credential_nonce(11);
   EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnauthenticated, "revoked"));
 
@@ -99,7 +99,7 @@ TEST(PolicyTest, ASuspensionWaitsUntilASilentSwitchCannotServe) {
 
 TEST(PolicyTest, ASuspensionWaitsForTheJobThatDelaysItOnTheSwitch) {
   RunningFleet fleet;
-  proto::CellRequest create = MakeCreate(1000, 20);
+  proto::LedgerRequest create = MakeCreate(1000, 20);
   create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(
       proto::RESIZE_POLICY_SKETCH);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
@@ -113,7 +113,7 @@ TEST(PolicyTest, ASuspensionWaitsForTheJobThatDelaysItOnTheSwitch) {
 TEST(PolicyTest, ASuspensionReachesAMovingAllocation) {
   RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(100);
-  proto::CellRequest move = MakeMove(allocation, 4);
+  proto::LedgerRequest move = MakeMove(allocation, 4);
   const auto call = fleet.Submit(move);
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.Increment(allocation, 4).has_value(); }));
   ASSERT_OK(GetStatus(fleet.Run(MakeSuspension(1))));

@@ -1,8 +1,8 @@
 // Recoveries of several cells from a store that lacks moves and switches.
 #include <gtest/gtest-spi.h>
 
-#include "allocator/ledger_format.h"
 #include "allocator/partition_fixture.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -18,10 +18,10 @@ void RestoreStore(RunningFleet& fleet, const MemoryStore& backup) {
 
 void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
   MemoryStore halted = backup;
-  proto::CellRecord cell;
-  ASSERT_TRUE(cell.ParseFromString(halted.values[GetCellRecordKey()]));
+  proto::FleetRecord cell;
+  ASSERT_TRUE(cell.ParseFromString(halted.values[GetFleetRecordKey()]));
   cell.set_halt_reason("the store was restored from a backup");
-  halted.values[GetCellRecordKey()] = cell.SerializeAsString();
+  halted.values[GetFleetRecordKey()] = cell.SerializeAsString();
   RestoreStore(fleet, halted);
   ASSERT_OK(GetStatus(fleet.Run(MakeRecover())));
 }
@@ -35,7 +35,7 @@ void ExpectFenceBeforeNewEpoch(RunningFleet& fleet, const proto::Allocation& ear
 
 void ExpectNoLossNotice(RunningFleet& fleet, const proto::Allocation& allocation) {
   EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), allocation.epoch());
-  for (const proto::CellRequest& request : {MakeGet(allocation), MakeResize(allocation, {1})}) {
+  for (const proto::LedgerRequest& request : {MakeGet(allocation), MakeResize(allocation, {1})}) {
     const auto call = fleet.Submit(request);
     fleet.RunFor(milliseconds(200));
     EXPECT_FALSE(call->response.has_value());
@@ -87,7 +87,7 @@ TEST(RecoveryTest, RegistersAndEmptiesASwitchThatWasAddedAfterTheBackup) {
   const proto::Allocation allocation = fleet.Create(100);
   fleet.RunFor(seconds(3));
   const MemoryStore backup = fleet.store;
-  proto::CellRequest addition = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 6);
+  proto::LedgerRequest addition = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 6);
   *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(6).spec;
   addition.mutable_change_switch()->set_skip_fill(true);
   ASSERT_OK(GetStatus(fleet.Run(addition)));

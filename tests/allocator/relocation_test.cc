@@ -1,6 +1,6 @@
 // Drains and new epochs for allocations that no switch of their cell has room for.
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -17,7 +17,7 @@ class RelocationFleet : public RunningFleet {
 
   // An allocation of `percent` of each stage, whose counter is 1.
   proto::Allocation Fill(SwitchId switch_id, uint32_t percent, bool has_quota = false) {
-    proto::CellRequest request =
+    proto::LedgerRequest request =
         MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount, has_quota ? 2 : 1);
     if (has_quota) request.mutable_tenant()->set_quota_words(UINT32_MAX);
     const proto::Allocation created = RunChange(request).allocation();
@@ -29,7 +29,7 @@ class RelocationFleet : public RunningFleet {
 
   // The same, on the switch that the allocator chooses.
   proto::Allocation CreateMember(const proto::RackConstraints& racks, uint32_t percent = 1) {
-    proto::CellRequest request =
+    proto::LedgerRequest request =
         MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount);
     *request.mutable_create()->mutable_spec()->mutable_racks() = racks;
     const proto::Allocation& created = allocations_.emplace_back(RunChange(request).allocation());
@@ -96,7 +96,7 @@ TEST(RelocationTest, ADrainTakesAnAllocationWithAQuotaToAnotherCell) {
 TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const proto::Allocation allocation = fleet.Create(kStageWords, kStageCount);
-  proto::CellRequest create = MakeCreate(100);
+  proto::LedgerRequest create = MakeCreate(100);
   const proto::Allocation blocker = fleet.RunChange(create).allocation();
   fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
   fleet.RunFor(seconds(20));
@@ -113,7 +113,7 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
 TEST(RelocationTest, ADrainIsNotFinishedWhileAMoveOntoTheSwitchIsUndecided) {
   for (const SwitchId source_id : {2, 4}) {
     RelocationFleet fleet(kTwoSmallCells);
-    proto::CellRequest move = MakeMove(fleet.Fill(source_id, 10), 1);
+    proto::LedgerRequest move = MakeMove(fleet.Fill(source_id, 10), 1);
     fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
     const auto call = fleet.Submit(move);
     fleet.RunFor(milliseconds(50));
@@ -307,7 +307,7 @@ TEST(RelocationTest, NoQueuedCreateTakesTheMemoryOfLostAllocations) {
       std::vector<proto::Allocation> allocations(allocation_count);
       for (proto::Allocation& allocation : allocations)
         allocation = fleet.Create(kStageCount * kStageWords / allocation_count);
-      proto::CellRequest create = MakeCreate(100, 1, 2);
+      proto::LedgerRequest create = MakeCreate(100, 1, 2);
       create.mutable_create()->set_queue_timeout_ms(10'000);
       const auto call = fleet.Submit(create);
       fleet.RunFor(milliseconds(500));
@@ -337,7 +337,7 @@ TEST(RelocationTest, AllocationsThatFilledASwitchFitItsStagesAgainAfterAFailover
     for (int index = 0; index < 300; ++index) {
       proto::Allocation& allocation = allocations[random() % allocations.size()];
       const uint32_t row_count = allocation.spec().tables(0).row_count() + random() % 4000;
-      const proto::CellResponse response = fleet.Run(MakeResize(allocation, {row_count}));
+      const proto::LedgerResponse response = fleet.Run(MakeResize(allocation, {row_count}));
       if (response.has_change()) allocation = response.change().allocation();
     }
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "allocator/cell_options.h"
+#include "ledger/ledger_options.h"
 
 namespace capsule::allocator {
 namespace {
@@ -14,8 +14,8 @@ std::string GenerateRequestId() {
   return fmt::format("request-{}", ++request_count);
 }
 
-proto::CellRequest MakeTenantRequest(const proto::Allocation& allocation) {
-  proto::CellRequest request;
+proto::LedgerRequest MakeTenantRequest(const proto::Allocation& allocation) {
+  proto::LedgerRequest request;
   *request.mutable_tenant() = MakeTenant(allocation.tenant_id());
   return request;
 }
@@ -37,8 +37,8 @@ proto::Tenant MakeTenant(uint32_t tenant_id) {
   return tenant;
 }
 
-proto::CellRequest MakeCreate(uint32_t row_count, uint32_t array_count, uint32_t tenant_id) {
-  proto::CellRequest request;
+proto::LedgerRequest MakeCreate(uint32_t row_count, uint32_t array_count, uint32_t tenant_id) {
+  proto::LedgerRequest request;
   *request.mutable_tenant() = MakeTenant(tenant_id);
   request.mutable_create()->set_request_id(GenerateRequestId());
   proto::Table& table = *request.mutable_create()->mutable_spec()->add_tables();
@@ -47,63 +47,64 @@ proto::CellRequest MakeCreate(uint32_t row_count, uint32_t array_count, uint32_t
   return request;
 }
 
-proto::CellRequest MakeResize(const proto::Allocation& allocation,
-                              const std::vector<uint32_t>& row_counts) {
-  proto::CellRequest request = MakeTenantRequest(allocation);
+proto::LedgerRequest MakeResize(const proto::Allocation& allocation,
+                                const std::vector<uint32_t>& row_counts) {
+  proto::LedgerRequest request = MakeTenantRequest(allocation);
   AddressTo(allocation, request.mutable_resize())
       .mutable_row_counts()
       ->Assign(row_counts.begin(), row_counts.end());
   return request;
 }
 
-proto::CellRequest MakeMove(const proto::Allocation& allocation,
-                            std::optional<SwitchId> switch_id) {
-  proto::CellRequest request = MakeTenantRequest(allocation);
+proto::LedgerRequest MakeMove(const proto::Allocation& allocation,
+                              std::optional<SwitchId> switch_id) {
+  proto::LedgerRequest request = MakeTenantRequest(allocation);
   proto::MoveAllocationRequest& move = AddressTo(allocation, request.mutable_move());
   if (switch_id) move.set_switch_id(*switch_id);
   return request;
 }
 
-proto::CellRequest MakeUpdate(const proto::Allocation& allocation) {
-  proto::CellRequest request = MakeTenantRequest(allocation);
+proto::LedgerRequest MakeUpdate(const proto::Allocation& allocation) {
+  proto::LedgerRequest request = MakeTenantRequest(allocation);
   AddressTo(allocation, request.mutable_update());
   return request;
 }
 
-proto::CellRequest MakeDelete(const proto::Allocation& allocation) {
-  proto::CellRequest request = MakeTenantRequest(allocation);
+proto::LedgerRequest MakeDelete(const proto::Allocation& allocation) {
+  proto::LedgerRequest request = MakeTenantRequest(allocation);
   AddressTo(allocation, request.mutable_remove());
   return request;
 }
 
-proto::CellRequest MakeGet(const proto::Allocation& allocation) {
-  proto::CellRequest request = MakeTenantRequest(allocation);
+proto::LedgerRequest MakeGet(const proto::Allocation& allocation) {
+  proto::LedgerRequest request = MakeTenantRequest(allocation);
   request.mutable_get()->set_allocation_id(allocation.id());
   return request;
 }
 
-proto::CellRequest MakeCancel(const proto::CellRequest& create) {
-  proto::CellRequest request = create;
+proto::LedgerRequest MakeCancel(const proto::LedgerRequest& create) {
+  proto::LedgerRequest request = create;
   request.mutable_cancel()->set_request_id(create.create().request_id());
   return request;
 }
 
-proto::CellRequest MakeOperatorRequest() {
-  proto::CellRequest request;
+proto::LedgerRequest MakeOperatorRequest() {
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   return request;
 }
 
-proto::CellRequest MakeSwitchChange(proto::ChangeSwitchRequest::Action action, SwitchId switch_id) {
-  proto::CellRequest request = MakeOperatorRequest();
+proto::LedgerRequest MakeSwitchChange(proto::ChangeSwitchRequest::Action action,
+                                      SwitchId switch_id) {
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_change_switch()->set_request_id(GenerateRequestId());
   request.mutable_change_switch()->set_action(action);
   request.mutable_change_switch()->mutable_spec()->set_id(switch_id);
   return request;
 }
 
-proto::CellRequest MakeRecover() {
-  proto::CellRequest request = MakeOperatorRequest();
+proto::LedgerRequest MakeRecover() {
+  proto::LedgerRequest request = MakeOperatorRequest();
   request.mutable_recover()->set_request_id(GenerateRequestId());
   return request;
 }

@@ -13,22 +13,24 @@ namespace capsule::allocator {
 proto::Tenant MakeTenant(uint32_t tenant_id);
 
 // One direct table.
-proto::CellRequest MakeCreate(uint32_t row_count, uint32_t array_count = 1, uint32_t tenant_id = 1);
+proto::LedgerRequest MakeCreate(uint32_t row_count, uint32_t array_count = 1,
+                                uint32_t tenant_id = 1);
 
 // These come from the allocation's tenant.
-proto::CellRequest MakeResize(const proto::Allocation& allocation,
-                              const std::vector<uint32_t>& row_counts);
-proto::CellRequest MakeMove(const proto::Allocation& allocation,
-                            std::optional<SwitchId> switch_id = std::nullopt);
-proto::CellRequest MakeUpdate(const proto::Allocation& allocation);
-proto::CellRequest MakeDelete(const proto::Allocation& allocation);
-proto::CellRequest MakeGet(const proto::Allocation& allocation);
+proto::LedgerRequest MakeResize(const proto::Allocation& allocation,
+                                const std::vector<uint32_t>& row_counts);
+proto::LedgerRequest MakeMove(const proto::Allocation& allocation,
+                              std::optional<SwitchId> switch_id = std::nullopt);
+proto::LedgerRequest MakeUpdate(const proto::Allocation& allocation);
+proto::LedgerRequest MakeDelete(const proto::Allocation& allocation);
+proto::LedgerRequest MakeGet(const proto::Allocation& allocation);
 
-proto::CellRequest MakeCancel(const proto::CellRequest& create);
+proto::LedgerRequest MakeCancel(const proto::LedgerRequest& create);
 
 // Without a body.
-proto::CellRequest MakeOperatorRequest();
-proto::CellRequest MakeSwitchChange(proto::ChangeSwitchRequest::Action action, SwitchId switch_id);
-proto::CellRequest MakeRecover();
+proto::LedgerRequest MakeOperatorRequest();
+proto::LedgerRequest MakeSwitchChange(proto::ChangeSwitchRequest::Action action,
+                                      SwitchId switch_id);
+proto::LedgerRequest MakeRecover();
 
 }  // namespace capsule::allocator

@@ -41,7 +41,7 @@ ResizeOutcome RunResizes(proto::ResizePolicy policy, uint32_t seed, bool is_conc
       read word, data[index])")
                                    .value();
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest create = MakeCreate(kInitialRowCount, 2);
+  proto::LedgerRequest create = MakeCreate(kInitialRowCount, 2);
   create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(policy);
   create.mutable_tenant()->set_quota_words(2048);
   create.set_tenant_revision(10);
@@ -59,7 +59,7 @@ ResizeOutcome RunResizes(proto::ResizePolicy policy, uint32_t seed, bool is_conc
   }
   ResizeOutcome outcome;
   for (const auto& call : calls) {
-    const proto::CellResponse response = fleet.Wait(call);
+    const proto::LedgerResponse response = fleet.Wait(call);
     const proto::Allocation& resized = response.change().allocation();
     outcome.results.push_back({static_cast<uint64_t>(response.status_code()),
                                resized.has_spec() ? resized.spec().tables(0).row_count() : 0,

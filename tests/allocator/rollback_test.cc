@@ -18,7 +18,7 @@ class RollbackTest : public testing::Test {
 
   // The store loses `request` in the step that acknowledges it, before a periodic probe has dated
   // it.
-  void RunAndRollBack(const proto::CellRequest& request) {
+  void RunAndRollBack(const proto::LedgerRequest& request) {
     fleet_.RunFor(milliseconds(200));
     const MemoryStore saved = fleet_.store;
     fleet_.node_message_filter = [](const auto& message) {
@@ -56,8 +56,8 @@ class RollbackTest : public testing::Test {
         fleet_.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
   }
 
-  proto::CellRequest MakeMetadataUpdate() {
-    proto::CellRequest update = MakeUpdate(allocation_);
+  proto::LedgerRequest MakeMetadataUpdate() {
+    proto::LedgerRequest update = MakeUpdate(allocation_);
     update.mutable_update()->set_metadata("pool");
     return update;
   }
@@ -77,7 +77,7 @@ TEST_F(RollbackTest, NoticesALostDrain) {
 }
 
 TEST_F(RollbackTest, NoticesALostTenantChange) {
-  proto::CellRequest barrier = MakeOperatorRequest();
+  proto::LedgerRequest barrier = MakeOperatorRequest();
   barrier.mutable_report_barrier();
   RunAndRollBack(barrier);
   ExpectHalt();
@@ -172,7 +172,7 @@ TEST_F(RollbackTest, ARestartOfMostMembersOfTheStoreIsAColdStart) {
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
     if (id == stale_id) continue;
     fleet_.KillReplica(id);
-    stale.cell->HandleMemberStart(stale.now, id, TestFleet::kReplicaCount);
+    stale.authority->HandleMemberStart(stale.now, id, TestFleet::kReplicaCount);
   }
   stale.store_access = TestFleet::StoreAccess::kNormal;
   ExpectWaitAndHalt();
@@ -343,7 +343,7 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   fleet_.node_message_filter = [](const auto& message) { return !message.has_configure(); };
   fleet_.RunChange(MakeMetadataUpdate());
   IsolateSwitches({3, 4, 5, 6});
-  const proto::CellRequest request = MakeMetadataUpdate();
+  const proto::LedgerRequest request = MakeMetadataUpdate();
   EXPECT_THAT(fleet_.Wait(fleet_.SubmitTo(*fleet_.FindLeader(), request)),
               FailsWith(StatusCode::kUnavailable, "silent: 3, 4, 5."));
   const auto update = fleet_.Submit(request);
@@ -353,7 +353,7 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
     fleet_.RunFor(seconds(3));
     EXPECT_EQ(update->response, std::nullopt);
     EXPECT_EQ(unforced_removal->response, std::nullopt);
-    proto::CellRequest removal =
+    proto::LedgerRequest removal =
         MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, switch_id);
     removal.mutable_change_switch()->set_force(true);
     EXPECT_OK(GetStatus(fleet_.Run(removal)));

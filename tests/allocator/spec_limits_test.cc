@@ -1,13 +1,13 @@
 #include "allocator/fleet_fixture.h"
-#include "allocator/validation.h"
 #include "allocator_limits/limits.h"
+#include "ledger/validation.h"
 
 namespace capsule::allocator {
 namespace {
 
 // Its spec has 5 KiB.
-proto::CellRequest MakeLongCreate(uint32_t tenant_id) {
-  proto::CellRequest request = MakeCreate(1, 1, tenant_id);
+proto::LedgerRequest MakeLongCreate(uint32_t tenant_id) {
+  proto::LedgerRequest request = MakeCreate(1, 1, tenant_id);
   auto& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
   for (uint32_t rack = 0; rack < 2; ++rack) racks.add_allowed_racks(rack);
   racks.mutable_allowed_racks()->Resize(kMaxAllowedRacks, UINT32_MAX);
@@ -34,7 +34,7 @@ TEST(SpecLimitsTest, TheSpecsOfAllTenantsAreLimitedAndALedgerAboveTheLimitOpens)
 
   EXPECT_EQ(fleet.List().allocations_size(), max_count + 1);
   EXPECT_THAT(fleet.Run(MakeLongCreate(1)), is_refused);
-  proto::CellRequest update = MakeUpdate(last);
+  proto::LedgerRequest update = MakeUpdate(last);
   update.mutable_update()->set_metadata("longer");
   EXPECT_THAT(fleet.Run(update), is_refused);
   update = MakeUpdate(last);

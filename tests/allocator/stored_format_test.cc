@@ -2,17 +2,17 @@
 #include <random>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
-#include "allocator/records.h"
-#include "allocator/request_log.h"
+#include "ledger/ledger_format.h"
+#include "ledger/records.h"
 #include "placement/stage_fit.h"
+#include "request_handling/request_log.h"
 
 namespace capsule::allocator {
 namespace {
 
 // Submits requests whose results fill `page_count` pages, and waits for them.
 void FillResultPages(RunningFleet& fleet, int page_count) {
-  proto::CellRequest create = MakeCreate(100);
+  proto::LedgerRequest create = MakeCreate(100);
   for (uint32_t index = 0; index < kMaxEndpoints; ++index) {
     create.mutable_create()->mutable_spec()->add_endpoints("10.100.100.100:10000");
   }
@@ -23,8 +23,8 @@ void FillResultPages(RunningFleet& fleet, int page_count) {
   }
 }
 
-proto::CellRequest MakeTimedCreate(const TestFleet& fleet) {
-  proto::CellRequest request = MakeCreate(100);
+proto::LedgerRequest MakeTimedCreate(const TestFleet& fleet) {
+  proto::LedgerRequest request = MakeCreate(100);
   request.set_request_time_ms(fleet.GetUnixTimeMs());
   return request;
 }
@@ -64,7 +64,7 @@ TEST(StoredFormatTest, ALayoutThatBreaksAnInvariantAborts) {
 TEST(StoredFormatTest, ReadsAResultPageOfTheFirstReleaseAndRefusesADamagedOne) {
   RunningFleet fleet;
   fleet.SilenceWatches();
-  const proto::CellRequest create = MakeCreate(100);
+  const proto::LedgerRequest create = MakeCreate(100);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
   fleet.RunFor(milliseconds(200));
   std::string& bytes = fleet.store.values.at(GetResultPageKey(0));
@@ -83,7 +83,7 @@ TEST(StoredFormatTest, ReadsAResultPageOfTheFirstReleaseAndRefusesADamagedOne) {
 TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt) {
   RunningFleet fleet;
   const TimePoint start_time = fleet.now();
-  const proto::CellRequest create = MakeTimedCreate(fleet);
+  const proto::LedgerRequest create = MakeTimedCreate(fleet);
   const proto::Allocation allocation = fleet.RunChange(create).allocation();
   FillResultPages(fleet, 5000);
   fleet.KillReplica(*fleet.FindLeader());
@@ -99,18 +99,18 @@ TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt
 TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
   constexpr int64_t kDayMs = 86'400'000;
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest create = MakeCreate(100);
+  proto::LedgerRequest create = MakeCreate(100);
   create.set_request_time_ms(fleet.GetUnixTimeMs() + kDayMs);
   fleet.RunChange(create);
   FillResultPages(fleet, kMinResultPageCount + 100);
   fleet.RunFor(kRetryWindow + seconds(2));
   fleet.RestartReplica(*fleet.FindLeader());
   EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
-  proto::CellRequest cancellation = create;
+  proto::LedgerRequest cancellation = create;
   cancellation.mutable_cancel()->set_request_id(create.create().request_id());
   EXPECT_THAT(fleet.Run(cancellation), FailsWith(StatusCode::kUnknown, "may have run"));
 
-  proto::CellRequest next = MakeCreate(100);
+  proto::LedgerRequest next = MakeCreate(100);
   next.set_request_time_ms(create.request_time_ms() + 1);
   fleet.RunChange(next);
   EXPECT_EQ(fleet.min_fleet_time_ms, next.request_time_ms());
@@ -118,7 +118,7 @@ TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
 
 TEST(RetryWindowTest, LongResultsAreBoundedByTheirSize) {
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest create = MakeCreate(1);
+  proto::LedgerRequest create = MakeCreate(1);
   // Each result takes 5 KiB.
   auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
   racks.Add(fleet.GetSwitch(1).spec.rack());
@@ -136,7 +136,7 @@ TEST(RetryWindowTest, LongResultsAreBoundedByTheirSize) {
 TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   RunningFleet fleet;
   const TimePoint start_time = fleet.now();
-  const proto::CellRequest create = MakeTimedCreate(fleet);
+  const proto::LedgerRequest create = MakeTimedCreate(fleet);
   fleet.RunChange(create);
   FillResultPages(fleet, 17'000);
   EXPECT_EQ(fleet.store.CountKeys(GetLedgerPrefix() + "results/"), 16'384);
@@ -152,7 +152,7 @@ TEST(RetryWindowTest, ARetryGetsItsResultAfterMovesBetweenCells) {
   };
   const proto::Allocation allocation = fleet.Create(100);
   move_to_cell(allocation, 1);
-  proto::CellRequest resize = MakeResize(allocation, {200});
+  proto::LedgerRequest resize = MakeResize(allocation, {200});
   resize.set_request_time_ms(fleet.GetUnixTimeMs());
   fleet.RunChange(resize);
   for (int index = 0; index < 300; ++index) fleet.RunChange(MakeResize(allocation, {300}));
@@ -160,7 +160,7 @@ TEST(RetryWindowTest, ARetryGetsItsResultAfterMovesBetweenCells) {
   EXPECT_EQ(fleet.RunChange(resize).allocation().spec().tables(0).row_count(), 200);
   EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), 300);
 
-  proto::CellRequest next = MakeResize(allocation, {400});
+  proto::LedgerRequest next = MakeResize(allocation, {400});
   next.set_request_time_ms(fleet.GetUnixTimeMs());
   fleet.RunChange(next);
 }

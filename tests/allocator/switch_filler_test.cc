@@ -30,7 +30,7 @@ TEST(SwitchFillerTest, ASwitchThatStartsAfterItsRegistrationIsFilledAcrossAFailo
   EXPECT_OK(GetStatus(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1))));
   fleet.KillSwitch(1);
   fleet.RunFor(seconds(3));
-  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  proto::LedgerRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
   *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
   EXPECT_TRUE(fleet.Run(addition).switch_status().filling());
   fleet.RunFor(seconds(3));
@@ -81,7 +81,7 @@ TEST(SwitchFillerTest, AFillOutlastsAPauseOfItsSources) {
 TEST(SwitchFillerTest, NeitherSkipFillNorARestartMovesAnAllocation) {
   RunningFleet fleet({.switches_per_cell = 4});
   PopulateFleet(fleet);
-  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  proto::LedgerRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
   addition.mutable_change_switch()->set_skip_fill(true);
   EXPECT_FALSE(fleet.Run(addition).switch_status().filling());
   fleet.KillSwitch(1);

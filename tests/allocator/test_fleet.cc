@@ -79,7 +79,7 @@ bool TestFleet::RunUntil(const std::function<bool()>& predicate, Duration timeou
   return true;
 }
 
-std::shared_ptr<Call> TestFleet::Submit(proto::CellRequest request) {
+std::shared_ptr<Call> TestFleet::Submit(proto::LedgerRequest request) {
   // As the front end does with its fleet file.
   if (request.has_recover()) {
     for (const Switch& node : switches_)
@@ -90,13 +90,13 @@ std::shared_ptr<Call> TestFleet::Submit(proto::CellRequest request) {
   return call;
 }
 
-std::shared_ptr<Call> TestFleet::SubmitTo(uint32_t replica_id, proto::CellRequest request) {
+std::shared_ptr<Call> TestFleet::SubmitTo(uint32_t replica_id, proto::LedgerRequest request) {
   std::shared_ptr<Call> call = Submit(std::move(request));
   Attempt& attempt = attempts_.at(last_handle_);
   attempt.replica_id = replica_id;
   attempt.retries = false;
   Replica& replica = GetReplica(replica_id);
-  replica.cell->HandleRequest(replica.now, last_handle_, call->request);
+  replica.authority->HandleRequest(replica.now, last_handle_, call->request);
   return call;
 }
 
@@ -105,10 +105,10 @@ std::optional<uint32_t> TestFleet::FindLeader() {
   uint64_t term = 0;
   for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) {
     const Replica& replica = GetReplica(replica_id);
-    if (!replica.cell || replica.is_paused) continue;
-    if (replica.cell->IsLeader() && replica.cell->GetTerm() > term) {
+    if (!replica.authority || replica.is_paused) continue;
+    if (replica.authority->IsLeader() && replica.authority->GetTerm() > term) {
       leader_id = replica_id;
-      term = replica.cell->GetTerm();
+      term = replica.authority->GetTerm();
     }
   }
   return leader_id;
@@ -117,7 +117,7 @@ std::optional<uint32_t> TestFleet::FindLeader() {
 void TestFleet::KillReplica(uint32_t replica_id) {
   // Every second kill is a loss of power, which leaves no evidence.
   if ((GetReplica(replica_id).kill_count + replica_id) % 2 == 0) {
-    SendToOtherReplicas(GetReplica(replica_id), [replica_id](Cell& other, TimePoint now) {
+    SendToOtherReplicas(GetReplica(replica_id), [replica_id](Authority& other, TimePoint now) {
       other.HandleReplicaCrash(now, replica_id);
     });
   }
@@ -132,7 +132,7 @@ void TestFleet::KillReplica(uint32_t replica_id) {
 
 void TestFleet::RestartReplica(uint32_t replica_id) {
   KillReplica(replica_id);
-  CellOptions options;
+  LedgerOptions options;
   options.replica_id = replica_id;
   options.election_rank = replica_id - 1;
   for (const Switch& node : switches_) options.initial_switches.push_back(node.spec);
@@ -155,7 +155,7 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
   };
   options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
   Replica& replica = GetReplica(replica_id);
-  replica.cell = std::make_unique<Cell>(std::move(options), replica.now);
+  replica.authority = std::make_unique<Authority>(std::move(options), replica.now);
 }
 
 void TestFleet::KillSwitch(SwitchId switch_id) {
@@ -198,21 +198,22 @@ void TestFleet::SendAttempts() {
     attempt.replica_id = *FindLeader();
     Replica& replica = GetReplica(attempt.replica_id);
     replica.inbox.emplace_back([&replica, handle = last_handle_, attempt] {
-      replica.cell->HandleRequest(replica.now, handle, attempt.call->request);
+      replica.authority->HandleRequest(replica.now, handle, attempt.call->request);
     });
   }
 }
 
 void TestFleet::StepReplica(uint32_t replica_id) {
   Replica& replica = GetReplica(replica_id);
-  if (!replica.cell) return replica.inbox.clear();
+  if (!replica.authority) return replica.inbox.clear();
   if (replica.is_paused) return;
   const TimePoint start_time = Clock::now();
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
-  if (now_.time_since_epoch() % kTickInterval == Duration::zero()) replica.cell->Tick(replica.now);
+  if (now_.time_since_epoch() % kTickInterval == Duration::zero())
+    replica.authority->Tick(replica.now);
   for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
   PollWatch(replica);
-  Effects effects = replica.cell->TakeEffects(replica.now);
+  Effects effects = replica.authority->TakeEffects(replica.now);
   replica.busy_time += Clock::now() - start_time;
   PerformEffects(replica_id, std::move(effects));
   if (now_.time_since_epoch() % kHeartbeatInterval != Duration::zero()) return;
@@ -230,19 +231,19 @@ void TestFleet::ShareSteadyTime(const Replica& sender) {
 
 void TestFleet::SendReplicaHeartbeats(uint32_t replica_id) {
   const Replica& sender = GetReplica(replica_id);
-  if (!sender.cell->IsLeader()) return;
-  SendToOtherReplicas(sender, [replica_id](Cell& other, TimePoint now) {
+  if (!sender.authority->IsLeader()) return;
+  SendToOtherReplicas(sender, [replica_id](Authority& other, TimePoint now) {
     other.PostponeElection(now, replica_id);
   });
 }
 
 void TestFleet::SendToOtherReplicas(const Replica& sender,
-                                    const std::function<void(Cell&, TimePoint)>& deliver) {
+                                    const std::function<void(Authority&, TimePoint)>& deliver) {
   if (!shape_.has_replica_heartbeats || sender.is_isolated) return;
   for (Replica& recipient : replicas_) {
     if (&recipient == &sender || recipient.is_isolated) continue;
     Transmit(&sender, recipient,
-             [&recipient, deliver] { deliver(*recipient.cell, recipient.now); });
+             [&recipient, deliver] { deliver(*recipient.authority, recipient.now); });
   }
 }
 
@@ -271,7 +272,7 @@ void TestFleet::CallStore(Replica& replica, const StoreCall& call) {
     result.call_id = call_id;
     Transmit(nullptr, replica, [&replica, kill_count, result = std::move(result)] {
       if (replica.kill_count != kill_count) return;
-      replica.cell->HandleStoreResult(replica.now, result);
+      replica.authority->HandleStoreResult(replica.now, result);
     });
   };
   // A call whose outcome is unknown may still be applied after the replica has given up on it.
@@ -294,7 +295,7 @@ void TestFleet::PollWatch(Replica& replica) {
   }
   while (std::optional<StoreResult> result = store.Poll(replica.watch)) {
     if (!watch_filter || watch_filter(*result))
-      replica.cell->HandleStoreResult(replica.now, *result);
+      replica.authority->HandleStoreResult(replica.now, *result);
   }
 }
 
@@ -315,7 +316,7 @@ void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
                     std::move(outgoing.message));
   }
   for (const proto::HeadAnnouncement& announcement : effects.head_announcements) {
-    SendToOtherReplicas(replica, [announcement](Cell& other, TimePoint now) {
+    SendToOtherReplicas(replica, [announcement](Authority& other, TimePoint now) {
       other.HandleHeadAnnouncement(now, announcement);
     });
   }
@@ -335,7 +336,7 @@ void TestFleet::HandleResponse(Response response) {
   const auto entry = attempts_.find(response.handle);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  const proto::CellResponse& answer = response.response;
+  const proto::LedgerResponse& answer = response.response;
   if (attempt.retries && answer.status_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
     attempt.replica_id = 0;
     return;
@@ -354,7 +355,7 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
     Replica& replica = GetReplica(to.ip - kReplicaBaseIp);
     if (replica.is_isolated) return;
     Transmit(&sender, replica, [&replica, message = std::move(message)] {
-      replica.cell->HandleNodeMessage(replica.now, message);
+      replica.authority->HandleNodeMessage(replica.now, message);
     });
   } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
     Switch& node = GetSwitch(to.ip - kSwitchBaseIp);

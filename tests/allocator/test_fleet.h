@@ -11,8 +11,8 @@
 #include <random>
 #include <vector>
 
-#include "allocator/cell.h"
 #include "allocator/memory_store.h"
+#include "authority/authority.h"
 #include "switch/simulated_fleet.h"
 
 namespace capsule::allocator {
@@ -25,7 +25,7 @@ struct FleetShape {
   uint32_t switches_per_cell = 6;
   uint32_t switches_per_rack = 1;
   uint32_t cell_count = 1;
-  double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
+  double rebalance_min_packets_per_s = LedgerOptions().rebalance_min_packets_per_s;
   // Leaders tell the other replicas that they lead, which postpones elections.
   bool has_replica_heartbeats = false;
   // A switch without input or work runs only in one of this many steps, which speeds up large
@@ -35,8 +35,8 @@ struct FleetShape {
 
 // A request, which the fleet sends to the current leader until it has a definite answer.
 struct Call {
-  proto::CellRequest request;
-  std::optional<proto::CellResponse> response;
+  proto::LedgerRequest request;
+  std::optional<proto::LedgerResponse> response;
 };
 
 class TestFleet {
@@ -56,14 +56,14 @@ class TestFleet {
   };
   struct Replica : Node {
     // Null while the replica is dead.
-    std::unique_ptr<Cell> cell;
+    std::unique_ptr<Authority> authority;
     std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
     StoreAccess store_access = StoreAccess::kNormal;
     // Silent unless `store_access` is kNormal.
     StoreWatch watch;
     // Store results reach only the process that made the call.
     uint64_t kill_count = 0;
-    // Real time spent in `cell`.
+    // Real time spent in `authority`.
     Duration busy_time{};
   };
   struct Switch : Node {
@@ -85,9 +85,9 @@ class TestFleet {
   bool RunUntil(const std::function<bool()>& predicate,
                 Duration timeout = std::chrono::seconds(15));
 
-  std::shared_ptr<Call> Submit(proto::CellRequest request);
+  std::shared_ptr<Call> Submit(proto::LedgerRequest request);
   // Sends the request once, to one replica.
-  std::shared_ptr<Call> SubmitTo(uint32_t replica_id, proto::CellRequest request);
+  std::shared_ptr<Call> SubmitTo(uint32_t replica_id, proto::LedgerRequest request);
 
   // Of the replicas that are running and believe that they lead, the one with the highest term.
   std::optional<uint32_t> FindLeader();
@@ -116,7 +116,7 @@ class TestFleet {
   MemoryStore store;
   // By replica ID: how far its wall clock is ahead. Replicas have a fleet clock only with an entry.
   std::map<uint32_t, int64_t> wall_clock_leads_ms;
-  // The highest that a leader has passed to CellOptions::advance_fleet_time.
+  // The highest that a leader has passed to LedgerOptions::advance_fleet_time.
   int64_t min_fleet_time_ms = 0;
   uint64_t transaction_count = 0;
   // Of reads of the whole ledger.
@@ -157,7 +157,7 @@ class TestFleet {
   void SendReplicaHeartbeats(uint32_t replica_id);
   // Does nothing without FleetShape::has_replica_heartbeats.
   void SendToOtherReplicas(const Replica& sender,
-                           const std::function<void(Cell&, TimePoint)>& deliver);
+                           const std::function<void(Authority&, TimePoint)>& deliver);
   void StepSwitch(Switch& node);
   void RequestProbes(const Switch& node);
   void PerformEffects(uint32_t replica_id, Effects effects);

@@ -2,17 +2,17 @@
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "base/forwarding_lease.h"
+#include "ledger/records.h"
 
 namespace capsule::allocator {
 namespace {
 
 class TokenTest : public testing::Test {
  protected:
-  proto::CellRequest MakeRotation(milliseconds grace_period) const {
-    proto::CellRequest request = MakeUpdate(first_);
+  proto::LedgerRequest MakeRotation(milliseconds grace_period) const {
+    proto::LedgerRequest request = MakeUpdate(first_);
     request.mutable_update()->set_rotate_token(true);
     request.mutable_update()->set_previous_token_ttl_ms(grace_period.count());
     return request;
@@ -94,7 +94,7 @@ TEST_F(TokenTest, MovesAndANewEpochKeepTheDeadline) {
   RunRotation(seconds(4));
   const TimePoint expiry = fleet_.now() + seconds(4);
   for (const SwitchId switch_id : {2, 3}) {
-    proto::CellRequest move = MakeMove(first_, switch_id);
+    proto::LedgerRequest move = MakeMove(first_, switch_id);
     fleet_.RunChange(move);
     fleet_.RunFor(seconds(1));
   }

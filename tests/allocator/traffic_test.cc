@@ -1,4 +1,4 @@
-#include "allocator/traffic.h"
+#include "ledger/traffic.h"
 
 #include <gtest/gtest.h>
 

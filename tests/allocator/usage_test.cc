@@ -1,6 +1,6 @@
 // Usage totals and suspension.
 #include "allocator/fleet_fixture.h"
-#include "allocator/usage_meter.h"
+#include "request_handling/usage_meter.h"
 
 namespace capsule::allocator {
 namespace {
@@ -10,7 +10,7 @@ constexpr milliseconds kReportDelay{1100};
 
 // Of tenant 1.
 proto::TenantUsage GetUsage(RunningFleet& fleet) {
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   request.mutable_tenant()->set_id(1);
   request.mutable_usage();
@@ -24,7 +24,7 @@ TEST(UsageTest, CountsEachCapsuleOnceAcrossMovesFailoversAndDeletion) {
   std::mt19937 random(1);
   uint64_t executed_count = 0;
   for (int round = 0; round < 40; ++round) {
-    proto::CellRequest move = MakeMove(allocation);
+    proto::LedgerRequest move = MakeMove(allocation);
     const auto call = fleet.Submit(move);
     for (uint32_t step_count = random() % 700; step_count > 0; --step_count) {
       executed_count += fleet.Increment(allocation, 1 + random() % 6).has_value();
@@ -248,7 +248,7 @@ TEST(UsageTest, KeepsTheCapsulesOfADrainedSwitchThatStopsWithTheLeader) {
 
 TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {
   RunningFleet fleet({.switches_per_cell = 1});
-  proto::CellRequest request = MakeCreate(100);
+  proto::LedgerRequest request = MakeCreate(100);
   request.mutable_create()->mutable_spec()->set_ttl_s(2);
   const proto::Allocation allocation = fleet.RunChange(request).allocation();
   EXPECT_EQ(fleet.Increment(allocation), 1);

@@ -1,5 +1,5 @@
 // The rules for voters, checked exhaustively and against a randomized model.
-#include "allocator/voter_config.h"
+#include "liveness/voter_config.h"
 
 #include <gmock/gmock.h>
 

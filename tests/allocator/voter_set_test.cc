@@ -2,14 +2,14 @@
 #include <numeric>
 
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
 
-proto::CellRecord ReadStoredCellRecord(RunningFleet& fleet) {
-  proto::CellRecord record;
-  EXPECT_TRUE(record.ParseFromString(fleet.store.values.at(GetCellRecordKey())));
+proto::FleetRecord ReadStoredCellRecord(RunningFleet& fleet) {
+  proto::FleetRecord record;
+  EXPECT_TRUE(record.ParseFromString(fleet.store.values.at(GetFleetRecordKey())));
   return record;
 }
 
@@ -48,13 +48,13 @@ TEST(VoterSetTest, ConvertsTheListsOfEarlierReleases) {
     const proto::Allocation allocation = fleet.Create(100);
     ASSERT_EQ(fleet.Increment(allocation), 1);
     fleet.RunFor(milliseconds(300));
-    proto::CellRecord record = ReadStoredCellRecord(fleet);
+    proto::FleetRecord record = ReadStoredCellRecord(fleet);
     record.mutable_voters()->Clear();
     for (int id = 1; id <= count; ++id) record.mutable_voters()->add_switch_ids(id);
     for (int id = 1; id <= previous_count; ++id)
       record.mutable_voters()->add_previous_switch_ids(id);
     if (count < 0) record.clear_voters();
-    fleet.store.values[GetCellRecordKey()] = record.SerializeAsString();
+    fleet.store.values[GetFleetRecordKey()] = record.SerializeAsString();
     EXPECT_EQ(RunColdStart(fleet), "") << count;
     EXPECT_THAT(WaitForStableVoters(fleet), testing::SizeIs(9)) << count;
     EXPECT_EQ(fleet.Increment(allocation), 2) << count;

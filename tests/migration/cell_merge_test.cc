@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "allocator/ledger_format.h"
-#include "allocator/records.h"
 #include "capsule/legacy_cells.pb.h"
+#include "ledger/ledger_format.h"
+#include "ledger/records.h"
 
 namespace capsule::migration {
 namespace {
@@ -34,7 +34,7 @@ class CellMergeTest : public testing::Test {
     record.set_state(proto::SWITCH_STATE_UP);
     record.set_generation(1);
     Append(cell, fmt::format("switches/{}", id), record);
-    proto::CellRecord counters;
+    proto::FleetRecord counters;
     counters.set_last_generation(1);
     Append(cell, "cell", counters);
   }
@@ -80,7 +80,7 @@ class CellMergeTest : public testing::Test {
 
   void AddResult(uint32_t cell, const std::string& key, StatusCode code, bool has_fallback = false,
                  int64_t time_ms = 100) {
-    proto::CellResponse response;
+    proto::LedgerResponse response;
     response.set_status_code(static_cast<int32_t>(code));
     proto::legacy::CellResponse legacy;
     legacy.set_has_fallback(has_fallback);
@@ -110,7 +110,7 @@ class CellMergeTest : public testing::Test {
       EXPECT_TRUE(page.ParseFromString(bytes));
       if (page.number() == 0) max_dropped_time_ms_ = page.max_earlier_request_time_ms();
       for (const proto::RequestResult& result : page.results()) {
-        proto::CellResponse response;
+        proto::LedgerResponse response;
         EXPECT_TRUE(response.ParseFromString(result.response()));
         codes[result.request_key()] = static_cast<StatusCode>(response.status_code());
       }
@@ -162,7 +162,7 @@ TEST_F(CellMergeTest, ASwitchThatHasChangedCellsDoesNotReviveItsResidencies) {
   AddRecord(0, MakeRecord(2));
   const allocator::LedgerSnapshot merged = Merge();
   EXPECT_EQ(merged.allocations.at(0).primary().generation(), 2);
-  EXPECT_EQ(merged.cell.last_generation(), 2);
+  EXPECT_EQ(merged.fleet.last_generation(), 2);
 }
 
 TEST_F(CellMergeTest, OfTwoSwitchesWithOneIdOnlyOneMayHaveAllocations) {
@@ -180,14 +180,14 @@ TEST_F(CellMergeTest, EachSwitchIsCheckedAgainstItsOwnCellAndAHaltCarriesOver) {
     head.set_sequence(10 * (cell + 1));
     Append(cell, "head", head);
   }
-  proto::CellRecord halted;
+  proto::FleetRecord halted;
   halted.set_halt_reason("lost writes");
   Append(2, "cell", halted);
   const allocator::LedgerSnapshot merged = Merge();
   EXPECT_EQ(merged.head.term(), 3);
   EXPECT_EQ(merged.head.sequence(), 31);
   EXPECT_EQ(merged.head.confirmation(), proto::LedgerHead::CONFIRMATION_DENIED);
-  EXPECT_EQ(merged.cell.halt_reason(), "lost writes");
+  EXPECT_EQ(merged.fleet.halt_reason(), "lost writes");
   for (const proto::SwitchRecord& host : merged.switches) {
     EXPECT_EQ(host.cold_start_sequence(), 10 * host.spec().id());
   }

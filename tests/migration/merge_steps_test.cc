@@ -8,10 +8,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "allocator/ledger_format.h"
-#include "allocator/records.h"
 #include "base/file.h"
 #include "capsule/store.pb.h"
+#include "ledger/ledger_format.h"
+#include "ledger/records.h"
 #include "migration/store_format.h"
 
 namespace capsule::migration {

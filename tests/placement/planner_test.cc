@@ -35,7 +35,7 @@ class PlannerTest : public testing::Test {
     memory.SetResident(host, id, resident);
   }
 
-  CellMemory memory;
+  FleetMemory memory;
 };
 
 TEST_F(PlannerTest, SpreadsWhileThereIsRoomAndThenPacks) {

@@ -51,7 +51,7 @@ ArrayCounts CountHeldBlocks(const SwitchMemory& host, AllocationId id) {
 }
 
 // Tries the request on every switch, after no move and after every move of one other allocation.
-bool FitsAfterOneRelocation(const CellMemory& memory, AllocationId requester_id,
+bool FitsAfterOneRelocation(const FleetMemory& memory, AllocationId requester_id,
                             const std::vector<uint32_t>& block_counts) {
   std::map<SwitchId, StageCounts> free_counts;
   for (const auto& [id, host] : memory.switches()) free_counts[id] = CountFreeBlocks(host);
@@ -83,7 +83,7 @@ RefusalCounts CheckRefusals(const TraceOptions& options, bool may_move_neighbor)
   RefusalCounts counts;
   const auto allocator = MakeBlockMapAllocator(
       options.switch_count, Demand().spread_min_free_blocks, may_move_neighbor,
-      [&](const CellMemory& memory, AllocationId id, const std::vector<uint32_t>& block_counts) {
+      [&](const FleetMemory& memory, AllocationId id, const std::vector<uint32_t>& block_counts) {
         ++counts.total;
         if (FitsAfterOneRelocation(memory, id, block_counts)) ++counts.avoidable;
       });

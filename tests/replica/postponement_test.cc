@@ -1,8 +1,8 @@
 // A follower whose leader has stopped renewing, with and without that leader's heartbeats.
 #include <gtest/gtest.h>
 
-#include "allocator/cell.h"
-#include "allocator/ledger_format.h"
+#include "authority/authority.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -12,8 +12,8 @@ using std::chrono::milliseconds;
 constexpr uint32_t kLeaderId = 1;
 constexpr uint32_t kFollowerId = 2;
 
-CellOptions MakeFollowerOptions(uint32_t election_rank = 0) {
-  CellOptions options;
+LedgerOptions MakeFollowerOptions(uint32_t election_rank = 0) {
+  LedgerOptions options;
   options.election_rank = election_rank;
   options.replica_id = kFollowerId;
   options.generate_random = [] { return 7; };
@@ -24,18 +24,18 @@ CellOptions MakeFollowerOptions(uint32_t election_rank = 0) {
 // The time until the follower campaigns, when `sender_id` claims the cell for `claim_duration`.
 Duration MeasureTimeToCampaign(uint32_t sender_id, Duration claim_duration) {
   const TimePoint start_time(std::chrono::hours(1));
-  Cell cell(MakeFollowerOptions(), start_time);
+  Authority authority(MakeFollowerOptions(), start_time);
   proto::LedgerHead head;
   head.set_format_version(kLedgerFormatVersion);
   head.set_leader_id(kLeaderId);
   for (TimePoint now = start_time; now < start_time + std::chrono::minutes(1);
        now += kTickInterval) {
-    if (now < start_time + claim_duration) cell.PostponeElection(now, sender_id);
-    cell.Tick(now);
-    const Effects effects = cell.TakeEffects(now);
+    if (now < start_time + claim_duration) authority.PostponeElection(now, sender_id);
+    authority.Tick(now);
+    const Effects effects = authority.TakeEffects(now);
     if (!effects.store_writes.empty()) return now - start_time;
     for (const StoreRead& read : effects.store_reads) {
-      cell.HandleStoreResult(
+      authority.HandleStoreResult(
           now, {read.call_id, StoreResult::Outcome::kOk, {{read.key, head.SerializeAsString()}}});
     }
   }
@@ -53,23 +53,23 @@ TEST(PostponementTest, OnlyTheLeadersClaimsDelayTheElectionAndOnlyWhileTheyLast)
 
 TEST(PostponementTest, AfterACrashTheLastRankWaitsUntilTheStoreHasAnsweredTheOthers) {
   TimePoint now(std::chrono::hours(1));
-  Cell cell(MakeFollowerOptions(2), now);
+  Authority authority(MakeFollowerOptions(2), now);
   proto::LedgerHead head;
   head.set_format_version(kLedgerFormatVersion);
   head.set_leader_id(kLeaderId);
   const auto answer_poll = [&](Duration delay) {
-    const StoreRead read = cell.TakeEffects(now).store_reads.at(0);
-    cell.HandleStoreResult(
+    const StoreRead read = authority.TakeEffects(now).store_reads.at(0);
+    authority.HandleStoreResult(
         now += delay,
         {read.call_id, StoreResult::Outcome::kOk, {{read.key, head.SerializeAsString()}}});
   };
-  cell.Tick(now);
+  authority.Tick(now);
   answer_poll({});
-  cell.HandleReplicaCrash(now += milliseconds(60), kLeaderId);
+  authority.HandleReplicaCrash(now += milliseconds(60), kLeaderId);
   answer_poll(milliseconds(200));
-  EXPECT_TRUE(cell.TakeEffects(now).store_writes.empty());
-  cell.Tick(now += milliseconds(130));
-  EXPECT_EQ(cell.TakeEffects(now).store_writes.size(), 1);
+  EXPECT_TRUE(authority.TakeEffects(now).store_writes.empty());
+  authority.Tick(now += milliseconds(130));
+  EXPECT_EQ(authority.TakeEffects(now).store_writes.size(), 1);
 }
 
 // A follower of a leader that renews at every tick. Stale reads return `stale_entries_`.
@@ -87,14 +87,15 @@ class StalePollTest : public testing::Test {
     stale_read_count_ = linearizable_read_count_ = 0;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kTickInterval) {
       head_.set_renewal(head_.renewal() + 1);
-      if (is_claimed) cell_.PostponeElection(now_, kLeaderId);
-      cell_.Tick(now_);
-      const Effects effects = cell_.TakeEffects(now_);
+      if (is_claimed) authority_.PostponeElection(now_, kLeaderId);
+      authority_.Tick(now_);
+      const Effects effects = authority_.TakeEffects(now_);
       write_count_ += effects.store_writes.size();
       for (const StoreRead& read : effects.store_reads) {
         ++(read.allows_stale ? stale_read_count_ : linearizable_read_count_);
-        cell_.HandleStoreResult(now_, {read.call_id, StoreResult::Outcome::kOk,
-                                       read.allows_stale ? stale_entries_ : MakeEntries(head_)});
+        authority_.HandleStoreResult(now_,
+                                     {read.call_id, StoreResult::Outcome::kOk,
+                                      read.allows_stale ? stale_entries_ : MakeEntries(head_)});
       }
     }
   }
@@ -104,7 +105,7 @@ class StalePollTest : public testing::Test {
   }
 
   TimePoint now_{std::chrono::hours(1)};
-  Cell cell_{MakeFollowerOptions(), now_};
+  Authority authority_{MakeFollowerOptions(), now_};
   proto::LedgerHead head_;
   std::vector<KeyValue> stale_entries_;
   size_t stale_read_count_ = 0;
@@ -132,8 +133,8 @@ TEST_F(StalePollTest, IgnoresAnOlderHeadAndActsOnANewerOne) {
   for (const std::vector<KeyValue>& entries : {MakeEntries(handover), {}}) {
     stale_entries_ = entries;
     RunFor(milliseconds(1000), /*is_claimed=*/true);
-    EXPECT_EQ(cell_.GetLeaderId(), kLeaderId);
-    EXPECT_EQ(cell_.GetTerm(), 5);
+    EXPECT_EQ(authority_.GetLeaderId(), kLeaderId);
+    EXPECT_EQ(authority_.GetTerm(), 5);
     EXPECT_EQ(write_count_, 0);
   }
   handover.set_term(5);
@@ -145,16 +146,16 @@ TEST_F(StalePollTest, IgnoresAnOlderHeadAndActsOnANewerOne) {
 
 TEST_F(StalePollTest, CampaignsAtOnceAfterItsLeadersCrashAndAgainAfterAConflict) {
   RunFor(milliseconds(200), /*is_claimed=*/true);
-  cell_.HandleReplicaCrash(now_, 3);
-  EXPECT_TRUE(cell_.TakeEffects(now_).store_writes.empty());
-  cell_.HandleReplicaCrash(now_, kLeaderId);
-  const StoreWrite first = cell_.TakeEffects(now_).store_writes.at(0);
-  cell_.HandleStoreResult(now_,
-                          {first.call_id, StoreResult::Outcome::kConflict, MakeEntries(head_)});
-  const StoreWrite second = cell_.TakeEffects(now_).store_writes.at(0);
+  authority_.HandleReplicaCrash(now_, 3);
+  EXPECT_TRUE(authority_.TakeEffects(now_).store_writes.empty());
+  authority_.HandleReplicaCrash(now_, kLeaderId);
+  const StoreWrite first = authority_.TakeEffects(now_).store_writes.at(0);
+  authority_.HandleStoreResult(
+      now_, {first.call_id, StoreResult::Outcome::kConflict, MakeEntries(head_)});
+  const StoreWrite second = authority_.TakeEffects(now_).store_writes.at(0);
   EXPECT_EQ(second.expected_value, head_.SerializeAsString());
-  cell_.HandleStoreResult(now_, {second.call_id, StoreResult::Outcome::kOk, {}});
-  EXPECT_EQ(cell_.TakeEffects(now_).head_announcements.at(0).head(), second.puts.at(0).value);
+  authority_.HandleStoreResult(now_, {second.call_id, StoreResult::Outcome::kOk, {}});
+  EXPECT_EQ(authority_.TakeEffects(now_).head_announcements.at(0).head(), second.puts.at(0).value);
 }
 
 TEST_F(StalePollTest, ActsOnAnAnnouncedHandoverOnlyIfItIsNewer) {
@@ -164,8 +165,8 @@ TEST_F(StalePollTest, ActsOnAnAnnouncedHandoverOnlyIfItIsNewer) {
     handover.set_renewal(is_newer ? head_.renewal() + 1 : 900);
     proto::HeadAnnouncement announcement;
     announcement.set_head(handover.SerializeAsString());
-    cell_.HandleHeadAnnouncement(now_, announcement);
-    EXPECT_EQ(cell_.TakeEffects(now_).store_writes.size(), is_newer ? 1 : 0);
+    authority_.HandleHeadAnnouncement(now_, announcement);
+    EXPECT_EQ(authority_.TakeEffects(now_).store_writes.size(), is_newer ? 1 : 0);
   }
 }
 

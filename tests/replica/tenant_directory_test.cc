@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 #include "replica/fleet_clock.h"
 #include "replica/request_times.h"
 #include "replica/tenant_keys.h"
@@ -95,9 +95,9 @@ class TenantDirectoryRecoveryTest : public TenantDirectoryTest {
  protected:
   // Returns the fence of a call that has read the halt.
   HaltFence HaltCell() {
-    proto::CellRecord record;
+    proto::FleetRecord record;
     record.set_halt_reason("restored");
-    const store::KeyValue entry{allocator::GetCellRecordKey(), record.SerializeAsString()};
+    const store::KeyValue entry{allocator::GetFleetRecordKey(), record.SerializeAsString()};
     CommitOrFail({entry.key, std::nullopt, {entry}, {}});
     return {.observed_sequence = 5, .cell_record = entry};
   }
@@ -109,7 +109,7 @@ TEST_F(TenantDirectoryRecoveryTest, ALateCopyWritesNothing) {
   HaltFence revocation_fence = HaltCell();
   HaltFence replay_fence = revocation_fence;
   const auto [key, value] = replay_fence.cell_record.value();
-  proto::CellRecord recovered;
+  proto::FleetRecord recovered;
   recovered.set_recovery_sequence(6);
   CommitOrFail({key, value, {{key, recovered.SerializeAsString()}}, {}});
   const proto::TenantRecord expected = RunTask(tenants.ReadRecord("alpha", deadline_));

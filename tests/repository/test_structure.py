@@ -7,7 +7,18 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 SOURCE_DIRECTORIES = ["bench", "examples", "include", "python", "src", "tests"]
 MAX_LINE_COUNT = 450
-IO_FREE_DIRECTORIES = ["allocator", "isa", "membership", "memory", "pipeline", "placement"]
+IO_FREE_DIRECTORIES = [
+    "authority",
+    "ledger",
+    "liveness",
+    "request_handling",
+    "scheduling",
+    "isa",
+    "membership",
+    "memory",
+    "pipeline",
+    "placement",
+]
 
 
 def list_sources(directories):

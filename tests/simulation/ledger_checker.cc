@@ -2,8 +2,8 @@
 
 #include <bitset>
 
-#include "allocator/ledger_format.h"
 #include "base/check.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::simulation {
 namespace {

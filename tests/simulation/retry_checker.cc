@@ -1,10 +1,10 @@
 #include "simulation/retry_checker.h"
 
-#include "allocator/records.h"
+#include "ledger/records.h"
 
 namespace capsule::simulation {
 
-std::shared_ptr<allocator::Call> RetryChecker::Submit(proto::CellRequest request,
+std::shared_ptr<allocator::Call> RetryChecker::Submit(proto::LedgerRequest request,
                                                       const std::string& request_id) {
   Random& random = world_.random;
   request.set_request_time_ms(world_.fleet.GetUnixTimeMs());
@@ -42,8 +42,8 @@ bool RetryChecker::Poll(Copy& copy) {
 
 bool RetryChecker::AdvanceCopy(Copy& copy) {
   if (!Poll(copy)) return false;
-  const std::optional<proto::CellResponse>& result = copy.call->response;
-  const proto::CellResponse first = copy.change->response.value_or(*result);
+  const std::optional<proto::LedgerResponse>& result = copy.call->response;
+  const proto::LedgerResponse first = copy.change->response.value_or(*result);
   copy.change->response = first;
   if (result->status_code() != first.status_code() ||
       result->change().allocation().id() != first.change().allocation().id()) {
@@ -55,7 +55,7 @@ bool RetryChecker::AdvanceCopy(Copy& copy) {
 }
 
 bool RetryChecker::AdvanceCancellation(Copy& cancellation) {
-  const std::optional<proto::CellResponse>& result = cancellation.change->response;
+  const std::optional<proto::LedgerResponse>& result = cancellation.change->response;
   if (!Poll(cancellation) || !result) return false;
   const bool is_cancelled = result->status_code() == static_cast<int>(absl::StatusCode::kCancelled);
   if ((cancellation.call->response->status_code() == 0) != is_cancelled) {

@@ -14,7 +14,7 @@ class RetryChecker {
   explicit RetryChecker(World& world) : world_(world) {}
 
   // The call gets the response of the first copy to be answered.
-  std::shared_ptr<allocator::Call> Submit(proto::CellRequest request,
+  std::shared_ptr<allocator::Call> Submit(proto::LedgerRequest request,
                                           const std::string& request_id);
 
   // Call it once for each step.
@@ -28,7 +28,7 @@ class RetryChecker {
   struct Copy {
     CallPointer change;
     TimePoint start_time;
-    proto::CellRequest request;
+    proto::LedgerRequest request;
     CallPointer call = nullptr;
   };
 

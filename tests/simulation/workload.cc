@@ -2,8 +2,8 @@
 
 #include <absl/status/status.h>
 
-#include "allocator/records.h"
 #include "allocator/requests.h"
+#include "ledger/records.h"
 #include "placement/stage_fit.h"
 
 namespace capsule::simulation {
@@ -36,12 +36,12 @@ auto VisitChange(Request& request, Function function) {
   return function(*request.mutable_remove());
 }
 
-AllocationId GetAllocationId(proto::CellRequest request) {
+AllocationId GetAllocationId(proto::LedgerRequest request) {
   if (request.has_create() || request.has_change_switch()) return 0;
   return VisitChange(request, [](const auto& body) { return body.allocation_id(); });
 }
 
-void SetRequestId(proto::CellRequest& request, const std::string& id) {
+void SetRequestId(proto::LedgerRequest& request, const std::string& id) {
   if (request.has_create()) return request.mutable_create()->set_request_id(id);
   if (request.has_change_switch()) return request.mutable_change_switch()->set_request_id(id);
   VisitChange(request, [&](auto& body) { body.set_request_id(id); });
@@ -90,10 +90,10 @@ void Workload::SubmitRandomRequest() {
   Submit(std::move(request));
 }
 
-proto::CellRequest Workload::DrawChange(const proto::Allocation& allocation) {
+proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
   Random& random = world_.random;
   if (random.DrawChance(0.2)) return allocator::MakeDelete(allocation);
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   if (random.DrawChance(0.5)) {
     const uint32_t row_count = random.DrawBetween(1, max_row_count_);
     memory_.NoteResize(allocation.id(), row_count, false);
@@ -104,11 +104,11 @@ proto::CellRequest Workload::DrawChange(const proto::Allocation& allocation) {
   return request;
 }
 
-void Workload::Submit(proto::CellRequest request) {
+void Workload::Submit(proto::LedgerRequest request) {
   const std::string request_id = std::to_string(++request_count_);
   SetRequestId(request, request_id);
   if (const AllocationId id = GetAllocationId(request)) ++tenants_.at(id).pending_count;
-  proto::CellRequest logged = request;
+  proto::LedgerRequest logged = request;
   logged.clear_tenant();
   world_.Log("request for {:x}: {}", GetAllocationId(request), logged.ShortDebugString());
   const bool has_retries = world_.has_retries && !request.has_change_switch();
@@ -207,21 +207,21 @@ bool Workload::WaitForResponses() {
   return false;
 }
 
-proto::CellResponse Workload::RunQuery(const proto::CellRequest& request) {
+proto::LedgerResponse Workload::RunQuery(const proto::LedgerRequest& request) {
   const auto call = world_.fleet.Submit(request);
   if (!world_.fleet.RunUntil([&] { return call->response.has_value(); }, kResponseTimeout)) {
     world_.ReportViolation("liveness: no response to {}", request.ShortDebugString());
   }
-  return call->response.value_or(proto::CellResponse());
+  return call->response.value_or(proto::LedgerResponse());
 }
 
 std::string Workload::FindPendingRelocation() {
   std::map<SwitchId, proto::SwitchStatus> switches;
-  proto::CellRequest request = allocator::MakeOperatorRequest();
+  proto::LedgerRequest request = allocator::MakeOperatorRequest();
   request.mutable_list();
-  const proto::CellResponse list = RunQuery(request);
+  const proto::LedgerResponse list = RunQuery(request);
   request.mutable_status();
-  const proto::CellResponse fleet = RunQuery(request);
+  const proto::LedgerResponse fleet = RunQuery(request);
   for (const auto& entry : fleet.cell_status().switches()) switches[entry.spec().id()] = entry;
   for (const proto::Allocation& allocation : list.allocations().allocations()) {
     if (allocation.switch_id() != 0 && !switches[allocation.switch_id()].draining()) continue;
@@ -244,16 +244,16 @@ void Workload::CheckRelocations() {
 
 void Workload::CheckAcknowledgedState() {
   std::map<AllocationId, proto::Allocation> listed;
-  proto::CellRequest request = allocator::MakeOperatorRequest();
+  proto::LedgerRequest request = allocator::MakeOperatorRequest();
   request.mutable_list();
-  const proto::CellResponse list = RunQuery(request);
+  const proto::LedgerResponse list = RunQuery(request);
   for (const auto& allocation : list.allocations().allocations()) {
     if (!listed.emplace(allocation.id(), allocation).second) {
       world_.ReportViolation("P2: allocation {:x} is listed twice", allocation.id());
     }
   }
   request.mutable_verify();
-  const proto::CellResponse verification = RunQuery(request);
+  const proto::LedgerResponse verification = RunQuery(request);
   for (const std::string& problem : verification.verify_result().problems()) {
     world_.ReportViolation("P2: {}", problem);
   }

@@ -39,14 +39,14 @@ class Workload {
     bool is_deleted = false;
   };
 
-  proto::CellRequest DrawChange(const proto::Allocation& allocation);
+  proto::LedgerRequest DrawChange(const proto::Allocation& allocation);
   // Empty if no relocation is overdue.
   std::string FindPendingRelocation();
-  void Submit(proto::CellRequest request);
+  void Submit(proto::LedgerRequest request);
   void HandleResponse(const allocator::Call& call);
   void SendCapsule();
   bool HasPausedSwitch(AllocationId allocation_id) const;
-  proto::CellResponse RunQuery(const proto::CellRequest& request);
+  proto::LedgerResponse RunQuery(const proto::LedgerRequest& request);
 
   World& world_;
   MemoryChecker memory_;

@@ -1,3 +1,3 @@
 capsule_add_library(capsule_migration
   SOURCES allocation_merge.cc cell_merge.cc merge_steps.cc result_merge.cc usage_merge.cc
-  DEPENDS capsule_allocator capsule_store)
+  DEPENDS capsule_authority capsule_store)

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "allocator/records.h"
 #include "capsule/legacy_cells.pb.h"
+#include "ledger/records.h"
 #include "migration/merge_parts.h"
 
 namespace capsule::migration {
@@ -134,7 +134,7 @@ std::optional<Record> MergeCopies(std::vector<CellCopy>& copies, uint64_t unused
     if (&copy != owner) RevokeResidencies(copy.record, record);
   }
   if (owner == nullptr && record.revoked().empty()) return std::nullopt;
-  // Even, as CellState::GetNextRevision() requires.
+  // Even, as LedgerState::GetNextRevision() requires.
   record.set_revision((record.revision() | 1) + 1);
   return record;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/records.h"
+#include "ledger/records.h"
 #include "migration/merge_parts.h"
 
 namespace capsule::migration {
@@ -84,12 +84,12 @@ void MergeSwitches(const CellSnapshots& cells, StoreContents& merged) {
 }
 
 // Without voters, every switch that is up votes until the leader has chosen some.
-proto::CellRecord MergeCellRecords(const CellSnapshots& cells) {
-  proto::CellRecord merged;
+proto::FleetRecord MergeCellRecords(const CellSnapshots& cells) {
+  proto::FleetRecord merged;
   // The IDs of the other cells differ in their top bits.
-  merged.set_last_allocation_number(cells.front().cell.last_allocation_number());
+  merged.set_last_allocation_number(cells.front().fleet.last_allocation_number());
   for (uint32_t index = 0; index < cells.size(); ++index) {
-    const proto::CellRecord& cell = cells[index].cell;
+    const proto::FleetRecord& cell = cells[index].fleet;
     if (cell.bootstrapped()) {
       merged.set_bootstrapped(true);
       merged.set_known_cell_count(index + 1);
@@ -159,8 +159,8 @@ absl::StatusOr<StoreContents> MergeCells(const StoreContents& contents, uint32_t
   CAPSULE_RETURN_IF_ERROR(EraseDuplicateSwitches(cells));
 
   StoreContents merged;
-  const proto::CellRecord record = MergeCellRecords(cells);
-  merged[allocator::GetCellRecordKey()] = SerializeKnownFields(record);
+  const proto::FleetRecord record = MergeCellRecords(cells);
+  merged[allocator::GetFleetRecordKey()] = SerializeKnownFields(record);
   merged[allocator::GetHeadKey()] =
       MergeHeads(cells, !record.halt_reason().empty()).SerializeAsString();
   MergeSwitches(cells, merged);

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 #include "migration/cell_merge.h"
 
 namespace capsule::migration {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "allocator/ledger_format.h"
 #include "capsule/store.pb.h"
+#include "ledger/ledger_format.h"
 #include "migration/store_format.h"
 
 namespace capsule::migration {

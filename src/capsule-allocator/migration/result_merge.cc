@@ -32,7 +32,7 @@ bool IsTransferEntry(std::string_view key) {
 }
 
 absl::StatusOr<StoredResult> ConvertResult(proto::RequestResult result) {
-  proto::CellResponse response;
+  proto::LedgerResponse response;
   proto::legacy::CellResponse legacy;
   if (!response.ParseFromString(result.response()) || !legacy.ParseFromString(result.response())) {
     return absl::DataLossError("a request's result is damaged; restore the store from a backup");

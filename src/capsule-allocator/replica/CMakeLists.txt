@@ -1,8 +1,8 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
-  SOURCES cell_host.cc cell_router.cc cell_runner.cc event_file.cc event_log.cc
+  SOURCES ledger_host.cc ledger_router.cc ledger_runner.cc event_file.cc event_log.cc
           leader_balancer.cc
-  DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
+  DEPENDS capsule_authority capsule_fleet capsule_net absl::time)
 
 # What the front-end threads run. Its tests run under TSan.
 capsule_add_library(capsule_watch
@@ -13,7 +13,7 @@ capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_file.cc audit_log.cc
           backup.cc control_server.cc
           credentials.cc default_tenant.cc
-          etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
+          etcd_ledger_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
           fleet_observer.cc tenant_cache.cc tenant_change_log.cc tenant_directory.cc
           authorization.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc

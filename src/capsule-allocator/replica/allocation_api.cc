@@ -1,8 +1,8 @@
 #include "replica/allocation_api.h"
 
-#include "allocator/policy_table.h"
-#include "allocator/records.h"
 #include "allocator_limits/limits.h"
+#include "ledger/policy_table.h"
+#include "ledger/records.h"
 #include "replica/call_slots.h"
 #include "replica/default_tenant.h"
 #include "security/crypto.h"
@@ -40,9 +40,9 @@ struct Cancellation {
 
 // Cancels the request of `caller` itself. Its later copies get `refusal`, or CANCELLED if that is
 // OK.
-Task<Cancellation> SendCancellation(CellRouter& router, Caller caller, std::string request_id,
+Task<Cancellation> SendCancellation(LedgerRouter& router, Caller caller, std::string request_id,
                                     absl::Status refusal = absl::OkStatus()) {
-  proto::CellRequest request = MakeCellRequest(caller);
+  proto::LedgerRequest request = MakeLedgerRequest(caller);
   if (!refusal.ok()) *request.mutable_refusal() = allocator::MakeResponse(refusal);
   request.mutable_cancel()->set_request_id(std::move(request_id));
   const auto response = co_await router.Call(std::move(request), caller.deadline);
@@ -78,35 +78,35 @@ ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
 
 ResultTask<proto::ChangeResult> AllocationApi::CreateForTenant(
     proto::CreateAllocationRequest request, Caller caller) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_create() = std::move(request);
   co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
                                                       proto::ResizeAllocationRequest request) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_resize() = std::move(request);
   co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
                                                     proto::MoveAllocationRequest request) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_move() = std::move(request);
   co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Update(Caller caller,
                                                       proto::UpdateAllocationRequest request) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_update() = std::move(request);
   co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
                                                       proto::DeleteAllocationRequest request) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_remove() = std::move(request);
   co_return co_await router_.SendChange(std::move(change), caller.deadline);
 }
@@ -158,7 +158,7 @@ ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
     if (!may_answer) co_return allocator::MakeRevokedCredentialError();
     co_return allocation;
   }
-  proto::CellRequest lookup = MakeCellRequest(caller);
+  proto::LedgerRequest lookup = MakeLedgerRequest(caller);
   *lookup.mutable_get() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));
   co_return std::move(*response.mutable_allocation());
@@ -167,7 +167,7 @@ ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
 Task<AllocationApi::ListResult> AllocationApi::ReadList(Caller caller,
                                                         proto::ListAllocationsRequest request,
                                                         ShortenAllocation shorten) {
-  proto::CellRequest lookup = MakeCellRequest(caller);
+  proto::LedgerRequest lookup = MakeLedgerRequest(caller);
   *lookup.mutable_list() = request;
   lookup.mutable_list()->set_paged(true);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));
@@ -230,7 +230,7 @@ ResultTask<proto::AllocationList> AllocationApi::ListSummaries() {
 
 ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
     Caller caller, proto::AccessMemoryRequest request) {
-  proto::CellRequest lookup = MakeCellRequest(caller);
+  proto::LedgerRequest lookup = MakeLedgerRequest(caller);
   lookup.mutable_get()->set_allocation_id(request.allocation_id());
   if (request.clear() || !request.load().empty()) {
     lookup.mutable_memory_change()->set_request_id(request.request_id());

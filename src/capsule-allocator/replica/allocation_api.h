@@ -6,7 +6,7 @@
 
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
-#include "replica/cell_list.h"
+#include "replica/ledger_list.h"
 #include "replica/memory_relay.h"
 #include "replica/tenant_directory.h"
 
@@ -15,7 +15,7 @@ namespace capsule::replica {
 // Main thread only. control.proto documents the calls.
 class AllocationApi {
  public:
-  AllocationApi(CellRouter& router, TenantDirectory& tenants, MemoryRelay& relay,
+  AllocationApi(LedgerRouter& router, TenantDirectory& tenants, MemoryRelay& relay,
                 asio::thread_pool& pool)
       : router_(router), tenants_(tenants), relay_(relay), pool_(pool) {}
 
@@ -56,7 +56,7 @@ class AllocationApi {
   ResultTask<proto::ChangeResult> CreateForTenant(proto::CreateAllocationRequest request,
                                                   Caller caller);
 
-  CellRouter& router_;
+  LedgerRouter& router_;
   TenantDirectory& tenants_;
   MemoryRelay& relay_;
   asio::thread_pool& pool_;

@@ -2,9 +2,9 @@
 
 #include <limits>
 
-#include "allocator/records.h"
 #include "allocator_limits/limits.h"
-#include "replica/cell_list.h"
+#include "ledger/records.h"
+#include "replica/ledger_list.h"
 
 namespace capsule::replica {
 namespace {
@@ -17,7 +17,7 @@ constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
-AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router,
+AllocationMirror::AllocationMirror(asio::io_context& io_context, LedgerRouter& router,
                                    const HeartbeatTable& heartbeats,
                                    AllocationCallback on_new_allocation)
     : io_context_(io_context),
@@ -68,7 +68,7 @@ void AllocationMirror::ApplyAllocation(std::string serialized) {
 }
 
 Task<void> AllocationMirror::ListLedger() {
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   request.set_fails_while_waiting(true);
   request.mutable_list()->set_paged(true);
@@ -94,7 +94,7 @@ Task<void> AllocationMirror::ListLedger() {
   AdvanceSequence();
 }
 
-void AllocationMirror::ApplyList(const proto::CellResponse& response) {
+void AllocationMirror::ApplyList(const proto::LedgerResponse& response) {
   feed_.sequence = std::max(feed_.sequence, response.sequence());
   absl::flat_hash_set<AllocationId> listed_ids;
   for (const proto::Allocation& allocation : response.allocations().allocations()) {
@@ -108,7 +108,7 @@ void AllocationMirror::ApplyList(const proto::CellResponse& response) {
 }
 
 Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t lookup_number) {
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   request.set_fails_while_waiting(true);
   request.mutable_get()->set_allocation_id(id);
@@ -121,7 +121,7 @@ Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t 
 }
 
 bool AllocationMirror::ApplyLookup(AllocationId id,
-                                   const absl::StatusOr<proto::CellResponse>& response) {
+                                   const absl::StatusOr<proto::LedgerResponse>& response) {
   if (response.ok()) {
     ApplyAllocation(response->allocation().SerializeAsString());
     return true;
@@ -154,7 +154,7 @@ Task<absl::Status> AllocationMirror::Synchronize() {
 Task<absl::Status> AllocationMirror::WaitForCurrentSequence() {
   const TimePoint deadline = Clock::now() + kMirrorSynchronizationTimeout;
   // The list of a tenant that cannot exist is a cheap linearizable read of the sequence.
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   request.mutable_tenant()->set_id(0);
   request.set_fails_while_waiting(true);
   request.mutable_list();

@@ -14,8 +14,8 @@
 #include <optional>
 #include <vector>
 
-#include "replica/cell_router.h"
 #include "replica/heartbeat_table.h"
+#include "replica/ledger_router.h"
 #include "replica/watch_table.h"
 
 namespace capsule::replica {
@@ -26,7 +26,7 @@ class AllocationMirror {
   using AllocationCallback = std::function<void(std::shared_ptr<const MirroredAllocation>)>;
 
   // `on_new_allocation` gets each allocation that is new to the mirror.
-  AllocationMirror(asio::io_context& io_context, CellRouter& router,
+  AllocationMirror(asio::io_context& io_context, LedgerRouter& router,
                    const HeartbeatTable& heartbeats, AllocationCallback on_new_allocation);
 
   void ApplyChanges(proto::EncodedChangeBatch batch);
@@ -83,17 +83,17 @@ class AllocationMirror {
   // Advances `sequence` over the series of batches if they adjoin, and otherwise lists again.
   void AdvanceSequence();
   // The allocations of `response` have been applied, and have only their IDs.
-  void ApplyList(const proto::CellResponse& response);
+  void ApplyList(const proto::LedgerResponse& response);
   Task<void> ListLedger();
   // For an allocation that a list lacks: it has been deleted, or created since.
   Task<void> ResolveMissingAllocation(AllocationId id, uint64_t lookup_number);
   // Returns whether the allocation needs no further lookup.
-  bool ApplyLookup(AllocationId id, const absl::StatusOr<proto::CellResponse>& response);
+  bool ApplyLookup(AllocationId id, const absl::StatusOr<proto::LedgerResponse>& response);
   Task<absl::Status> WaitForCurrentSequence();
   void DropOldTombstones();
 
   asio::io_context& io_context_;
-  CellRouter& router_;
+  LedgerRouter& router_;
   const HeartbeatTable& heartbeats_;
   const AllocationCallback on_new_allocation_;
   Feed feed_;

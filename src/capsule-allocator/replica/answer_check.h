@@ -2,7 +2,7 @@
 // hold when its answer is ready.
 #pragma once
 
-#include "allocator/policy_table.h"
+#include "ledger/policy_table.h"
 #include "replica/caller.h"
 
 namespace capsule::replica {

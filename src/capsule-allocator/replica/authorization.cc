@@ -1,7 +1,7 @@
 #include "replica/authorization.h"
 
-#include "allocator/policy_table.h"
 #include "allocator_limits/limits.h"
+#include "ledger/policy_table.h"
 #include "replica/tenant_keys.h"
 
 namespace capsule::replica {

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "ledger/ledger_format.h"
 #include "migration/merge_steps.h"
 #include "migration/store_format.h"
 #include "security/crypto.h"
@@ -44,9 +44,9 @@ std::string& FindOrAddValue(proto::StoreBackup& backup, const std::string& key) 
 // The ledger is older than what clients and switches have seen, so no leader may act on it until a
 // recovery has moved its IDs and epochs past those. A merge of cells keeps the halt.
 absl::Status HaltLedger(proto::StoreBackup& backup) {
-  const std::string record_key = allocator::GetCellRecordKey();
+  const std::string record_key = allocator::GetFleetRecordKey();
   std::string& record_value = FindOrAddValue(backup, record_key);
-  CAPSULE_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::CellRecord>(record_key, record_value));
+  CAPSULE_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::FleetRecord>(record_key, record_value));
   record.set_halt_reason(kRestoreHaltReason);
   record.set_backup_unix_ms(backup.unix_time_ms());
   // The recovery registers the switches.
@@ -139,11 +139,11 @@ absl::Status MakeStoreInUseError() {
 
 // For a restored store: whether a recovery has ended the halt of the restore.
 ResultTask<bool> IsRecovered(store::StoreClient& store) {
-  const std::string key = allocator::GetCellRecordKey();
+  const std::string key = allocator::GetFleetRecordKey();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
                               co_await ReadKeyUntil(store, key, TimePoint::max()));
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                              ParseRecord<proto::CellRecord>(key, value.value_or("")));
+                              ParseRecord<proto::FleetRecord>(key, value.value_or("")));
   co_return record.halt_reason() != kRestoreHaltReason;
 }
 

@@ -11,7 +11,7 @@ struct Caller {
   // The caller's own record. For an operator, that of the tenant that the call concerns, or null.
   TenantRecordPointer tenant;
   TimePoint deadline;
-  // See CellRequest.
+  // See LedgerRequest.
   int64_t request_time_ms = 0;
   // The credential has been rotated. Such a caller may only watch and get by token.
   bool is_revoked = false;
@@ -23,8 +23,8 @@ inline Caller MakeOperatorCaller() {
 }
 
 // A request without  a body, on behalf of `caller`.
-inline proto::CellRequest MakeCellRequest(const Caller& caller) {
-  proto::CellRequest request;
+inline proto::LedgerRequest MakeLedgerRequest(const Caller& caller) {
+  proto::LedgerRequest request;
   request.set_is_operator(caller.is_operator);
   request.set_request_time_ms(caller.request_time_ms);
   if (caller.tenant && caller.tenant->has_tenant()) {
@@ -35,8 +35,8 @@ inline proto::CellRequest MakeCellRequest(const Caller& caller) {
   return request;
 }
 
-inline proto::CellRequest MakeStatusRequest() {
-  proto::CellRequest request;
+inline proto::LedgerRequest MakeStatusRequest() {
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   request.mutable_status();
   return request;

@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
-#include "allocator/policy_table.h"
 #include "allocator_limits/limits.h"
+#include "ledger/policy_table.h"
 #include "replica/answer_check.h"
 #include "replica/authorization.h"
 #include "replica/call_classes.h"

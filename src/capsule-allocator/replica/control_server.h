@@ -20,7 +20,7 @@ struct ControlServerParts {
   // Serializes the large responses.
   asio::thread_pool& pool;
   const AllocatorSecrets& secrets;
-  const CellRouter& router;
+  const LedgerRouter& router;
   TenantDirectory& tenants;
   AllocationMirror& mirror;
   AllocationApi& allocation_api;

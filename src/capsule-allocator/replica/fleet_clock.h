@@ -10,8 +10,8 @@
 #include <set>
 #include <utility>
 
-#include "allocator/steady_clock.h"
 #include "capsule/store.pb.h"
+#include "ledger/steady_clock.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {

@@ -29,7 +29,7 @@ void SplitIntoCells(proto::CellStatus ledger, uint32_t cell_count, proto::FleetS
 }  // namespace
 
 Task<proto::FleetStatus> FleetObserver::ReadStatus(Duration timeout, bool include_events) {
-  CellRouter& router = dependencies_.router;
+  LedgerRouter& router = dependencies_.router;
   auto response = co_await router.Call(MakeStatusRequest(), Clock::now() + timeout);
   proto::FleetStatus status;
   dependencies_.heartbeats.AddStoreProblems(status);

@@ -18,7 +18,7 @@ class FleetObserver {
   struct Dependencies {
     asio::io_context& io_context;
     asio::thread_pool& pool;
-    CellRouter& router;
+    LedgerRouter& router;
     AllocationApi& allocation_api;
     OperatorApi& operator_api;
     const HeartbeatTable& heartbeats;

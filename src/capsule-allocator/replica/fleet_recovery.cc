@@ -1,6 +1,6 @@
 // The part of OperatorApi that recovers a fleet whose store has lost writes.
-#include "allocator/administration.h"
-#include "allocator/validation.h"
+#include "authority/administration.h"
+#include "ledger/validation.h"
 #include "replica/credentials.h"
 #include "replica/operator_api.h"
 
@@ -13,7 +13,7 @@ constexpr size_t kMaxConcurrentReplays = 64;
 // Adds the switches of `fleet` to `step`. Returns their node addresses and those of the store's
 // switches, or the reason for which the leader would refuse the recovery.
 absl::StatusOr<std::set<Address>> PrepareRecovery(const Fleet& fleet,
-                                                  const proto::CellResponse& status,
+                                                  const proto::LedgerResponse& status,
                                                   proto::RecoveryStep& step) {
   std::set<Address> node_addresses;
   for (const SwitchConfig& config : fleet.switches) {
@@ -92,7 +92,7 @@ Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
 
 ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
                                                            proto::RecoverFleetRequest recovery) {
-  proto::CellRequest request = MakeCellRequest(caller);
+  proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_status();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto observed, co_await router_.Call(request, caller.deadline));
   request.mutable_recover()->set_request_id(recovery.request_id());
@@ -113,7 +113,7 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
     if (!fence.has_recovered) CAPSULE_CO_RETURN_IF_ERROR(status);
   } else {
     // A late copy of the call must not recover the ledger. Too late: an earlier copy has done so.
-    proto::CellRequest cancel = request;
+    proto::LedgerRequest cancel = request;
     cancel.mutable_cancel()->set_request_id(recovery.request_id());
     const auto cancellation = co_await router_.Call(cancel, caller.deadline);
     if (cancellation.ok()) co_return proto::RecoverResult();

@@ -7,7 +7,7 @@
 namespace capsule::replica {
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
-                               const ReplicaBus& bus, CellHost& host,
+                               const ReplicaBus& bus, LedgerHost& host,
                                const HeartbeatTable& heartbeats,
                                std::function<proto::ReplicaHeartbeat()> make_heartbeat)
     : fleet_(fleet),

@@ -7,8 +7,8 @@
 #include <map>
 #include <optional>
 
-#include "replica/cell_host.h"
 #include "replica/heartbeat_table.h"
+#include "replica/ledger_host.h"
 #include "replica/switch_reachability.h"
 
 namespace capsule::replica {
@@ -18,7 +18,7 @@ class LeaderBalancer {
  public:
   // `make_heartbeat` fills in what depends on the replica's etcd member.
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
-                 CellHost& host, const HeartbeatTable& heartbeats,
+                 LedgerHost& host, const HeartbeatTable& heartbeats,
                  std::function<proto::ReplicaHeartbeat()> make_heartbeat);
 
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
@@ -54,7 +54,7 @@ class LeaderBalancer {
 
   const Fleet& fleet_;
   const ReplicaBus& bus_;
-  CellRunner& runner_;
+  LedgerRunner& runner_;
   const HeartbeatTable& heartbeats_;
   const std::function<proto::ReplicaHeartbeat()> make_heartbeat_;
   std::map<uint32_t, ReadyReplica> ready_replicas_;

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <set>
 
-#include "allocator/ledger_format.h"
+#include "ledger/ledger_format.h"
 #include "store/supervisor_options.h"
 
 namespace capsule::replica {

@@ -2,11 +2,11 @@
 
 #include <asio/redirect_error.hpp>
 
-#include "allocator/queries.h"
-#include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
 #include "hashing/string_fingerprint.h"
+#include "ledger/records.h"
+#include "request_handling/queries.h"
 #include "requests/request_id.h"
 #include "security/crypto.h"
 
@@ -27,12 +27,12 @@ void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
   total.set_more_parts_follow(part.more_parts_follow());
 }
 
-std::optional<uint64_t> FindTenantId(const proto::CellRequest& lookup) {
+std::optional<uint64_t> FindTenantId(const proto::LedgerRequest& lookup) {
   if (lookup.is_operator()) return std::nullopt;
   return lookup.tenant().id();
 }
 
-bool IsDeleted(const proto::CellResponse& authorization) {
+bool IsDeleted(const proto::LedgerResponse& authorization) {
   return authorization.allocation().state() == proto::ALLOCATION_STATE_DELETED;
 }
 
@@ -73,7 +73,7 @@ absl::Status PrepareStoredSnapshotRequest(proto::AccessMemoryRequest& request) {
 
 }  // namespace
 
-ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
+ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest lookup,
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
@@ -142,7 +142,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
   }
 }
 
-Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::CellRequest& lookup,
+Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::LedgerRequest& lookup,
                                                    size_t byte_count,
                                                    std::shared_ptr<CallSlot>& slot) {
   if (byte_count > kMaxSmallCommandBytes) {
@@ -158,7 +158,7 @@ Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::CellRequest& loo
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
-    proto::CellRequest lookup, const proto::AccessMemoryRequest& request, TimePoint deadline) {
+    proto::LedgerRequest lookup, const proto::AccessMemoryRequest& request, TimePoint deadline) {
   tenant_slots_.Prune();
   const auto slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kSmallCallSlots);
   lookup.clear_memory_change();
@@ -178,7 +178,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
-    const proto::CellResponse& authorization, const proto::AccessMemoryRequest& request,
+    const proto::LedgerResponse& authorization, const proto::AccessMemoryRequest& request,
     int64_t request_time_ms, bool is_large, bool is_expired) {
   const proto::Peer& peer = authorization.peer();
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));

@@ -6,18 +6,18 @@
 #include <map>
 
 #include "replica/call_slots.h"
-#include "replica/cell_router.h"
+#include "replica/ledger_router.h"
 
 namespace capsule::replica {
 
 // Main thread only.
 class MemoryRelay {
  public:
-  MemoryRelay(CellRouter& router, const ReplicaBus& bus) : router_(router), bus_(bus) {}
+  MemoryRelay(LedgerRouter& router, const ReplicaBus& bus) : router_(router), bus_(bus) {}
 
   // `lookup` is the caller's `get` request for the allocation, which authorizes the access and
   // names the switch. It is repeated until a switch gives a definite answer.
-  ResultTask<proto::AccessMemoryResult> Access(proto::CellRequest lookup,
+  ResultTask<proto::AccessMemoryResult> Access(proto::LedgerRequest lookup,
                                                proto::AccessMemoryRequest request,
                                                TimePoint deadline);
 
@@ -32,21 +32,21 @@ class MemoryRelay {
   };
 
   // Waits for the command's turn. Sets `slot` if `byte_count` is large.
-  Task<Semaphore::Permit> AcquirePermit(const proto::CellRequest& lookup, size_t byte_count,
+  Task<Semaphore::Permit> AcquirePermit(const proto::LedgerRequest& lookup, size_t byte_count,
                                         std::shared_ptr<CallSlot>& slot);
   // The clear of a managed allocation, which is a change of its record.
-  ResultTask<proto::AccessMemoryResult> StartNewEpoch(proto::CellRequest lookup,
+  ResultTask<proto::AccessMemoryResult> StartNewEpoch(proto::LedgerRequest lookup,
                                                       const proto::AccessMemoryRequest& request,
                                                       TimePoint deadline);
   // `authorization` answers the lookup. UNAVAILABLE when the switch has done nothing and asks for a
   // repeat, and DEADLINE_EXCEEDED when the outcome is unknown. A request that `is_expired` does not
   // run, but gets the snapshot that the switch has stored for it.
-  ResultTask<proto::AccessMemoryResult> SendCommand(const proto::CellResponse& authorization,
+  ResultTask<proto::AccessMemoryResult> SendCommand(const proto::LedgerResponse& authorization,
                                                     const proto::AccessMemoryRequest& request,
                                                     int64_t request_time_ms, bool is_large,
                                                     bool is_expired);
 
-  CellRouter& router_;
+  LedgerRouter& router_;
   const ReplicaBus& bus_;
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_;
   requests::RetryBudget retry_budget_;

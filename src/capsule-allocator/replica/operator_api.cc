@@ -1,7 +1,7 @@
 #include "replica/operator_api.h"
 
-#include "replica/cell_list.h"
 #include "replica/credentials.h"
+#include "replica/ledger_list.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
 
@@ -26,8 +26,9 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
 // By tenant ID.
 using UsageTotals = absl::flat_hash_map<uint32_t, proto::TenantUsage>;
 
-ResultTask<UsageTotals> CollectUsage(CellRouter& router, const Caller& caller, TimePoint deadline) {
-  proto::CellRequest request = MakeCellRequest(caller);
+ResultTask<UsageTotals> CollectUsage(LedgerRouter& router, const Caller& caller,
+                                     TimePoint deadline) {
+  proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_usage();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router.Call(request, deadline));
   UsageTotals totals;
@@ -97,14 +98,14 @@ ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, Ten
 Task<absl::Status> OperatorApi::ApplyTenantPolicy(Caller caller, proto::TenantRecord record) {
   if (!record.has_tenant() || record.revision() == 1) co_return absl::OkStatus();
   caller.tenant = std::make_shared<const proto::TenantRecord>(std::move(record));
-  proto::CellRequest request = MakeCellRequest(caller);
+  proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_apply_tenant();
   const auto response = co_await router_.Call(request, caller.deadline);
   co_return response.status();
 }
 
 ResultTask<size_t> OperatorApi::CountAllocations(TenantChange& change, TimePoint deadline) {
-  proto::CellRequest request;
+  proto::LedgerRequest request;
   request.set_is_operator(true);
   request.mutable_tenant()->set_id(change.checked_tenant_id);
   request.mutable_list()->set_paged(true);
@@ -154,7 +155,7 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(record.status());
   const uint32_t tenant_id = record->deleted_tenant_id();
   if (tenant_id == 0) co_return proto::Empty();
-  proto::CellRequest removal = MakeCellRequest(caller);
+  proto::LedgerRequest removal = MakeLedgerRequest(caller);
   removal.mutable_tenant()->set_id(tenant_id);
   removal.mutable_apply_tenant()->set_is_deleted(true);
   const auto response = co_await router_.Call(removal, caller.deadline);
@@ -189,14 +190,14 @@ ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Emp
 
 ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
                                                           proto::ChangeSwitchRequest request) {
-  proto::CellRequest change = MakeCellRequest(caller);
+  proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_change_switch() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
   co_return std::move(*response.mutable_switch_status());
 }
 
 ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::Empty /*request*/) {
-  proto::CellRequest request = MakeCellRequest(caller);
+  proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_verify();
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(request, caller.deadline));
   co_return std::move(*response.mutable_verify_result());

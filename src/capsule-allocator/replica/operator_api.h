@@ -13,7 +13,7 @@ namespace capsule::replica {
 // Main thread only. control.proto documents the calls.
 class OperatorApi {
  public:
-  OperatorApi(CellRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
+  OperatorApi(LedgerRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
               AllocationMirror& mirror, const AllocatorSecrets& secrets, FleetClock& clock)
       : router_(router),
         tenants_(tenants),
@@ -51,7 +51,7 @@ class OperatorApi {
   // Applies the networks, rate limit and suspension of `record` to the tenant's allocations.
   Task<absl::Status> ApplyTenantPolicy(Caller caller, proto::TenantRecord record);
 
-  CellRouter& router_;
+  LedgerRouter& router_;
   TenantDirectory& tenants_;
   TenantChangeLog& tenant_log_;
   AllocationMirror& mirror_;

@@ -41,8 +41,8 @@ Task<absl::Status> OrphanCollector::DeleteIfOrphaned(const MirroredAllocation& a
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DeleteOrphan(CellRouter& router, AllocationId id, TimePoint deadline) {
-  proto::CellRequest removal;
+Task<absl::Status> DeleteOrphan(LedgerRouter& router, AllocationId id, TimePoint deadline) {
+  proto::LedgerRequest removal;
   removal.set_is_operator(true);
   removal.mutable_remove()->set_request_id(
       fmt::format("delete-tenant-{:016x}", GenerateRandomUint64()));

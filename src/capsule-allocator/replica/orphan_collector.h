@@ -15,7 +15,7 @@ namespace capsule::replica {
 // Main thread only.
 class OrphanCollector {
  public:
-  OrphanCollector(asio::io_context& io_context, CellRouter& router, TenantDirectory& tenants)
+  OrphanCollector(asio::io_context& io_context, LedgerRouter& router, TenantDirectory& tenants)
       : io_context_(io_context), router_(router), tenants_(tenants) {}
 
   void ScheduleCheck(std::shared_ptr<const MirroredAllocation> allocation);
@@ -25,13 +25,13 @@ class OrphanCollector {
   Task<absl::Status> DeleteIfOrphaned(const MirroredAllocation& allocation);
 
   asio::io_context& io_context_;
-  CellRouter& router_;
+  LedgerRouter& router_;
   TenantDirectory& tenants_;
   std::deque<std::shared_ptr<const MirroredAllocation>> unchecked_allocations_;
   uint32_t task_count_ = 0;
 };
 
 // Succeeds also when the allocation does not exist.
-Task<absl::Status> DeleteOrphan(CellRouter& router, AllocationId id, TimePoint deadline);
+Task<absl::Status> DeleteOrphan(LedgerRouter& router, AllocationId id, TimePoint deadline);
 
 }  // namespace capsule::replica

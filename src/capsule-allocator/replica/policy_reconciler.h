@@ -9,14 +9,14 @@
 
 #include "allocator_limits/limits.h"
 #include "replica/caller.h"
-#include "replica/cell_router.h"
+#include "replica/ledger_router.h"
 
 namespace capsule::replica {
 
 // Main thread only.
 class PolicyReconciler {
  public:
-  PolicyReconciler(CellHost& host, CellRouter& router, TenantDirectory& tenants)
+  PolicyReconciler(LedgerHost& host, LedgerRouter& router, TenantDirectory& tenants)
       : host_(host), router_(router), tenants_(tenants) {}
 
   Task<void> RunForever() {
@@ -42,7 +42,7 @@ class PolicyReconciler {
       if (revision == record->revision()) continue;
       Caller caller = MakeOperatorCaller();
       caller.tenant = record;
-      proto::CellRequest request = MakeCellRequest(caller);
+      proto::LedgerRequest request = MakeLedgerRequest(caller);
       request.mutable_apply_tenant()->set_skips_confirmations(true);
       const auto response = co_await router_.Call(request, caller.deadline);
       if (!response.ok()) co_return;
@@ -50,8 +50,8 @@ class PolicyReconciler {
     }
   }
 
-  CellHost& host_;
-  CellRouter& router_;
+  LedgerHost& host_;
+  LedgerRouter& router_;
   TenantDirectory& tenants_;
   Progress progress_;
 };

@@ -110,14 +110,14 @@ void Replica::CreateComponents() {
   std::set<uint32_t> replica_ids;
   for (const AllocatorConfig& config : fleet.allocators) replica_ids.insert(config.id);
   clock_.emplace(*store_, options_.id, std::move(replica_ids));
-  allocator::CellOptions cell_options;
-  cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
-  cell_options.advance_fleet_time = [this](int64_t time_ms) { clock_->AdvanceTo(time_ms); };
-  cell_options.steady_clock = clock_->steady_clock();
-  cell_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
+  allocator::LedgerOptions ledger_options;
+  ledger_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
+  ledger_options.advance_fleet_time = [this](int64_t time_ms) { clock_->AdvanceTo(time_ms); };
+  ledger_options.steady_clock = clock_->steady_clock();
+  ledger_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
   ledger_store_.emplace(ledger_loop_.io_context(), *store_);
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, ledger_loop_.io_context(), *ledger_store_,
-                std::bind_front(&Replica::PostChanges, this), cell_options);
+                std::bind_front(&Replica::PostChanges, this), ledger_options);
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);

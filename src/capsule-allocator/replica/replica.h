@@ -20,7 +20,7 @@
 #include "net/event_loop.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
-#include "replica/etcd_cell_store.h"
+#include "replica/etcd_ledger_store.h"
 #include "replica/event_file.h"
 #include "replica/leader_balancer.h"
 #include "replica/member_report_exchange.h"
@@ -87,7 +87,7 @@ class Replica {
   EventLoop event_file_loop_{"events"};
   EventLoop ledger_loop_{"ledger"};
   EventLoop store_loop_{"store"};
-  std::optional<EtcdCellStore> ledger_store_;
+  std::optional<EtcdLedgerStore> ledger_store_;
   asio::thread_pool pool_{2};
   absl::Status exit_status_;
   FileDescriptor lock_file_;
@@ -103,11 +103,11 @@ class Replica {
   HeartbeatTable heartbeats_{options_.fleet};
   int64_t certificate_expiry_unix_s_ = 0;
   std::optional<FleetClock> clock_;
-  std::optional<CellHost> host_;
+  std::optional<LedgerHost> host_;
   std::optional<EventFile> event_file_;
   absl::Status event_file_status_;
   std::optional<LeaderBalancer> balancer_;
-  std::optional<CellRouter> router_;
+  std::optional<LedgerRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
   std::optional<TenantChangeLog> tenant_log_;

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <google/protobuf/wire_format.h>
 
-#include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "ledger/validation.h"
 
 namespace capsule::replica {
 namespace {

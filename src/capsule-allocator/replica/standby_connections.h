@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "allocator_limits/limits.h"
-#include "replica/cell_host.h"
+#include "replica/ledger_host.h"
 
 namespace capsule::replica {
 

@@ -29,7 +29,7 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   const absl::Status confirmation = host_.CheckConfirmation();
   // The record is committed, so the error must be an unknown outcome.
   if (!confirmation.ok()) co_return absl::UnavailableError(confirmation.message());
-  proto::CellRequest barrier;
+  proto::LedgerRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
   barrier.set_fails_while_waiting(true);
@@ -48,7 +48,7 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
 }
 
 Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
-  const proto::CellRequest request = MakeStatusRequest();
+  const proto::LedgerRequest request = MakeStatusRequest();
   const auto response = co_await router_.Call(request, Clock::now() + kStatusTimeout);
   std::vector<Holders::value_type> candidates;
   if (response.ok()) {

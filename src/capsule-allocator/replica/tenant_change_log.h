@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "replica/cell_router.h"
+#include "replica/ledger_router.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
@@ -21,7 +21,7 @@ class TenantChangeLog {
   using Records = std::map<std::string, proto::TenantRecord>;
 
   TenantChangeLog(const Fleet& fleet, const AllocatorSecrets& secrets, const ReplicaBus& bus,
-                  const CellHost& host, CellRouter& router)
+                  const LedgerHost& host, LedgerRouter& router)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
 
   // Sends the committed `record`. Returns once its loss from the store would be noticed.
@@ -56,8 +56,8 @@ class TenantChangeLog {
   const Fleet& fleet_;
   const AllocatorSecrets& secrets_;
   const ReplicaBus& bus_;
-  const CellHost& host_;
-  CellRouter& router_;
+  const LedgerHost& host_;
+  LedgerRouter& router_;
   SharedRead<Holders> holder_read_;
   // By call ID.
   std::map<uint64_t, PendingRead> reads_;

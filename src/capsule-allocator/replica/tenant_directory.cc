@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "capsule/limits.h"
+#include "ledger/records.h"
 #include "replica/credentials.h"
 #include "replica/tenant_keys.h"
 #include "requests/request_id.h"

@@ -75,7 +75,7 @@ inline int64_t GetMaxRequestTimeMs(const proto::TenantRecord& record) {
 struct HaltFence {
   // Of the status that showed the halt.
   uint64_t observed_sequence = 0;
-  // The CellRecord as last read. Absent: not read yet.
+  // The FleetRecord as last read. Absent: not read yet.
   std::optional<store::KeyValue> cell_record{};
   // By another call, which had therefore repaired the tenant records.
   bool has_recovered = false;

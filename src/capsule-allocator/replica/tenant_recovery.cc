@@ -4,8 +4,8 @@
 // keeps its ID, and no ID of the lost writes is issued again.
 #include <absl/time/clock.h>
 
-#include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
+#include "ledger/ledger_format.h"
 #include "replica/credentials.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
@@ -23,10 +23,10 @@ using CredentialNonces = absl::flat_hash_map<std::string, uint64_t>;
 ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction transaction,
                                   HaltFence& fence, TimePoint deadline) {
   if (!fence.cell_record) {
-    const std::string key = allocator::GetCellRecordKey();
+    const std::string key = allocator::GetFleetRecordKey();
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                                ParseRecord<proto::CellRecord>(key, value.value_or("")));
+                                ParseRecord<proto::FleetRecord>(key, value.value_or("")));
     if (record.recovery_sequence() > fence.observed_sequence) {
       fence.has_recovered = true;
       co_return absl::CancelledError("another call has recovered the ledger");

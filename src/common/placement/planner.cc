@@ -62,14 +62,14 @@ double GetLoad(const auto& subject, LoadMetric metric) {
   return metric == LoadMetric::kPacketRate ? subject.packets_per_s : subject.core_share;
 }
 
-double ComputeMeanLoad(const CellMemory& memory, LoadMetric metric) {
+double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric) {
   return GetLoad(memory.total_load(), metric) /
          std::max<size_t>(memory.accepting_switches().size(), 1);
 }
 
 // Of `candidates`, the switch of the lowest cost that has room. `get_cost` takes a switch's free
 // blocks and packet rate. Its value without load must not fall from one candidate to the next.
-std::optional<SwitchId> FindCheapestSwitch(const CellMemory& memory, const Demand& demand,
+std::optional<SwitchId> FindCheapestSwitch(const FleetMemory& memory, const Demand& demand,
                                            std::optional<SwitchId> excluded, const auto& candidates,
                                            const auto& get_cost) {
   std::optional<std::pair<double, SwitchId>> best;
@@ -86,7 +86,7 @@ std::optional<SwitchId> FindCheapestSwitch(const CellMemory& memory, const Deman
 }
 
 // The best switch, other than `excluded`, that has room for the whole of `demand`.
-std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& demand,
+std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
                                      std::optional<SwitchId> excluded) {
   if (demand.switch_id) {
     const SwitchMemory* required = memory.switches().Find(*demand.switch_id);
@@ -127,12 +127,12 @@ std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& dem
 }
 
 // `demand` must fit on the switch.
-BlockLayout FitNewLayout(const CellMemory& memory, SwitchId switch_id, const Demand& demand) {
+BlockLayout FitNewLayout(const FleetMemory& memory, SwitchId switch_id, const Demand& demand) {
   return FitLayout(memory.switches().at(switch_id).free_blocks, demand.block_counts, {}).value();
 }
 
 // Up to `max_count` of those that `demand` may use, other than `excluded`.
-std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Demand& demand,
+std::vector<SwitchId> ListEmptiestSwitches(const FleetMemory& memory, const Demand& demand,
                                            size_t max_count,
                                            std::optional<SwitchId> excluded = std::nullopt) {
   std::vector<SwitchId> ids;
@@ -143,7 +143,7 @@ std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Deman
   return ids;
 }
 
-absl::Status DescribeRefusal(const CellMemory& memory, const Demand& demand,
+absl::Status DescribeRefusal(const FleetMemory& memory, const Demand& demand,
                              std::optional<SwitchId> excluded) {
   constexpr auto kCode = absl::StatusCode::kResourceExhausted;
   const uint64_t needed_words = uint64_t{SumBlocks(demand)} * kBlockWords;
@@ -182,14 +182,14 @@ struct Neighbor {
 };
 
 // The blocks that the requester already has on the switch.
-const BlockLayout& GetCurrentLayout(const CellMemory& memory, SwitchId switch_id,
+const BlockLayout& GetCurrentLayout(const FleetMemory& memory, SwitchId switch_id,
                                     std::optional<Requester> requester) {
   static const BlockLayout kNoLayout;
   if (!requester || requester->switch_id != switch_id) return kNoLayout;
   return memory.switches().at(switch_id).residents.at(requester->allocation_id).layout;
 }
 
-void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& demand,
+void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& demand,
                    std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
   const SwitchMemory& host = memory.switches().at(switch_id);
   const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
@@ -211,7 +211,7 @@ void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& d
   }
 }
 
-Reservation MakeReservation(const CellMemory& memory, const Demand& demand,
+Reservation MakeReservation(const FleetMemory& memory, const Demand& demand,
                             std::optional<Requester> requester, const Move& move) {
   const SwitchMemory& host = memory.switches().at(move.source);
   FreeBlocks free_blocks = host.free_blocks;
@@ -224,7 +224,7 @@ Reservation MakeReservation(const CellMemory& memory, const Demand& demand,
           requester ? requester->allocation_id : 0};
 }
 
-std::optional<Plan> ChooseNeighbor(const CellMemory& memory, const Demand& demand,
+std::optional<Plan> ChooseNeighbor(const FleetMemory& memory, const Demand& demand,
                                    std::optional<Requester> requester,
                                    std::vector<Neighbor> neighbors) {
   std::ranges::sort(neighbors);
@@ -240,7 +240,7 @@ std::optional<Plan> ChooseNeighbor(const CellMemory& memory, const Demand& deman
   return std::nullopt;
 }
 
-std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
+std::optional<Plan> PlanNeighborMove(const FleetMemory& memory, const Demand& demand,
                                      std::optional<Requester> requester) {
   std::vector<Neighbor> neighbors;
   std::optional<SwitchId> own_id;
@@ -256,7 +256,7 @@ std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& dem
   return ChooseNeighbor(memory, demand, requester, std::move(neighbors));
 }
 
-absl::StatusOr<Plan> PlanOnAnySwitch(const CellMemory& memory, const Demand& demand,
+absl::StatusOr<Plan> PlanOnAnySwitch(const FleetMemory& memory, const Demand& demand,
                                      std::optional<Requester> requester) {
   std::optional<SwitchId> excluded;
   if (requester) excluded = requester->switch_id;
@@ -278,7 +278,7 @@ struct EvictionSeries {
 // memory without residents. Each is the smallest that ends the shortage, or else the
 // largest.
 std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, SwitchId switch_id,
-                                                const Demand& demand, CellMemory scratch) {
+                                                const Demand& demand, FleetMemory scratch) {
   const uint32_t max_free_count = scratch.FindMaxFreeCount(switch_id);
   std::vector<std::pair<uint32_t, AllocationId>> candidates;
   for (const auto& [id, resident] : host.residents) {
@@ -320,11 +320,11 @@ std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, Switch
 
 }  // namespace
 
-absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand) {
+absl::StatusOr<Plan> PlanCreate(const FleetMemory& memory, const Demand& demand) {
   return PlanOnAnySwitch(memory, demand, std::nullopt);
 }
 
-absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
+absl::StatusOr<Plan> PlanResize(const FleetMemory& memory, SwitchId switch_id,
                                 AllocationId allocation_id, const Demand& demand) {
   const SwitchMemory& host = memory.switches().at(switch_id);
   if (auto layout = FitLayout(host.free_blocks, demand.block_counts,
@@ -334,7 +334,8 @@ absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
   return PlanOnAnySwitch(memory, demand, Requester{switch_id, allocation_id});
 }
 
-std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const Plan& settled_plan) {
+std::optional<AllocationId> FindBlockingChange(const FleetMemory& memory,
+                                               const Plan& settled_plan) {
   if (const std::optional<Move>& move = settled_plan.neighbor_move) {
     for (const auto& [neighbor_id, reservation] : memory.reservations()) {
       if (reservation.requester_id == move->allocation_id) return neighbor_id;
@@ -349,8 +350,9 @@ std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const P
   return memory.FindPendingRelease(settled_plan.switch_id);
 }
 
-absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
-                              const RackFilter& racks, std::optional<SwitchId> destination) {
+absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
+                              AllocationId allocation_id, const RackFilter& racks,
+                              std::optional<SwitchId> destination) {
   Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
   demand.racks = racks;
   if (destination) {
@@ -375,8 +377,8 @@ absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, Allocat
   return Move{allocation_id, source, *destination, FitNewLayout(memory, *destination, demand)};
 }
 
-std::optional<Move> PlanEviction(const CellMemory& memory, const Demand& demand) {
-  const CellMemory scratch = memory.CopyWithoutResidents();
+std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand) {
+  const FleetMemory scratch = memory.CopyWithoutResidents();
   std::optional<EvictionSeries> best;
   for (const SwitchId id : ListEmptiestSwitches(memory, demand, kMaxSwitchesSearched)) {
     const SwitchMemory& host = memory.switches().at(id);
@@ -392,7 +394,7 @@ std::optional<Move> PlanEviction(const CellMemory& memory, const Demand& demand)
   return std::move(best->first);
 }
 
-std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source, double min_load,
+std::optional<Move> PlanRebalance(const FleetMemory& memory, SwitchId source, double min_load,
                                   LoadMetric metric) {
   const SwitchMemory& host = memory.switches().at(source);
   const double peak = GetLoad(host, metric);

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "placement/cell_memory.h"
+#include "placement/fleet_memory.h"
 
 namespace capsule::placement {
 
@@ -47,32 +47,33 @@ struct Plan {
   Reservation reservation = {};
 };
 
-absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand);
+absl::StatusOr<Plan> PlanCreate(const FleetMemory& memory, const Demand& demand);
 
 // Tries in order: adding blocks, relocating the requester's own blocks, moving the requester, and
 // moving one neighbor. A demand that grows no array always succeeds in place.
-absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
+absl::StatusOr<Plan> PlanResize(const FleetMemory& memory, SwitchId switch_id,
                                 AllocationId allocation_id, const Demand& demand);
 
 // `settled_plan` is a plan within memory.VisitSettled(), of a request that `memory` refuses.
 // Returns an allocation whose change in progress must end before that plan can start.
-std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const Plan& settled_plan);
+std::optional<AllocationId> FindBlockingChange(const FleetMemory& memory, const Plan& settled_plan);
 
 // Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
-absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
-                              const RackFilter& racks, std::optional<SwitchId> destination);
+absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
+                              AllocationId allocation_id, const RackFilter& racks,
+                              std::optional<SwitchId> destination);
 
 // For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
 // with a destination for each displaced resident. The caller runs the first move, reserves the
 // whole switch meanwhile, and plans again.
-std::optional<Move> PlanEviction(const CellMemory& memory, const Demand& demand);
+std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand);
 
 enum class LoadMetric : uint8_t { kPacketRate, kCoreShare };
 
 // One move off `source`, if its load exceeds `min_load`, is well above the mean, and the move
 // leaves both switches clearly below that load. Repeated plans never oscillate while loads are
 // steady. With kCoreShare, a switch that has delays receives nothing.
-std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source, double min_load,
+std::optional<Move> PlanRebalance(const FleetMemory& memory, SwitchId source, double min_load,
                                   LoadMetric metric = LoadMetric::kPacketRate);
 
 }  // namespace capsule::placement

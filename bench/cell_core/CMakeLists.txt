@@ -1,5 +1,0 @@
-capsule_add_executable(cell_core_bench SOURCES main.cc
-                       DEPENDS capsule_allocator_test_support CLI11::CLI11)
-
-# The allocator's malloc, as in capsule-allocator.
-capsule_link_jemalloc(cell_core_bench)

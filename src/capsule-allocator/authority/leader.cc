@@ -1,0 +1,222 @@
+#include "authority/leader.h"
+
+#include <utility>
+#include <vector>
+
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+#include "request_handling/queries.h"
+
+namespace capsule::allocator {
+
+Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
+    : context_(context),
+      follower_(std::move(follower)),
+      monitor_(context, ledger_, publisher_, state_),
+      barrier_(context, ledger_, publisher_, state_, monitor_),
+      requests_(context, ledger_, barrier_),
+      detector_(context, ledger_, state_),
+      lifecycle_(context, state_, requests_),
+      usage_(context, ledger_, state_),
+      moves_(context, ledger_, state_, requests_, lifecycle_),
+      relocator_(context, state_, requests_),
+      scheduler_(context, ledger_, state_, requests_),
+      maintenance_(context, state_, scheduler_),
+      filler_(context, state_),
+      administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
+                      lifecycle_),
+      verifier_(context, ledger_, state_, administration_) {
+  FinishLoad();
+}
+
+void Leader::Tick() {
+  if (context_.now - ledger_.last_commit_time() >= kCommitTimeout) {
+    resignation_ = {"the store has confirmed no write for 2 s"};
+    return;
+  }
+  ledger_.Tick();
+  if (!ledger_.is_loaded()) return follower_->Tick();
+  ProbeSwitches();
+  requests_.Tick();
+  barrier_.Tick();
+  voters_.Tick();
+  policy_barrier_.Tick();
+  verifier_.Tick();
+  lifecycle_.Tick();
+  // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
+  RunWorkList();
+  scheduler_.Tick();
+  if (!IsActive()) return;
+  RefuseWaitingChanges();
+  // The changes that CheckQuorum holds back wait in their replicas, unknown to the Scheduler.
+  if (LacksQuorum()) maintenance_.RestartIdleTimes();
+  administration_.Tick();
+  relocator_.Tick();
+  maintenance_.Tick();
+  filler_.Tick();
+  usage_.Tick();
+  moves_.Tick();
+  RunWorkList();
+}
+
+void Leader::HandleRequest(RequestHandle handle, proto::LedgerRequest request) {
+  if (auto response = Dispatch(handle, std::move(request))) {
+    ledger_.RespondAfterCommit(handle, *std::move(response));
+  }
+  RunWorkList();
+}
+
+void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
+  // An answer from before a recovery may be from a switch whose ID has another address now.
+  if (!ledger_.is_loaded() || ledger_.IsRaisePending()) return;
+  if (administration_.retired_switches().HandleMessage(message)) return;
+  if (message.heartbeat().probe().sequence() != 0) {
+    return barrier_.HandleHeartbeat(message.heartbeat());
+  }
+  if (message.has_report()) detector_.HandleReport(message.report());
+  if (message.has_heartbeat()) {
+    HandleHeartbeat(message.heartbeat());
+  } else if (message.has_probe_request()) {
+    monitor_.HandleProbeRequest(message.probe_request());
+  } else if (message.has_exit_report()) {
+    monitor_.HandleExitReport(message.exit_report());
+  } else if (message.has_inspection()) {
+    verifier_.HandleInspection(message.inspection());
+  } else if (const proto::Report& report = message.report();
+             message.has_report() && monitor_.HandleReport(report) && IsActive()) {
+    usage_.HandleReport(report);
+    if (report.has_counters()) {
+      state_.RecordTraffic(report);
+      maintenance_.HandleTrafficReport(report.switch_id());
+    }
+  }
+  RunWorkList();
+}
+
+void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  if (heartbeat.has_steady_time_ms()) {
+    context_.options.steady_clock->ObserveSwitchTime(context_.now, heartbeat.steady_time_ms());
+  }
+  const bool was_waiting = detector_.IsWaiting();
+  detector_.HandleHeartbeat(heartbeat);
+  // Switches keep serving while the cell waits or is halted, and its status must say so.
+  if (SwitchSession* session = publisher_.FindSession(heartbeat.switch_id());
+      session != nullptr && !IsActive()) {
+    session->set_holds_lease(heartbeat.holds_lease());
+  }
+  if (was_waiting) {
+    ProbeSwitches();
+  } else {
+    monitor_.HandleHeartbeat(heartbeat);
+    moves_.HandleHeartbeat(heartbeat);
+  }
+}
+
+void Leader::ProbeSwitches() {
+  if (detector_.IsWaiting()) detector_.Tick();
+  // That tick may have ended the wait.
+  if (!detector_.IsWaiting()) monitor_.Tick();
+}
+
+void Leader::HandleStoreResult(const StoreResult& result) {
+  if (follower_->HandleStoreResult(result)) {
+    FinishLoad();
+  } else {
+    const Ledger::Progress progress = ledger_.HandleStoreResult(result);
+    if (progress == Ledger::Progress::kDeposed) {
+      resignation_ = {ledger_.head().has_successor_id() ? "the leadership was transferred"
+                                                        : "another replica has taken over"};
+    } else if (progress == Ledger::Progress::kCommitted && ledger_.is_loaded()) {
+      publisher_.FinishTransaction();
+    }
+  }
+  if (!resignation_) RunWorkList();
+}
+
+void Leader::Flush() {
+  if (std::exchange(is_first_probe_due_, false)) ProbeSwitches();
+  if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
+  if (IsActive()) {
+    usage_.StoreChanges();
+    voters_.Flush();
+  }
+  ledger_.Flush();
+  if (!IsActive() || !ledger_.is_checked()) return;
+  publisher_.Flush();
+  barrier_.Flush();
+}
+
+void Leader::FinishLoad() {
+  if (follower_->status().ok() && !follower_->IsCurrent()) return;
+  absl::StatusOr<LedgerSnapshot> snapshot =
+      follower_->status().ok() ? follower_->Finish() : follower_->status();
+  const std::vector<RecordPointer> records = state_.allocations().ListRecords();
+  if (const absl::Status status =
+          snapshot.ok() ? requests_.Load(*snapshot, records) : snapshot.status();
+      !status.ok()) {
+    resignation_ = {GetMessage(status), kDamagedLedgerBackoff};
+    return;
+  }
+  context_.RecordEvent("leader_elected", "allocator {} leads in term {}, with {} allocations",
+                       context_.options.replica_id, ledger_.head().term(), records.size());
+  publisher_.ApplyFleet(snapshot->fleet);
+  follower_->AnnounceRecentChanges();
+  state_.BeginTerm(*snapshot);
+  usage_.Load(*snapshot);
+  ledger_.SetLoaded();
+  administration_.Bootstrap();
+  is_first_probe_due_ = true;
+}
+
+void Leader::RunWorkList() {
+  is_ready_ =
+      ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
+                                                    : monitor_.HasFinishedFirstProbeRound());
+  if (!IsActive()) return;
+  if (!std::exchange(has_started_clock_, true)) {
+    context_.options.steady_clock->Start(context_.now, context_.GetSteadyTimeMs());
+  }
+  detector_.FinishElectionCheck();
+  // A switch failure wakes all its allocations. No request may run until each is marked lost.
+  absl::InlinedVector<AllocationId, 16> advanced_ids;
+  while (const std::optional<AllocationId> id = state_.TakeWokenId()) {
+    AdvanceAllocation(*id);
+    advanced_ids.push_back(*id);
+  }
+  const auto is_busy = [this](AllocationId id) {
+    const RecordPointer record = state_.allocations().Find(id);
+    return record && IsBusy(*record);
+  };
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) scheduler_.FinishMergedResizes(id);
+  }
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) relocator_.Resume(id);
+    if (!is_busy(id)) filler_.Resume(id);
+  }
+  GrantFreedMemory();
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) scheduler_.Resume(id);
+  }
+  GrantFreedMemory();
+}
+
+void Leader::GrantFreedMemory() {
+  if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
+    relocator_.PlaceLostAllocations();
+  }
+  scheduler_.ServeQueue();
+}
+
+void Leader::AdvanceAllocation(AllocationId id) {
+  const RecordPointer record = state_.allocations().Find(id);
+  if (record && !record->primary().rejection().empty()) {
+    lifecycle_.AdvanceRejection(*record);
+  } else if (record && record->has_move()) {
+    moves_.AdvanceMove(*record);
+  } else if (record) {
+    lifecycle_.AdvanceAllocation(*record);
+  }
+}
+
+}  // namespace capsule::allocator

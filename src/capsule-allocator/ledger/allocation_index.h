@@ -1,0 +1,91 @@
+// The allocation records, with the indexes that keep every request and tick from scanning
+// them. Each iteration is in ID order.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "ledger/records.h"
+#include "placement/switch_table.h"
+
+namespace capsule::allocator {
+
+using AllocationIdSet = absl::btree_set<AllocationId>;
+
+// Round robin: up to `max_count` distinct IDs that follow `cursor`, which advances to the last one.
+std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
+                                      size_t max_count);
+
+class AllocationIndex {
+ public:
+  struct Usage {
+    // For a switch: every record that names it, whatever the generation.
+    AllocationIdSet ids;
+    // Switch only: those of `ids` that wait for the switch.
+    AllocationIdSet waiting_ids;
+    // Switch only: those with a TTL that it is the primary of.
+    AllocationIdSet expiring_ids;
+    // For a switch, these two cover the allocations that it is the primary of.
+    uint32_t allocation_count = 0;
+    // Requested words for a switch, and granted words for a tenant.
+    uint64_t word_count = 0;
+    // These four are for a tenant only. The targets of growths are not billed.
+    uint64_t billed_word_count = 0;
+    uint64_t spec_byte_count = 0;
+    uint64_t requested_word_count = 0;
+    // The sum of CountWordsBeyondTarget.
+    uint64_t transient_word_count = 0;
+
+    // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.
+    uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
+  };
+  enum class GroupKind { kAffinity, kAntiAffinity };
+
+  // Adds or replaces the record, or erases it when `record` is null. Returns the previous one.
+  RecordPointer Replace(AllocationId id, RecordPointer record);
+
+  // Null for an unknown ID.
+  RecordPointer Find(AllocationId id) const;
+
+  // The next Replace invalidates these references.
+  const Usage& GetTenantUsage(uint32_t tenant_id) const;
+  const Usage& GetSwitchUsage(SwitchId switch_id) const;
+  const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
+                                  const std::string& name) const;
+
+  std::vector<RecordPointer> ListRecords() const;
+  // Of all tenants.
+  uint64_t spec_byte_count() const { return spec_byte_count_; }
+  const AllocationIdSet& ids() const { return ids_; }
+  // Records with a move.
+  const AllocationIdSet& moving_ids() const { return moving_ids_; }
+  const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
+  // By expiry of the previous token, in Unix milliseconds.
+  const std::set<std::pair<int64_t, AllocationId>>& token_expiries() const {
+    return token_expiries_;
+  }
+
+ private:
+  // Adds `record` to every index, or removes it. With `keeps_ids`, the `ids` of its tenant and
+  // switches are left alone.
+  void UpdateIndexes(const Record& record, bool is_added, bool keeps_ids);
+
+  absl::flat_hash_map<AllocationId, RecordPointer> records_;
+  absl::flat_hash_map<uint32_t, Usage> tenants_;
+  placement::SwitchTable<Usage> switches_;
+  std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
+  uint64_t spec_byte_count_ = 0;
+  AllocationIdSet ids_;
+  AllocationIdSet moving_ids_;
+  AllocationIdSet unplaced_ids_;
+  std::set<std::pair<int64_t, AllocationId>> token_expiries_;
+};
+
+}  // namespace capsule::allocator

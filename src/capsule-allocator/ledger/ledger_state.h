@@ -1,0 +1,209 @@
+// The leader's working copy of the ledger. A Store call takes effect here at once, so that the next
+// decision sees it, and reaches the Publisher only after its commit. A deposed leader discards the
+// whole object, so nothing is ever rolled back.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "ledger/allocation_index.h"
+#include "ledger/ledger.h"
+#include "ledger/ledger_format.h"
+#include "ledger/policy_table.h"
+#include "ledger/publisher.h"
+#include "ledger/traffic.h"
+#include "placement/fleet_memory.h"
+
+namespace capsule::allocator {
+
+// What a transaction, or another read of the ledger, has changed. No record: it is erased.
+struct CommittedRecords {
+  std::map<SwitchId, std::optional<proto::SwitchRecord>> switches;
+  std::map<AllocationId, RecordPointer> allocations;
+};
+
+class LedgerState {
+ public:
+  LedgerState(Context& context, Ledger& ledger, Publisher& publisher);
+
+  // For the Follower, until BeginTerm(). The records may be older than those that they replace.
+  void ApplyCommitted(CommittedRecords records);
+  // `snapshot` has the other records. Wakes every allocation that has work left.
+  void BeginTerm(const LedgerSnapshot& snapshot);
+
+  // Each of these appends `mutation`, with its own write added, to the ledger.
+  void StoreFleet(proto::FleetRecord record, Mutation mutation = {});
+  void StoreGrantorHistories(GrantorHistories histories);
+  void StoreSwitch(proto::SwitchRecord record, Mutation mutation = {});
+  void EraseSwitch(SwitchId switch_id, Mutation mutation = {});
+  // Stores the record with the revision that it has, and with its tenant's newest policy. Aborts if
+  // it breaks an invariant.
+  void StoreRevision(Record record, Mutation mutation = {});
+  // Stores the record with GetNextRevision(record).
+  void StoreAllocation(Record record, Mutation mutation = {});
+  // StoreAllocation for each, in one transaction.
+  void StoreAllocations(std::vector<Record> records);
+  void EraseAllocation(AllocationId id, Mutation mutation = {});
+
+  // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
+  // before their commit: the number must not go to different contents if that commit never happens.
+  static uint64_t GetNextRevision(const Record& record) { return (record.revision() | 1) + 1; }
+
+  const proto::FleetRecord& fleet() const { return fleet_; }
+  bool IsHalted() const { return !fleet_.halt_reason().empty(); }
+  const placement::SwitchTable<proto::SwitchRecord>& switches() const { return switches_; }
+  // Those that are up and being drained.
+  const std::set<SwitchId>& draining_switch_ids() const { return draining_switch_ids_; }
+  // Rises with each change of `switches`.
+  uint64_t switch_change_count() const { return switch_change_count_; }
+  const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const {
+    return switches_.Find(switch_id);
+  }
+  // Without the cells that have no registered switch.
+  const std::map<uint32_t, size_t>& switch_counts_by_cell() const { return switch_counts_by_cell_; }
+  // The cells that have a registered switch, and at least 1.
+  size_t CountCells() const { return std::max<size_t>(switch_counts_by_cell_.size(), 1); }
+  const AllocationIndex& allocations() const { return allocations_; }
+  const placement::FleetMemory& memory() const { return memory_; }
+  void VisitSettledMemory(absl::FunctionRef<void(const placement::FleetMemory&)> function) {
+    memory_.VisitSettled(function);
+  }
+
+  // The switch still has the contents of `residency`.
+  bool IsLive(const proto::Residency& residency) const;
+  // For a residency that is not live: it will never answer a capsule again.
+  bool IsFenced(const proto::Residency& residency) const;
+  bool IsCommitted(AllocationId id) const { return !uncommitted_counts_.contains(id); }
+  // The session of a switch whose record is committed. Otherwise null.
+  SwitchSession* FindCommittedSession(SwitchId switch_id);
+  // Null until the allocation's record is committed and the live `residency` has confirmed it.
+  const proto::PlacementStatus* FindStatus(AllocationId id, const proto::Residency& residency);
+  // Every revoked residency is zeroed or can no longer serve.
+  bool AreRevocationsComplete(const Record& record);
+
+  // The operation is a create whose client cannot have been told that the allocation exists.
+  bool IsUnansweredCreate(const proto::Operation& operation) const {
+    return operation.creates() || operation.creating_term() == GetTerm();
+  }
+  uint64_t GetTerm() const { return ledger_.head().term(); }
+
+  // These two commit the raised counter ahead of the record that uses it.
+  AllocationId IssueAllocationId();
+  uint64_t IssueGeneration();
+  AllocationId GetLastAllocationId() const;
+
+  // As of the switch's last heartbeat or report.
+  bool HoldsLease(SwitchId switch_id);
+  // See SwitchSession.
+  bool IsStalled(SwitchId switch_id);
+
+  // A residency on the current generation of a switch.
+  proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
+
+  // A switch gets new allocations only while it is healthy.
+  void SetHealthy(SwitchId switch_id, bool is_healthy);
+  bool IsHealthy(SwitchId switch_id) const { return healthy_switch_ids_.contains(switch_id); }
+  // The reservation lasts while `neighbor_id` moves. Removing an absent one does nothing.
+  void AddReservation(AllocationId neighbor_id, const placement::Reservation& reservation) {
+    memory_.AddReservation(neighbor_id, reservation);
+  }
+  void RemoveReservation(AllocationId neighbor_id) {
+    if (memory_.RemoveReservation(neighbor_id)) ++release_count_;
+  }
+  // Until this call, a lost allocation keeps the room that it had on its former switch from others.
+  void ReleaseLostBlocks(AllocationId id) {
+    if (memory_.ReleaseLostBlocks(id)) ++release_count_;
+  }
+  // Rises whenever a request that did not fit may fit now.
+  uint64_t release_count() const { return release_count_; }
+  // Rises whenever a switch may have begun to accept placements.
+  uint64_t admission_count() const { return admission_count_; }
+
+  PolicyTable& policies() { return policies_; }
+  void ApplyNewestPolicy(Record& record) const { policies_.ApplyNewest(record); }
+
+  void RecordTraffic(const proto::Report& report);
+  // Restarts the idle time of an existing allocation.
+  void RecordActivity(AllocationId id) {
+    allocation_traffic_[id].traffic.activity_time = context_.now;
+  }
+  const Traffic& GetAllocationTraffic(AllocationId id) const;
+  const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
+  // Measured, or else the tenant's hint.
+  double GetPacketRate(const Record& record) const;
+
+  // The tenants whose allocations were loaded or changed since the last call, with repetitions.
+  std::vector<uint32_t> TakeChangedTenantIds() { return std::exchange(changed_tenant_ids_, {}); }
+  // The tenants that held blocks of a switch when it lost its contents, since the last call.
+  std::set<uint32_t> TakeInterruptedTenantIds() {
+    return std::exchange(interrupted_tenant_ids_, {});
+  }
+
+  // The work list: allocations that may be able to take their next step.
+  void Wake(AllocationId id) { woken_ids_.insert(id); }
+  // Skips those with an uncommitted change, which their commit wakes.
+  void WakeWaiters(SwitchId switch_id);
+  std::optional<AllocationId> TakeWokenId();
+
+ private:
+  struct AllocationTraffic {
+    // From the record, so that a report need not read it.
+    uint64_t primary_generation = 0;
+    bool is_moving = false;
+    // A request is in progress, or the tenant is suspended. The idle time restarts afterwards.
+    bool suspends_ttl = false;
+    Traffic traffic;
+  };
+
+  void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
+                     Mutation mutation);
+  // Replaces the record in the indexes. Null: erases it.
+  void IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record);
+  // These two add to `mutation`, which the caller appends to the ledger.
+  void AddRevision(Record record, Mutation& mutation);
+  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation);
+  // Wakes the allocations of a failed switch in an order that gives each tenant an equal share of
+  // the transactions, so that no tenant's loss notice waits for all the records of another.
+  void WakeLostAllocations(const AllocationIdSet& ids);
+  void RecordChange(const Record& record);
+  // Return the number of blocks released or granted.
+  size_t ReleaseBlocks(const Record& record);
+  size_t GrantBlocks(const Record& record);
+  void UpdateAdmission(SwitchId switch_id);
+
+  Context& context_;
+  Ledger& ledger_;
+  Publisher& publisher_;
+  proto::FleetRecord fleet_;
+  // The allocation numbers up to `fleet_.last_allocation_number()` that are not issued yet.
+  uint64_t reserved_number_count_ = 0;
+  placement::SwitchTable<proto::SwitchRecord> switches_;
+  uint64_t switch_change_count_ = 0;
+  std::map<uint32_t, size_t> switch_counts_by_cell_;
+  AllocationIndex allocations_;
+  // The blocks of exactly the live residencies.
+  placement::FleetMemory memory_;
+  // One element for each uncommitted mutation.
+  std::multiset<SwitchId> uncommitted_switch_ids_;
+  // How many such mutations each allocation has, if any.
+  absl::flat_hash_map<AllocationId, uint32_t> uncommitted_counts_;
+  absl::flat_hash_set<SwitchId> healthy_switch_ids_;
+  std::set<SwitchId> draining_switch_ids_;
+  uint64_t release_count_ = 0;
+  uint64_t admission_count_ = 0;
+  AllocationIdSet woken_ids_;
+  // Taken first, in the order of their index among their tenant's.
+  std::set<std::pair<uint32_t, AllocationId>> woken_lost_ids_;
+  std::vector<uint32_t> changed_tenant_ids_;
+  std::set<uint32_t> interrupted_tenant_ids_;
+  PolicyTable policies_{context_, ledger_};
+  // The hash maps are never iterated.
+  absl::flat_hash_map<AllocationId, AllocationTraffic> allocation_traffic_;
+  absl::flat_hash_map<SwitchId, Traffic> switch_traffic_;
+};
+
+}  // namespace capsule::allocator

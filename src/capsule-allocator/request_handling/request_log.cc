@@ -1,0 +1,277 @@
+#include "request_handling/request_log.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+#include "ledger/validation.h"
+#include "requests/request_id.h"
+
+namespace capsule::allocator {
+namespace {
+
+// The keys of the entries that are no results. Dropping one raises the latest dropped request time
+// to its own, so the requests that it concerns are refused from then on.
+constexpr char kLostResultsKey[] = "lost/";
+std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
+
+std::string MakeQueueDeadlineKey(const std::string& key) { return "queued/" + key; }
+std::string MakePendingKey(const std::string& key) { return "pending/" + key; }
+
+// See RequestLog::FindMemoryHistory. It has only what a memory command needs.
+proto::LedgerResponse DescribeMemoryHistory(const Record& record) {
+  proto::LedgerResponse response;
+  proto::Allocation& allocation = *response.mutable_allocation();
+  allocation.set_tenant_id(record.tenant().id());
+  allocation.set_state(proto::ALLOCATION_STATE_DELETED);
+  allocation.set_epoch(record.epoch());
+  *allocation.mutable_spec()->mutable_tables() = record.spec().tables();
+  if (!record.revoked().empty()) *response.mutable_peer() = record.revoked().rbegin()->host();
+  return response;
+}
+
+}  // namespace
+
+bool IsTombstone(const proto::RequestResult& result) { return result.request_digest() == 0; }
+
+RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
+    : context_(context),
+      ledger_(ledger),
+      barrier_(barrier),
+      results_(context, ledger),
+      evictions_(context, ledger) {}
+
+absl::Status RequestLog::Load(LedgerSnapshot& snapshot,
+                              const std::vector<RecordPointer>& allocations) {
+  for (const RecordPointer& record : allocations) {
+    const std::string& key = record->operation().request_key();
+    if (!key.empty()) in_progress_[key].identity = IdentifyOperation(*record);
+    memory_changes_[record->id()].is_incomplete = true;
+  }
+  CAPSULE_RETURN_IF_ERROR(evictions_.Load(snapshot.eviction_lists));
+  return results_.Load(std::move(snapshot.result_pages));
+}
+
+void RequestLog::Tick() {
+  results_.Tick();
+  evictions_.Tick();
+  while (!copy_keys_.empty() && copy_keys_.begin()->first.first <= context_.now) {
+    const auto copy = copy_keys_.extract(copy_keys_.begin());
+    in_progress_.at(copy.mapped()).copy_deadlines.erase(copy.key().second);
+    context_.Respond(copy.key().second,
+                     MakeResponse(absl::UnavailableError("the request is still in progress")));
+  }
+}
+
+bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity) {
+  const std::optional<proto::RequestResult> result = results_.Find(identity.key);
+  const auto running = in_progress_.find(identity.key);
+  if (!result && running == in_progress_.end()) {
+    if (MayHaveDroppedResult(identity) && !IsPending(identity.key)) {
+      ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
+      return false;
+    }
+    in_progress_[identity.key] = {identity, {handle}};
+    return true;
+  }
+  const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
+  if (digest != 0 && digest != identity.digest) {
+    ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeReusedIdError()));
+  } else if (result) {
+    ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
+  } else {
+    AddCopy(running->second, handle, identity.timeout_ms);
+  }
+  return false;
+}
+
+bool RequestLog::IsPending(const std::string& key) const {
+  const auto entry = results_.Find(MakePendingKey(key));
+  // The result that followed the entry may be among the lost writes.
+  return entry && entry->request_time_ms() > GetMaxLostTimeMs();
+}
+
+void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms) {
+  const TimePoint deadline =
+      timeout_ms == 0 ? TimePoint::max() : context_.now + std::chrono::milliseconds(timeout_ms);
+  request.copy_deadlines[handle] = deadline;
+  copy_keys_[{deadline, handle}] = request.identity.key;
+}
+
+void RequestLog::Finish(const std::string& key, proto::LedgerResponse response,
+                        Mutation& mutation) {
+  if (key.empty()) return;
+  InProgress request = TakeInProgress(key);
+  StoreResponse(request.identity, response, mutation);
+  if (request.handles.empty()) return;
+  mutation.commit_callbacks.push_back(
+      MakeResponder(std::move(request.handles), std::move(response)));
+}
+
+void RequestLog::Fail(const std::string& key, const absl::Status& status) {
+  if (absl::IsUnavailable(status)) return Abandon(key, MakeResponse(status));
+  Mutation mutation;
+  Finish(key, MakeResponse(status), mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+absl::Status RequestLog::FailInAdvance(const RequestIdentity& identity,
+                                       const proto::LedgerResponse& error) {
+  if (MayHaveDroppedResult(identity)) return requests::MakeExpiredRequestError();
+  in_progress_[identity.key].identity = identity;
+  Mutation mutation;
+  Finish(identity.key, error, mutation);
+  ledger_.Append(std::move(mutation));
+  return absl::OkStatus();
+}
+
+void RequestLog::FinishImmediately(const std::string& key, proto::LedgerResponse response,
+                                   Mutation& mutation) {
+  if (key.empty()) return;
+  const InProgress request = TakeInProgress(key);
+  StoreResponse(request.identity, response, mutation);
+  if (request.handles.empty()) return;
+  mutation.is_deferrable = true;
+  MakeResponder(request.handles, std::move(response))();
+}
+
+void RequestLog::Abandon(const std::string& key, const proto::LedgerResponse& response) {
+  const InProgress request = TakeInProgress(key);
+  for (const RequestHandle handle : request.handles) ledger_.RespondAfterCommit(handle, response);
+}
+
+void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
+  int64_t& max_time_ms = memory_changes_[identity.allocation_id].max_time_ms;
+  max_time_ms = std::max(max_time_ms, identity.time_ms);
+}
+
+std::optional<proto::LedgerResponse> RequestLog::FindMemoryHistory(const RequestIdentity& identity,
+                                                                   const Record* record) const {
+  if (identity.time_ms == 0) return std::nullopt;
+  if (record != nullptr && identity.time_ms <= GetMaxMemoryChangeTimeMs(*record)) {
+    return DescribeMemoryHistory(*record);
+  }
+  const auto stored = results_.Find(MakeMemoryChangesKey(identity.allocation_id));
+  if (!stored || identity.time_ms > stored->request_time_ms()) return std::nullopt;
+  return DecodeResult(*stored);
+}
+
+int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
+  const auto found = memory_changes_.find(record.id());
+  if (found == memory_changes_.end()) return 0;
+  const MemoryChanges& changes = found->second;
+  if (!changes.is_incomplete) return changes.max_time_ms;
+  // No replica has accepted a later request time.
+  return std::max({changes.max_time_ms, record.operation().request_time_ms(),
+                   context_.options.get_fleet_time_ms() + replica::kMaxClockLeadMs});
+}
+
+void RequestLog::RecordLostResults(Mutation& mutation) {
+  const int64_t time_ms = context_.options.get_fleet_time_ms() - 1;
+  results_.Add(EncodeResult({.key = kLostResultsKey, .time_ms = time_ms}, {}), mutation);
+}
+
+void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
+  const AllocationId id = record.id();
+  if (const int64_t time_ms = GetMaxMemoryChangeTimeMs(record); time_ms > 0) {
+    results_.Add(
+        EncodeResult({.key = MakeMemoryChangesKey(id), .allocation_id = id, .time_ms = time_ms},
+                     DescribeMemoryHistory(record)),
+        mutation);
+  }
+  memory_changes_.erase(id);
+}
+
+void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline) {
+  if (FindQueueDeadline(identity.key)) return;
+  proto::RequestResult entry = EncodeResult(identity, {});
+  entry.set_request_key(MakeQueueDeadlineKey(identity.key));
+  entry.set_queue_deadline_unix_ms(context_.GetSteadyTimeMs() +
+                                   (deadline - context_.now) / std::chrono::milliseconds(1));
+  Mutation mutation;
+  results_.Add(entry, mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+void RequestLog::RenewQueuedRequest(const RequestIdentity& identity) {
+  Mutation mutation;
+  if (const auto deadline = results_.Find(MakeQueueDeadlineKey(identity.key)))
+    results_.Add(*deadline, mutation);
+  const std::string key = MakePendingKey(identity.key);
+  results_.Add(EncodeResult({.key = key, .time_ms = identity.time_ms}, {}), mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+std::optional<TimePoint> RequestLog::FindQueueDeadline(const std::string& key) const {
+  const std::optional<proto::RequestResult> entry = results_.Find(MakeQueueDeadlineKey(key));
+  if (!entry) return std::nullopt;
+  return context_.now +
+         std::chrono::milliseconds(entry->queue_deadline_unix_ms() - context_.GetSteadyTimeMs());
+}
+
+const RequestIdentity* RequestLog::FindInProgress(const std::string& key) const {
+  const auto running = in_progress_.find(key);
+  return running == in_progress_.end() ? nullptr : &running->second.identity;
+}
+
+RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
+  auto node = in_progress_.extract(key);
+  if (!node) return {{.key = key}, {}};
+  InProgress& request = node.mapped();
+  for (const auto& [handle, deadline] : request.copy_deadlines) {
+    copy_keys_.erase({deadline, handle});
+    request.handles.push_back(handle);
+  }
+  return std::move(request);
+}
+
+void RequestLog::StoreResponse(const RequestIdentity& identity,
+                               const proto::LedgerResponse& response, Mutation& mutation) {
+  results_.Add(EncodeResult(identity, response), mutation);
+  const proto::Evictions& evictions = response.change().evictions();
+  if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) {
+    evictions_.Add(identity.key, evictions, mutation);
+  }
+}
+
+proto::LedgerResponse RequestLog::RestoreResponse(const proto::RequestResult& result) const {
+  proto::LedgerResponse response = DecodeResult(result);
+  const proto::Evictions& stored = response.change().evictions();
+  if (stored.row_count() == 0 || !stored.key_hashes().empty()) return response;
+  const proto::Evictions* cached = evictions_.Find(result.request_key());
+  if (cached == nullptr) {
+    return MakeResponse(MakeError(absl::StatusCode::kUnknown,
+                                  "an earlier copy of the request has resized the allocation and "
+                                  "evicted {} rows, whose keys are no longer stored",
+                                  stored.row_count()));
+  }
+  *response.mutable_change()->mutable_evictions() = *cached;
+  return response;
+}
+
+std::function<void()> RequestLog::MakeResponder(Handles handles, proto::LedgerResponse response) {
+  return [this, handles = std::move(handles), response = std::move(response)] {
+    for (const RequestHandle handle : handles) {
+      if (response.status_code() == 0) {
+        barrier_.Respond(handle, response);
+      } else {
+        context_.Respond(handle, response);
+      }
+    }
+  };
+}
+
+bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity) const {
+  return identity.time_ms != 0 &&
+         identity.time_ms <= std::max(results_.GetMaxDroppedTimeMs(), GetMaxLostTimeMs());
+}
+
+int64_t RequestLog::GetMaxLostTimeMs() const {
+  const std::optional<proto::RequestResult> entry = results_.Find(kLostResultsKey);
+  return entry ? entry->request_time_ms() : 0;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,305 @@
+#include "request_handling/usage_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+// A tenant takes about 20 bytes for each switch that it has used.
+constexpr uint32_t kTenantsPerPage = 16;
+
+constexpr uint32_t kSwitchesPerGroup = 64;
+// With the next tick, a count is stored within 100 ms.
+constexpr Duration kSwitchGroupWriteInterval = std::chrono::milliseconds(90);
+// More would delay the changes behind them.
+constexpr size_t kMaxLogDeletionsPerTransaction = 4;
+
+double ComputeWordHours(uint64_t word_count,
+                        std::chrono::duration<double, std::ratio<3600>> hours) {
+  return static_cast<double>(word_count) * hours.count();
+}
+
+}  // namespace
+
+void UsageMeter::Load(const LedgerSnapshot& snapshot) {
+  for (const proto::UsagePage& page : snapshot.usage_pages) {
+    for (const proto::UsagePage::Entry& entry : page.entries()) {
+      const proto::TenantUsage& usage = entry.usage();
+      Totals& totals = GetTotals(usage.tenant_id());
+      totals = {.capsule_count = usage.capsule_count(),
+                .word_hours = usage.word_hours(),
+                .word_count = usage.word_count(),
+                .accrual_time = std::chrono::nanoseconds(page.billing_time_ns()),
+                .gap_count = usage.gap_count(),
+                .switches = {},
+                .stored = usage,
+                .page_unix_time_ms = page.unix_time_ms()};
+      for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
+        totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
+      }
+      if (usage.word_count() > 0) ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
+    }
+  }
+  const auto first_logged =
+      std::ranges::find_if(snapshot.memory_usages, &proto::UsagePage::log_number);
+  if (first_logged != snapshot.memory_usages.end()) {
+    // The pages that are scheduled meanwhile keep the whole log.
+    first_log_number_ = next_log_number_ = first_logged->log_number();
+  }
+  for (const proto::UsagePage& page : snapshot.memory_usages) LoadMemoryRecord(page);
+  for (const proto::UsagePage& page : snapshot.switch_usages) LoadSwitchCounts(page);
+  RecordElectionGaps();
+  if (first_logged != snapshot.memory_usages.end())
+    next_log_number_ = snapshot.memory_usages.back().log_number() + 1;
+}
+
+void UsageMeter::LoadMemoryRecord(const proto::UsagePage& page) {
+  for (const proto::UsagePage::Entry& entry : page.entries()) {
+    const proto::TenantUsage& usage = entry.usage();
+    Totals& totals = GetTotals(usage.tenant_id());
+    if (usage.word_hours() < totals.word_hours) continue;
+    ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
+    totals.word_hours = usage.word_hours();
+    totals.gap_count = std::max(totals.gap_count, usage.gap_count());
+    // A later page can have the same word-hours.
+    const int64_t base_time_ms =
+        page.log_number() == 0 ? page.base_page_unix_time_ms() : entry.base_page_unix_time_ms();
+    if (base_time_ms != totals.page_unix_time_ms) continue;
+    totals.word_count = usage.word_count();
+    totals.accrual_time = std::chrono::nanoseconds(page.billing_time_ns());
+  }
+}
+
+void UsageMeter::LoadSwitchCounts(const proto::UsagePage& page) {
+  const auto is_base = [this](uint32_t tenant_id, uint64_t capsule_count) {
+    return GetTotals(tenant_id).stored.capsule_count() == capsule_count;
+  };
+  for (const proto::UsagePage::Entry& entry : page.entries()) {
+    const uint32_t tenant_id = entry.usage().tenant_id();
+    if (!is_base(tenant_id, entry.usage().capsule_count())) continue;
+    for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
+      AddCount(tenant_id, count.switch_id(), count.incarnation(), count.executed_count());
+    }
+  }
+  for (const proto::UsagePage::SwitchCounts& counts : page.switch_counts()) {
+    for (int index = 0; index < counts.tenant_ids_size(); ++index) {
+      if (!is_base(counts.tenant_ids(index), counts.base_capsule_counts().at(index))) continue;
+      AddCount(counts.tenant_ids(index), counts.switch_id(), counts.incarnation(),
+               counts.executed_counts().at(index));
+    }
+  }
+}
+
+void UsageMeter::RecordElectionGaps() {
+  for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) GetTotals(tenant_id);
+  for (auto& [page_number, page] : pages_) {
+    for (const auto& [tenant_id, entry] : page.tenants) {
+      Totals& totals = *entry;
+      const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
+      if (word_count == 0 && totals.word_count == 0) continue;
+      // This needs no write at once: the next leader finds the same gap.
+      ++totals.gap_count;
+      ScheduleWrite(page_number);
+      if (word_count == totals.word_count) continue;
+      // A change was committed without its memory record, so its time is unknown.
+      totals.accrual_time = ledger_.GetBillingTime();
+      totals.word_count = word_count;
+    }
+  }
+}
+
+void UsageMeter::HandleReport(const proto::Report& report) {
+  for (const proto::TenantTraffic& traffic : report.tenant_traffic()) {
+    AddCount(traffic.tenant_id(), report.switch_id(), report.incarnation(),
+             traffic.executed_count());
+  }
+}
+
+void UsageMeter::AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
+                          uint64_t executed_count) {
+  Totals& totals = GetTotals(tenant_id);
+  SwitchCount& included = totals.switches[switch_id];
+  if (included.incarnation != incarnation) included = {incarnation, 0};
+  if (executed_count <= included.executed_count) return;
+  totals.capsule_count += executed_count - included.executed_count;
+  const bool was_in_page = included.is_in_page;
+  included = {incarnation, executed_count, /*is_in_page=*/false};
+  if (was_in_page) ScheduleWrite(tenant_id / kTenantsPerPage);
+  if (state_.draining_switch_ids().contains(switch_id)) {
+    urgent_page_numbers_.insert(tenant_id / kTenantsPerPage);
+  }
+  SwitchGroup& group = switch_groups_[switch_id / kSwitchesPerGroup];
+  group.is_changed = true;
+  SwitchRecord& record = group.switches[switch_id];
+  if (std::exchange(record.incarnation, incarnation) != incarnation) {
+    for (const auto& entry : record.tenants)
+      urgent_page_numbers_.insert(entry.first / kTenantsPerPage);
+    record.tenants.clear();
+  }
+  if (was_in_page) record.tenants[tenant_id] = &totals;
+}
+
+void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
+  proto::UsagePage page;
+  for (auto& [switch_id, record] : group.switches) {
+    proto::UsagePage::SwitchCounts& counts = *page.add_switch_counts();
+    counts.set_switch_id(switch_id);
+    counts.set_incarnation(record.incarnation);
+    for (auto entry = record.tenants.begin(); entry != record.tenants.end();) {
+      const auto [tenant_id, totals] = *entry;
+      const SwitchCount& count = totals->switches.at(switch_id);
+      if (count.is_in_page) {
+        entry = record.tenants.erase(entry);
+        continue;
+      }
+      counts.add_tenant_ids(tenant_id);
+      counts.add_executed_counts(count.executed_count);
+      counts.add_base_capsule_counts(totals->stored.capsule_count());
+      ++entry;
+    }
+  }
+  group.is_changed = false;
+  group.write_time = context_.now;
+  AppendPage(GetSwitchUsageKey(group_number), std::move(page), /*is_deferrable=*/false);
+}
+
+void UsageMeter::StoreChanges() {
+  for (const uint32_t tenant_id : state_.TakeInterruptedTenantIds()) {
+    ++GetTotals(tenant_id).gap_count;
+    unlogged_tenant_ids_.insert(tenant_id);
+    ScheduleWrite(tenant_id / kTenantsPerPage);
+  }
+  for (const uint32_t tenant_id : state_.TakeChangedTenantIds())
+    AccrueMemory(tenant_id, GetTotals(tenant_id));
+  for (const uint32_t page_number : std::exchange(urgent_page_numbers_, {})) WritePage(page_number);
+  if (!ledger_.IsTransactionDue()) return;
+  if (!unlogged_tenant_ids_.empty()) WriteMemoryRecord();
+  TrimLog();
+}
+
+void UsageMeter::WriteMemoryRecord() {
+  proto::UsagePage page;
+  for (const uint32_t tenant_id : unlogged_tenant_ids_) {
+    Totals& totals = GetTotals(tenant_id);
+    AccrueMemory(tenant_id, totals);
+    ScheduleWrite(tenant_id / kTenantsPerPage);
+    proto::UsagePage::Entry& entry = *page.add_entries();
+    entry.set_base_page_unix_time_ms(totals.page_unix_time_ms);
+    proto::TenantUsage& usage = *entry.mutable_usage();
+    usage.set_tenant_id(tenant_id);
+    usage.set_word_hours(totals.word_hours);
+    usage.set_word_count(totals.word_count);
+    usage.set_gap_count(totals.gap_count);
+  }
+  unlogged_tenant_ids_.clear();
+  page.set_log_number(next_log_number_);
+  AppendPage(GetMemoryUsageKey(next_log_number_++), std::move(page));
+}
+
+void UsageMeter::Tick() {
+  // Enough for a pass over all pages within kUsageWriteDelay.
+  for (size_t count = 1 + pages_.size() / (kUsageWriteDelay / kTickInterval);
+       count > 0 && !scheduled_writes_.empty() && context_.now >= scheduled_writes_.front().time;
+       --count) {
+    const uint32_t page_number = scheduled_writes_.front().page_number;
+    scheduled_writes_.pop_front();
+    pages_.at(page_number).is_scheduled = false;
+    WritePage(page_number);
+  }
+  // The counts of a replaced incarnation must reach their pages before their group is rewritten.
+  StoreChanges();
+  for (auto& [group_number, group] : switch_groups_) {
+    if (group.is_changed && context_.now - group.write_time >= kSwitchGroupWriteInterval)
+      WriteSwitchGroup(group_number, group);
+  }
+}
+
+void UsageMeter::TrimLog() {
+  const uint64_t end_number =
+      scheduled_writes_.empty() ? next_log_number_ : scheduled_writes_.front().log_number;
+  Mutation mutation;
+  mutation.is_deferrable = true;
+  while (first_log_number_ < end_number &&
+         mutation.writes.size() < kMaxLogDeletionsPerTransaction) {
+    mutation.writes.push_back({GetMemoryUsageKey(first_log_number_++), std::nullopt});
+  }
+  if (!mutation.writes.empty()) ledger_.Append(std::move(mutation));
+}
+
+void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& request) {
+  const uint32_t tenant_id = request.tenant().id();
+  proto::LedgerResponse response;
+  if (tenant_id != 0) {
+    const Totals& totals = GetTotals(tenant_id);
+    WritePage(tenant_id / kTenantsPerPage);
+    *response.add_tenant_usage() = totals.stored;
+  } else {
+    for (const auto& [page_number, page] : pages_) {
+      for (const auto& [id, totals] : page.tenants) {
+        proto::TenantUsage& usage = *response.add_tenant_usage() = totals->stored;
+        usage.set_tenant_id(id);
+        usage.set_word_count(totals->word_count);
+      }
+    }
+  }
+  ledger_.RespondAfterCommit(handle, std::move(response));
+}
+
+UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
+  const auto [entry, is_new] = totals_.try_emplace(tenant_id);
+  if (is_new) pages_[tenant_id / kTenantsPerPage].tenants[tenant_id] = &entry->second;
+  return entry->second;
+}
+
+void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
+  const Duration time = ledger_.GetBillingTime();
+  totals.word_hours +=
+      ComputeWordHours(totals.word_count, time - std::exchange(totals.accrual_time, time));
+  const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
+  if (std::exchange(totals.word_count, word_count) != word_count)
+    unlogged_tenant_ids_.insert(tenant_id);
+}
+
+void UsageMeter::ScheduleWrite(uint32_t page_number) {
+  if (std::exchange(pages_.at(page_number).is_scheduled, true)) return;
+  scheduled_writes_.push_back({context_.now + kUsageWriteDelay, page_number, next_log_number_});
+}
+
+void UsageMeter::WritePage(uint32_t page_number) {
+  proto::UsagePage page;
+  for (const auto& [tenant_id, pointer] : pages_.at(page_number).tenants) {
+    Totals& totals = *pointer;
+    AccrueMemory(tenant_id, totals);
+    if (totals.word_count > 0) ScheduleWrite(page_number);
+    totals.stored.set_tenant_id(tenant_id);
+    totals.stored.set_capsule_count(totals.capsule_count);
+    totals.stored.set_word_hours(totals.word_hours);
+    totals.stored.set_word_count(totals.word_count);
+    totals.stored.set_gap_count(totals.gap_count);
+    proto::UsagePage::Entry& entry = *page.add_entries();
+    *entry.mutable_usage() = totals.stored;
+    for (auto& [switch_id, included] : totals.switches) {
+      proto::UsagePage::SwitchCount& count = *entry.add_switches();
+      count.set_switch_id(switch_id);
+      count.set_incarnation(included.incarnation);
+      count.set_executed_count(included.executed_count);
+      included.is_in_page = true;
+    }
+  }
+  const int64_t unix_time_ms = AppendPage(GetUsagePageKey(page_number), std::move(page));
+  for (auto& [id, totals] : pages_.at(page_number).tenants)
+    totals->page_unix_time_ms = unix_time_ms;
+}
+
+int64_t UsageMeter::AppendPage(std::string key, proto::UsagePage page, bool is_deferrable) {
+  page.set_unix_time_ms(context_.options.get_unix_time_ms());
+  page.set_billing_time_ns(ledger_.GetBillingTime() / std::chrono::nanoseconds(1));
+  Mutation mutation;
+  mutation.writes.push_back({std::move(key), page.SerializeAsString()});
+  mutation.is_deferrable = is_deferrable;
+  ledger_.Append(std::move(mutation));
+  return page.unix_time_ms();
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,317 @@
+#include "scheduling/group_moves.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+#include "placement/stage_fit.h"
+#include "scheduling/placer.h"
+
+namespace capsule::allocator {
+namespace {
+
+using GroupKind = AllocationIndex::GroupKind;
+
+// The records of a proto::MoveGroup must fit one transaction.
+constexpr size_t kMaxMoveGroupSize = 64;
+constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
+static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
+
+struct Member {
+  RecordPointer record;
+  placement::Demand demand;
+  // Absent if it stays on its switch, or returns to its reserved blocks.
+  std::optional<placement::Plan> plan = std::nullopt;
+};
+
+const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
+  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
+                                      record.spec().racks().affinity_group());
+}
+
+// Absent unless exactly one member of the affinity group of `record` has a switch.
+std::optional<uint32_t> FindRackOfSoleServingMember(const LedgerState& state,
+                                                    const Record& record) {
+  std::optional<uint32_t> rack;
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    if (member->has_primary() && std::exchange(rack, member->primary().rack())) return std::nullopt;
+  }
+  return rack;
+}
+
+bool CanAffinityGroupMoveTo(const LedgerState& state, const Record& record, uint32_t rack) {
+  return FindRackOfSoleServingMember(state, record).value_or(rack) != rack;
+}
+
+// `record` and the rest of its affinity group, largest first.
+std::vector<Member> ListMembers(const LedgerState& state, const Record& record) {
+  AllocationIdSet ids = GetAffinityGroup(state, record);
+  ids.insert(record.id());
+  std::vector<Member> members;
+  for (const AllocationId id : ids) {
+    const RecordPointer member = state.allocations().Find(id);
+    members.push_back({member, MakeDemandWithoutAffinity(state, *member, member->spec().tables())});
+    members.back().demand.may_move_neighbor = false;
+  }
+  std::ranges::stable_sort(members, std::greater<>(), [](const Member& member) {
+    return CountGrantedWords(member.record->spec().tables());
+  });
+  return members;
+}
+
+// Sets the plan of each member. Returns false unless all fit in `rack`.
+bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& members, uint32_t rack) {
+  const auto accepts_rack = [&](const Member& member) { return member.demand.racks.Accepts(rack); };
+  if (!std::ranges::all_of(members, accepts_rack)) return false;
+  placement::FleetMemory scratch = memory.CopyWithoutResidents();
+  for (Member& member : members) {
+    member.plan.reset();
+    const proto::Residency& primary = member.record->primary();
+    const placement::SwitchMemory* host = memory.switches().Find(primary.host().switch_id());
+    if (member.record->has_primary() && primary.rack() == rack && host != nullptr &&
+        host->accepts_placements) {
+      continue;
+    }
+    if (FindReservedRack(memory, *member.record) == rack) continue;
+    placement::Demand demand = member.demand;
+    demand.racks.allowed = {rack};
+    absl::StatusOr<placement::Plan> plan = placement::PlanCreate(scratch, demand);
+    if (!plan.ok()) return false;
+    placement::Resident resident;
+    resident.layout = plan->layout;
+    scratch.SetResident(plan->switch_id, member.record->id(), std::move(resident));
+    member.plan = *std::move(plan);
+  }
+  return true;
+}
+
+bool HasBusyMember(const std::vector<Member>& members) {
+  return std::ranges::any_of(members, [](const Member& member) {
+    return member.record->has_primary() && IsBusy(*member.record);
+  });
+}
+
+absl::Status MakeNoRoomError() {
+  return absl::ResourceExhaustedError("no switch has room for the affinity group");
+}
+
+// The rack that the members with a switch can leave as a proto::MoveGroup.
+absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
+                                        const std::vector<Member>& members) {
+  const proto::Residency* source = nullptr;
+  size_t move_count = 0;
+  size_t byte_count = 0;
+  for (const Member& member : members) {
+    if (!member.record->has_primary()) continue;
+    const proto::Residency& primary = member.record->primary();
+    if (source != nullptr && source->generation() != primary.generation())
+      return absl::FailedPreconditionError("its affinity group is on several switches");
+    source = &primary;
+    byte_count += member.record->ByteSizeLong();
+    ++move_count;
+  }
+  if (byte_count > kMaxMoveGroupBytes) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the records of its affinity group have over {} bytes", kMaxMoveGroupBytes);
+  }
+  if (move_count < 2) return MakeNoRoomError();
+  if (!state.IsLive(*source)) return absl::FailedPreconditionError("its switch has failed");
+  return source->rack();
+}
+
+void StoreMoveGroup(LedgerState& state, const std::vector<Member>& members) {
+  std::vector<Record> records;
+  for (const auto& [record, demand, plan] : members) {
+    if (!plan || !record->has_primary()) continue;
+    BeginMove(state, records.emplace_back(*record), plan->switch_id, record->spec().tables(),
+              plan->layout);
+  }
+  for (Record& record : records) {
+    proto::MoveGroup& group = *record.mutable_move()->mutable_group();
+    group.set_allocation_id(records.front().id());
+    group.set_move_version(records.front().move().version());
+    group.set_move_count(records.size());
+  }
+  state.StoreAllocations(std::move(records));
+}
+
+void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t rack) {
+  if (HasBusyMember(members)) return;
+  // The lost members follow once that move has ended.
+  const bool changes_rack = std::ranges::any_of(members, [&](const Member& member) {
+    return member.record->has_primary() && member.record->primary().rack() != rack;
+  });
+  for (const auto& [record, demand, plan] : members) {
+    if (plan && record->has_primary()) {
+      StartMove(state, *record, plan->switch_id, record->spec().tables(), plan->layout);
+    } else if (plan && !changes_rack && AwaitsPlacement(*record)) {
+      Record next = *record;
+      AssignPrimary(state, next, *plan);
+      state.StoreAllocation(std::move(next));
+    }
+  }
+}
+
+bool MoveToOneRack(LedgerState& state, const Record& record,
+                   std::optional<uint32_t> excluded_rack) {
+  std::vector<Member> members = ListMembers(state, record);
+  if (state.fleet().recovering()) return false;
+  std::vector<uint32_t> racks;
+  for (const Member& member : members) {
+    if (member.record->has_primary()) racks.push_back(member.record->primary().rack());
+  }
+  if (racks.size() > 1) {
+    racks.erase(racks.begin() + 1, racks.end());
+  } else {
+    // The planner's choice for the largest member comes first, which spreads the groups.
+    if (const auto plan = placement::PlanCreate(state.memory(), members.front().demand);
+        plan.ok()) {
+      racks.push_back(state.memory().switches().at(plan->switch_id).rack);
+    }
+    for (const auto& [switch_id, host] : state.memory().switches()) {
+      if (std::ranges::count(racks, host.rack) == 0) racks.push_back(host.rack);
+    }
+  }
+  for (const uint32_t rack : racks) {
+    if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack)) continue;
+    StartPlans(state, members, rack);
+    return true;
+  }
+  return false;
+}
+
+// Whether `record` and its affinity group would fit in `rack` but for its anti-affinity group.
+bool FitsInVacatedRack(const LedgerState& state, const placement::FleetMemory& memory,
+                       const Record& record, uint32_t rack) {
+  std::vector<Member> members = ListMembers(state, record);
+  for (Member& member : members) {
+    if (member.record->id() == record.id()) member.demand.racks.excluded.clear();
+  }
+  return PlanInRack(memory, members, rack);
+}
+
+}  // namespace
+
+bool MoveAffinityGroup(LedgerState& state, const Record& record) {
+  return !record.spec().racks().affinity_group().empty() &&
+         MoveToOneRack(state, record, std::nullopt);
+}
+
+absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
+                                        const std::set<SwitchId>& excluded_ids) {
+  if (GetAffinityGroup(state, record).size() > kMaxMoveGroupSize) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "its affinity group has over {} members", kMaxMoveGroupSize);
+  }
+  std::vector<Member> members = ListMembers(state, record);
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t source_rack, FindSourceRack(state, members));
+  if (state.fleet().recovering()) return absl::FailedPreconditionError("a recovery is in progress");
+  absl::Status error = MakeNoRoomError();
+  for (const auto& [switch_id, host] : state.memory().switches()) {
+    if (!host.accepts_placements || host.rack == source_rack) continue;
+    for (Member& member : members) {
+      if (member.record->has_primary()) member.demand.switch_id = switch_id;
+    }
+    if (!PlanInRack(state.memory(), members, host.rack)) continue;
+    if (excluded_ids.contains(switch_id)) {
+      error = MakeError(
+          absl::StatusCode::kAborted,
+          "a move has failed to reach switch {}, which has room for its affinity group", switch_id);
+      continue;
+    }
+    if (HasBusyMember(members))
+      return absl::UnavailableError("a member of its affinity group has a change in progress");
+    StoreMoveGroup(state, members);
+    return switch_id;
+  }
+  return error;
+}
+
+void MoveGroupsToReservedRacks(LedgerState& state) {
+  std::set<std::pair<uint32_t, std::string>> checked_groups;
+  size_t attempt_count = 0;
+  for (const AllocationId id : AllocationIdSet(state.allocations().unplaced_ids())) {
+    const RecordPointer record = state.allocations().Find(id);
+    const std::string& group = record->spec().racks().affinity_group();
+    const std::optional<uint32_t> rack = FindReservedRack(state.memory(), *record);
+    if (group.empty() || !rack ||
+
+        !checked_groups.emplace(record->tenant().id(), group).second ||
+        !CanAffinityGroupMoveTo(state, *record, *rack)) {
+      continue;
+    }
+    MoveAffinityGroup(state, *record);
+    if (++attempt_count == kMaxPlacementsPerTick) return;
+  }
+}
+
+bool AwaitsMoveOfMember(const LedgerState& state, const Record& record) {
+  const std::optional<uint32_t> rack = FindReservedRack(state.memory(), record);
+  if (!rack || !IsInRackGroup(record.spec())) return false;
+  // A failover or a change of the record restores a reservation whose blocks may be taken.
+  placement::FreeBlocks free_blocks =
+      state.memory().switches().at(record.former_switch_id()).free_blocks;
+  free_blocks.SetReservedCounts({});
+  const auto former_blocks = FindFormerBlocks(record);
+  if (!former_blocks || !placement::FitSameStages(free_blocks, *former_blocks)) return false;
+  const placement::Demand demand = MakeDemandWithoutAffinity(state, record, record.spec().tables());
+  return std::ranges::count(demand.racks.excluded, *rack) > 0 ||
+         CanAffinityGroupMoveTo(state, record, *rack);
+}
+
+bool IsAnySwitchDown(const LedgerState& state) {
+  return std::ranges::any_of(state.switches(), [](const auto& entry) {
+    return entry.second.state() == proto::SWITCH_STATE_DOWN && !entry.second.draining();
+  });
+}
+
+bool IsAffinityGroupLost(const LedgerState& state, const Record& record) {
+  const AllocationIdSet& ids = GetAffinityGroup(state, record);
+  return ids.size() > 1 && std::ranges::none_of(ids, [&](AllocationId id) {
+           return state.allocations().Find(id)->has_primary();
+         });
+}
+
+absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record) {
+  const std::optional<uint32_t> rack = FindRackOfSoleServingMember(state, record);
+  if (!rack) return absl::OkStatus();
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    const auto& allowed_racks = member->spec().racks().allowed_racks();
+    if (allowed_racks.empty() || std::ranges::count(allowed_racks, *rack) > 0) continue;
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "its affinity group is in rack {}, which the lost allocation {:016x} excludes",
+                     *rack, id);
+  }
+  return absl::OkStatus();
+}
+
+bool VacateRack(LedgerState& state, const Record& record) {
+  std::vector<RecordPointer> peers;
+  for (const AllocationId id :
+       state.allocations().GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
+                                    record.spec().racks().anti_affinity_group())) {
+    RecordPointer peer = state.allocations().Find(id);
+    if (id != record.id() && peer->has_primary()) peers.push_back(std::move(peer));
+  }
+  if (peers.empty()) return false;
+  placement::FleetMemory vacated = state.memory();
+  for (const RecordPointer& peer : peers) {
+    vacated.RemoveResident(peer->primary().host().switch_id(), peer->id());
+  }
+  // A breadth-first search for a chain of members, each of which can take the next one's rack.
+  std::vector<RecordPointer> chain = {state.allocations().Find(record.id())};
+  for (size_t index = 0; index < chain.size(); ++index) {
+    for (RecordPointer& peer : peers) {
+      if (!peer || !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack()))
+        continue;
+      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack())) return true;
+      chain.push_back(std::exchange(peer, nullptr));
+    }
+  }
+  return false;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,41 @@
+// Moves for a member of a rack group that the other members leave no switch for.
+#pragma once
+
+#include "ledger/ledger_state.h"
+
+namespace capsule::allocator {
+
+// Gives the affinity group of `record` one rack that has room for all members. Separate moves do
+// not end at one instant, so this changes its rack only if at most one member has a switch. Returns
+// false if no rack will do, and true, with nothing started, while a member is busy.
+bool MoveAffinityGroup(LedgerState& state, const Record& record);
+
+// If several members of the affinity group of `record` have a switch, and it is the same, moves
+// them as a proto::MoveGroup to one switch in another rack that has room for all members. Returns
+// that switch, which is not in `excluded_ids`. RESOURCE_EXHAUSTED if no such move would help.
+// Any other error names what prevents the move, and is UNAVAILABLE while a member is busy.
+absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
+                                        const std::set<SwitchId>& excluded_ids);
+
+// Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
+// FindReservedRack of another.
+void MoveGroupsToReservedRacks(LedgerState& state);
+
+// Whether another member keeps the lost `record` out of FindReservedRack, and could move.
+bool AwaitsMoveOfMember(const LedgerState& state, const Record& record);
+
+// Drained switches do not count, because their return makes no room.
+bool IsAnySwitchDown(const LedgerState& state);
+
+// Whether `record` is in an affinity group of which no member has a switch.
+bool IsAffinityGroupLost(const LedgerState& state, const Record& record);
+
+// For a lost `record`. A second member with a switch fixes the rack of the group, so this refuses
+// it while another lost member excludes the rack of the first.
+absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record);
+
+// Takes the first step toward freeing, for `record`, a rack that another member of its
+// anti-affinity group holds. Returns as MoveAffinityGroup.
+bool VacateRack(LedgerState& state, const Record& record);
+
+}  // namespace capsule::allocator

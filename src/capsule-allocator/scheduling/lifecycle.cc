@@ -1,0 +1,244 @@
+#include "scheduling/lifecycle.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator_limits/limits.h"
+#include "base/forwarding_lease.h"
+#include "base/status.h"
+#include "scheduling/placer.h"
+
+namespace capsule::allocator {
+namespace {
+
+// A growth that has moved keeps its new size after a loss, so it succeeds like one in place.
+bool IsCommittedMove(const proto::Operation& operation) {
+  return operation.result().moved() && operation.row_counts().empty();
+}
+
+}  // namespace
+
+void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requests,
+                    Record record) {
+  AnnounceToken(record, context.GetSteadyTimeMs());
+  record.set_revision(LedgerState::GetNextRevision(record));
+  Mutation mutation;
+  requests.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
+                  mutation);
+  record.clear_operation();
+  state.RecordActivity(record.id());
+  state.StoreRevision(std::move(record), std::move(mutation));
+}
+
+Duration GetRemainingFencingTime(const Context& context, const Record& record) {
+  const std::chrono::milliseconds age(
+      std::abs(context.options.get_unix_time_ms() - record.loss_unix_ms()));
+  return kFencingTimeout - age;
+}
+
+void Lifecycle::AdvanceAllocation(const Record& record) {
+  if (record.has_primary()) {
+    AdvancePrimary(record);
+    return;
+  }
+  if (!state_.IsCommitted(record.id())) return;
+  if (IsVisible(record) && record.has_operation() && !IsCreate(record.operation()))
+    return AdvanceInterruptedUpdate(record);
+  if (!state_.AreRevocationsComplete(record)) return;
+  if (!IsVisible(record)) {
+    Mutation mutation;
+    const bool is_reported =
+        std::ranges::any_of(record.revoked(), std::bind_front(&LedgerState::IsLive, &state_));
+    // Without a switch that confirms the deletion, a former switch may still repeat forwards.
+    if (!is_reported && !record.spec().endpoints().empty() &&
+        WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)) {
+      return;
+    }
+    std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
+                record.operation().request_key(), DescribeResult(record.operation(), record),
+                mutation);
+    requests_.RecordErasure(record, mutation);
+    state_.EraseAllocation(record.id(), std::move(mutation));
+  } else if (!record.revoked().empty()) {
+    Record next = record;
+    next.set_former_layout(GetFormerLayout(record));
+    next.clear_revoked();
+    state_.StoreAllocation(std::move(next));
+  }
+}
+
+void Lifecycle::AdvanceInterruptedUpdate(const Record& record) {
+  const bool is_fenced = state_.AreRevocationsComplete(record);
+  if (is_fenced ? WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)
+                : WaitForDelay(fencing_deadlines_, record.id(),
+                               GetRemainingFencingTime(context_, record))) {
+    return;
+  }
+  Record next = record;
+  if (!is_fenced) {
+    FailOperation(next, MakeError(absl::StatusCode::kUnknown,
+                                  "the update is stored, but allocation {:016x} is lost, and its "
+                                  "switch cannot be fenced and may still follow the earlier access",
+                                  record.id()));
+  }
+  ClearDeadlines(record.id());
+  FinishInLedger(context_, state_, requests_, std::move(next));
+}
+
+bool Lifecycle::WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const {
+  const auto deadline = deadlines.try_emplace(id, context_.now + delay).first;
+  if (context_.now < deadline->second) return true;
+  deadlines.erase(deadline);
+  return false;
+}
+
+void Lifecycle::ClearDeadlines(AllocationId id) {
+  fencing_deadlines_.erase(id);
+  forwarding_deadlines_.erase(id);
+}
+
+void Lifecycle::Tick() {
+  for (Deadlines* deadlines : {&fencing_deadlines_, &forwarding_deadlines_}) {
+    std::erase_if(*deadlines, [this](const auto& entry) {
+      const RecordPointer record = state_.allocations().Find(entry.first);
+      return !record || !IsBusy(*record) || record->has_primary();
+    });
+    for (const auto& [id, deadline] : *deadlines) {
+      if (context_.now >= deadline) state_.Wake(id);
+    }
+  }
+}
+
+void Lifecycle::DeclareLost(Record record, std::string reason) {
+  // An update of the access is the only request that leaves the state as it is.
+  const bool is_updating = record.state() == proto::ALLOCATION_STATE_SERVING &&
+                           !record.operation().request_key().empty() && !record.has_move();
+  ClearDeadlines(record.id());
+  ClearPendingGrowth(record);
+  if (record.has_move() || IsCommittedMove(record.operation())) {
+    FailOperation(record, MakeError(absl::StatusCode::kAborted,
+                                    "the allocation lost its contents while moving: {}", reason));
+  }
+  if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
+  RevokePrimary(record, true);
+  RevokeDestination(record, true);
+  record.clear_move();
+  record.set_state(proto::ALLOCATION_STATE_LOST);
+  record.set_skipped_epoch_count(CountSkippedEpochs(record));
+  record.set_epoch(record.epoch() + 1);
+  record.set_loss_reason(std::move(reason));
+  record.set_loss_unix_ms(context_.options.get_unix_time_ms());
+  AnnounceToken(record, context_.GetSteadyTimeMs());
+  record.set_revision(LedgerState::GetNextRevision(record));
+
+  Mutation mutation;
+  if (const proto::Operation& operation = record.operation();
+      !IsCreate(operation) && !is_updating) {
+    if (!operation.row_counts().empty()) {
+      // The ResizeMerger gives the skipped revisions to the resizes that were merged into this one.
+      record.set_revision(record.revision() + kMaxMergedChangeCount);
+      *record.mutable_spec()->mutable_tables() =
+          ReplaceRowCounts(record.spec().tables(), operation.row_counts());
+    }
+    requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
+    record.clear_operation();
+  }
+  state_.StoreRevision(std::move(record), std::move(mutation));
+}
+
+std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const {
+  const SwitchId switch_id = residency.host().switch_id();
+  const proto::SwitchRecord* host = state_.FindSwitch(switch_id);
+  const char* cause = "stopped answering";
+  if (host != nullptr && host->incarnation() != residency.host().incarnation()) {
+    cause = "restarted";
+  } else if (host != nullptr && !host->is_excluded() && state_.IsFenced(residency)) {
+    cause = "exited";
+  }
+  return fmt::format("switch {} {}", switch_id, cause);
+}
+
+void Lifecycle::AdvancePrimary(const Record& record) {
+  const proto::Residency& primary = record.primary();
+  if (!state_.IsLive(primary)) {
+    DeclareLost(record, DescribeFailure(primary));
+    return;
+  }
+  const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
+  if (!IsBusy(record) || status == nullptr) return;
+  if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {
+    HandleRejection(record, status->error());
+    return;
+  }
+  // An update is in force without a lease. Any other change is answered once the switch serves.
+  const bool needs_lease = record.state() != proto::ALLOCATION_STATE_SERVING;
+  if (status->phase() == proto::PlacementStatus::PHASE_SERVING &&
+      (!needs_lease || state_.HoldsLease(primary.host().switch_id())) &&
+      state_.AreRevocationsComplete(record)) {
+    Complete(record, *status);
+  }
+}
+
+void Lifecycle::HandleRejection(Record record, const std::string& error) {
+  std::string reason = fmt::format("switch {} rejected allocation {:016x}: {}",
+                                   record.primary().host().switch_id(), record.id(), error);
+  context_.AppendEvent("placement_rejected", reason);
+  if (state_.IsUnansweredCreate(record.operation())) {
+    FailOperation(record, absl::InternalError(reason));
+    BeginDeletion(record);
+    state_.StoreAllocation(std::move(record));
+  } else {
+    BeginRejection(std::move(record), std::move(reason));
+  }
+}
+
+void Lifecycle::BeginRejection(Record record, std::string reason) {
+  record.mutable_primary()->set_rejection(std::move(reason));
+  state_.StoreAllocation(std::move(record));
+}
+
+void Lifecycle::AdvanceRejection(const Record& record) {
+  const proto::PlacementStatus* status = state_.FindStatus(record.id(), record.primary());
+  if (!state_.IsLive(record.primary()) || (status != nullptr && status->allocation_id() == 0)) {
+    DeclareLost(record, record.primary().rejection());
+  }
+}
+
+void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
+  record.clear_revoked();
+  const auto held_blocks = std::exchange(*record.mutable_primary()->mutable_retired_blocks(), {});
+  proto::Operation& operation = *record.mutable_operation();
+  if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
+  operation.clear_evicts();
+
+  // A move cannot shrink a table, so a resize that moved may have a shrink left to do.
+  if (!operation.row_counts().empty()) {
+    const Tables target = ReplaceRowCounts(record.spec().tables(), operation.row_counts());
+    if (HasMoreRows(record.spec().tables(), target)) {
+      BeginShrink(state_, record, target);
+      state_.StoreAllocation(std::move(record));
+      return;
+    }
+    if (operation.has_pending_growth()) {
+      BeginPendingGrowth(record, target,
+                         {held_blocks.data(), static_cast<size_t>(held_blocks.size())});
+      state_.StoreAllocation(std::move(record));
+      return;
+    }
+  }
+
+  const bool has_new_token = AnnounceToken(record, context_.GetSteadyTimeMs());
+  if (has_new_token && operation.previous_token_ttl_ms() > 0) {
+    // The answer waits until the switch has the deadline, which it then enforces by itself.
+    return state_.StoreAllocation(std::move(record));
+  }
+  record.set_state(proto::ALLOCATION_STATE_SERVING);
+  record.set_revision(record.revision() + 1);
+  Mutation mutation;
+  // The answer waits for the commit, because a later leader may never hear the switch.
+  requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
+  record.clear_operation();
+  state_.StoreRevision(std::move(record), std::move(mutation));
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,63 @@
+// Takes an allocation that is not moving to its next state: completes installs and resizes,
+// declares losses, and frees blocks. Every step follows from the record and the switches' reports
+// alone, so a new leader continues where the last one stopped.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "ledger/ledger_state.h"
+#include "request_handling/request_log.h"
+
+namespace capsule::allocator {
+
+// Stores `record` without its operation, which succeeds and involves no switch.
+void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requests,
+                    Record record);
+
+// How much longer a change of the lost `record` waits for the fencing. 0 or less: not at all.
+Duration GetRemainingFencingTime(const Context& context, const Record& record);
+
+class Lifecycle {
+ public:
+  Lifecycle(Context& context, LedgerState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
+
+  // Takes at most one step. `record` is current and has no move.
+  void AdvanceAllocation(const Record& record);
+
+  // Commits the loss notice: a higher epoch and no switch. Ends the operation in progress, except
+  // for a create, which continues in the new epoch, and an update, which waits for the fencing.
+  void DeclareLost(Record record, std::string reason);
+
+  // Removes the allocation from its primary, which has rejected it. AdvanceRejection must follow.
+  void BeginRejection(Record record, std::string reason);
+  // Declares the loss once the primary has stopped serving. Requires Residency.rejection.
+  void AdvanceRejection(const Record& record);
+
+  // Why the contents of `residency`, which is not live, are gone.
+  std::string DescribeFailure(const proto::Residency& residency) const;
+  void Tick();
+
+ private:
+  using Deadlines = std::map<AllocationId, TimePoint>;
+
+  // Answers the update that a loss has interrupted, once no switch can follow the earlier access.
+  void AdvanceInterruptedUpdate(const Record& record);
+  // Returns true until `delay` after the first call for `id`. Tick then wakes the allocation.
+  bool WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const;
+  void ClearDeadlines(AllocationId id);
+  void AdvancePrimary(const Record& record);
+  void HandleRejection(Record record, const std::string& error);
+  void Complete(Record record, const proto::PlacementStatus& status);
+
+  Context& context_;
+  LedgerState& state_;
+  RequestLog& requests_;
+  // When an interrupted update stops waiting for the fencing.
+  Deadlines fencing_deadlines_;
+  // When the forwarding leases of a fenced allocation's former switches have ended.
+  Deadlines forwarding_deadlines_;
+};
+
+}  // namespace capsule::allocator

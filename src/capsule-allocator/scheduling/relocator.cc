@@ -1,0 +1,348 @@
+#include "scheduling/relocator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+#include "placement/stage_fit.h"
+#include "scheduling/group_moves.h"
+#include "scheduling/lifecycle.h"
+
+namespace capsule::allocator {
+namespace {
+
+bool IsChangingInPlace(const Record& record) {
+  return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
+}
+
+bool IsFormerSwitchUnheard(const LedgerState& state, const Record& record) {
+  const proto::SwitchRecord* host = state.FindSwitch(record.former_switch_id());
+  return !record.has_primary() && host != nullptr && host->state() == proto::SWITCH_STATE_UP &&
+         !state.IsHealthy(record.former_switch_id());
+}
+
+// A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
+bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
+  return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
+         std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
+}
+
+// `refusal` is that of a move of `record` alone. `error` is OK if every other step has failed for
+// lack of room.
+std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
+                             const absl::Status& error) {
+  if (!error.ok()) {
+    return fmt::format("allocation {:016x} needs another rack, but {}", record.id(),
+                       GetMessage(error));
+  }
+  const bool has_affinity = !record.spec().racks().affinity_group().empty();
+  return fmt::format(
+      "allocation {:016x} fits nowhere: {}; moving other allocations makes no room{}", record.id(),
+      GetMessage(refusal), has_affinity ? "; it must share the rack of its affinity group" : "");
+}
+
+}  // namespace
+
+void Relocator::Tick() {
+  heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
+  step_budget_ = kMaxRelocationStepsPerTick;
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
+       count > 0 && !unplaced_ids.empty(); --count) {
+    Relocate(TakeLostId(lost_cursor_));
+  }
+  std::erase_if(drains_, [&](const auto& entry) {
+    return !state_.draining_switch_ids().contains(entry.first);
+  });
+  for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
+  if (context_.now < cleanup_time_) return;
+  cleanup_time_ = context_.now + kSearchCleanupInterval;
+  blocked_affinity_groups_.clear();
+  if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
+  absl::erase_if(searches_, [&](const auto& entry) {
+    const RecordPointer record = state_.allocations().Find(entry.first);
+    return !record || !NeedsRelocation(*record);
+  });
+}
+
+void Relocator::PlaceLostAllocations() {
+  if (state_.fleet().recovering()) return;
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  AllocationId cursor = lost_cursor_;
+  size_t failure_count = 0;
+  for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
+                                           !unplaced_ids.empty() &&
+                                           failure_count < kMaxPlacementsPerTick;) {
+    if (priority_ids_.empty()) --count;
+    const AllocationId id = TakeLostId(cursor);
+    const RecordPointer record = state_.allocations().Find(id);
+    const uint64_t max_free_words = uint64_t{state_.memory().FindMaxFreeCount()} * kBlockWords;
+    if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
+    // No request can take its room, so it waits for its turn in a tick.
+    const auto search = searches_.find(id);
+    if (FindReservedRack(state_.memory(), *record) &&
+        (search == searches_.end() || !search->second.awaits_move_of_member)) {
+      continue;
+    }
+    Relocate(id);
+    if (unplaced_ids.contains(id)) ++failure_count;
+  }
+  if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
+    return;
+  // The serving member of an affinity group has no reservation in the rack that its lost members
+  // wait for, so it moves before a request can take the room of a returning switch.
+  blocked_affinity_groups_.clear();
+  MoveGroupsToReservedRacks(state_);
+}
+
+AllocationId Relocator::TakeLostId(AllocationId& cursor) {
+  return priority_ids_.empty() ? TakeNextIds(state_.allocations().unplaced_ids(), cursor, 1).front()
+                               : priority_ids_.extract(priority_ids_.begin()).value();
+}
+
+void Relocator::Resume(AllocationId id) {
+  if (const auto skipped = skipped_switch_ids_.extract(id);
+      skipped && CanStartDrainMove(skipped.mapped())) {
+    Relocate(id);
+  }
+  if (!neighbor_move_ || neighbor_move_->allocation_id != id) return;
+  const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
+  state_.RemoveReservation(id);
+  step_budget_ = std::max<size_t>(step_budget_, 1);
+  Relocate(finished.requester_id);
+}
+
+std::string Relocator::DescribeBlockedDrain(SwitchId switch_id) const {
+  if (!state_.draining_switch_ids().contains(switch_id)) return "";
+  for (const AllocationId id : state_.allocations().GetSwitchUsage(switch_id).ids) {
+    const auto search = searches_.find(id);
+    if (search != searches_.end() && !search->second.blocked_reason.empty()) {
+      return search->second.blocked_reason;
+    }
+  }
+  const auto drain = drains_.find(switch_id);
+  const bool is_empty = state_.allocations().GetSwitchUsage(switch_id).allocation_count == 0;
+  return is_empty || drain == drains_.end() ? "" : drain->second.blocked_reason;
+}
+
+bool Relocator::NeedsRelocation(const Record& record) const {
+  return IsVisible(record) && (!record.has_primary() || state_.draining_switch_ids().contains(
+                                                            record.primary().host().switch_id()));
+}
+
+bool Relocator::CanStartDrainMove(SwitchId switch_id) const {
+  const AllocationIndex& index = state_.allocations();
+  const auto is_leaving = [&](AllocationId id) { return !IsChangingInPlace(*index.Find(id)); };
+  return std::cmp_less(
+      std::ranges::count_if(index.GetSwitchUsage(switch_id).waiting_ids, is_leaving),
+      kMaxConcurrentDrainMoves);
+}
+
+void Relocator::DrainSwitch(SwitchId switch_id) {
+  const AllocationIndex& index = state_.allocations();
+  for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
+                                           drains_[switch_id].cursor, kMaxConcurrentDrainMoves)) {
+    if (!CanStartDrainMove(switch_id)) return;
+    const RecordPointer record = index.Find(id);
+    if (record && IsChangingInPlace(*record)) skipped_switch_ids_[id] = switch_id;
+    Relocate(id);
+  }
+}
+
+void Relocator::Relocate(AllocationId id) {
+  const RecordPointer record = state_.allocations().Find(id);
+  if (!record || !NeedsRelocation(*record) ||
+      (record->has_primary() ? IsBusy(*record)
+                             : !AwaitsPlacement(*record) || state_.fleet().recovering())) {
+    return;
+  }
+  if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
+  if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
+  auto demand = MakeDemand(state_, *record, record->spec().tables());
+  if (absl::IsUnavailable(demand.status())) return;
+  const bool awaits_move_of_member = AwaitsMoveOfMember(state_, *record);
+  if (AcceptsPlacements(state_, record->former_switch_id()) && !awaits_move_of_member)
+    state_.ReleaseLostBlocks(id);
+  // The first member to be placed decides the rack of all.
+  if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
+    return;
+  if (demand.ok()) demand->may_move_neighbor = false;
+  const absl::Status refusal =
+      demand.ok() ? RelocateToFreeMemory(*record, *demand) : demand.status();
+  if (refusal.ok()) {
+    searches_.erase(id);
+    return;
+  }
+  if (record->has_operation()) return FinishCreate(*record, refusal);
+
+  const auto [entry, is_new] = searches_.try_emplace(id);
+  Search& search = entry->second;
+  if (is_new && !record->has_primary()) search.retry_time = context_.now + kLostAllocationDelay;
+  search.awaits_move_of_member = awaits_move_of_member;
+  if (!IsSearchDue(search)) return;
+  --step_budget_;
+  if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record, search)) {
+    RecordBlockage(*record, refusal, search);
+    // No returning switch will make room for that member.
+    if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);
+  }
+}
+
+absl::Status Relocator::RelocateToFreeMemory(const Record& record,
+                                             const placement::Demand& demand) {
+  if (record.has_primary()) {
+    Drain& drain = drains_[record.primary().host().switch_id()];
+    if (const auto last = drain.destination_ids.extract(record.id())) {
+      drain.failed_destination_ids.insert(last.mapped());
+    }
+    if (!StartDrainMove(record, demand, drain)) {
+      CAPSULE_RETURN_IF_ERROR(PlanAndStartMove(state_, record, std::nullopt));
+    }
+    const SwitchId destination_id = drain.destination_ids[record.id()] =
+        state_.allocations().Find(record.id())->move().destination().host().switch_id();
+    if (drain.failed_destination_ids.contains(destination_id)) {
+      drain.failed_destination_ids.clear();
+      drain.blocked_reason = fmt::format(
+          "moves have failed to reach every switch that has room for allocation {:016x}, such as "
+          "switch {}",
+          record.id(), destination_id);
+    }
+    return absl::OkStatus();
+  }
+  CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
+  CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
+  RecordReplacement(record, plan.switch_id);
+  Record next = record;
+  AssignPrimary(state_, next, plan);
+  state_.StoreAllocation(std::move(next));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
+                                                        const placement::Demand& demand) const {
+  std::vector<SwitchId> preferred_ids = {record.former_switch_id()};
+  if (const auto replacement = replacement_switch_ids_.find(record.former_switch_id());
+      replacement != replacement_switch_ids_.end()) {
+    preferred_ids.push_back(replacement->second);
+  }
+  placement::Demand preferred = demand;
+  for (const SwitchId switch_id : preferred_ids) {
+    if (!AcceptsPlacements(state_, switch_id)) continue;
+    const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
+    if (const auto former = FindFormerBlocks(record); former && demand.racks.Accepts(host.rack)) {
+      if (auto layout = placement::FitSameStages(host.free_blocks, *former))
+        return placement::Plan{switch_id, *std::move(layout), std::nullopt};
+    }
+    preferred.switch_id = switch_id;
+    if (auto plan = placement::PlanCreate(state_.memory(), preferred); plan.ok()) return plan;
+  }
+  return placement::PlanCreate(state_.memory(), demand);
+}
+
+void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
+  const SwitchId former_id = record.former_switch_id();
+  if (former_id == 0 || !state_.memory().switches().at(switch_id).residents.empty() ||
+      !replacement_switch_ids_.try_emplace(former_id, switch_id).second) {
+    return;
+  }
+  for (const AllocationId id : state_.allocations().unplaced_ids()) {
+    if (id != record.id() && state_.allocations().Find(id)->former_switch_id() == former_id)
+      priority_ids_.insert(id);
+  }
+}
+
+bool Relocator::StartDrainMove(const Record& record, const placement::Demand& demand,
+                               const Drain& drain) {
+  if (drain.failed_destination_ids.empty()) return false;
+  placement::FleetMemory memory = state_.memory().CopyWithoutResidents();
+  for (const SwitchId id : drain.failed_destination_ids) memory.RemoveSwitch(id);
+  const auto plan = placement::PlanCreate(memory, demand);
+  if (plan.ok()) StartMove(state_, record, plan->switch_id, record.spec().tables(), plan->layout);
+  return plan.ok();
+}
+
+void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
+  if (!state_.IsUnansweredCreate(record.operation())) {
+    // An earlier leader may have answered, so the create succeeds with a lost allocation.
+    return FinishInLedger(context_, state_, requests_, std::move(record));
+  }
+  FailOperation(record, refusal);
+  BeginDeletion(record);
+  state_.StoreAllocation(std::move(record));
+}
+
+bool Relocator::IsSearchDue(const Search& search) const {
+  // A switch may have room once its reservation ends.
+  return step_budget_ > 0 && context_.now >= search.retry_time &&
+         state_.memory().reservations().empty() && !neighbor_move_;
+}
+
+bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
+                              Search& search) {
+  const std::optional<placement::Move> move = search.neighbor_move_count < kMaxNeighborMoves
+                                                  ? placement::PlanEviction(state_.memory(), demand)
+                                                  : std::nullopt;
+  if (!move) return MoveGroupMembers(record, search);
+  ++search.neighbor_move_count;
+  StartPlannedMove(state_, *move);
+  placement::Reservation reservation{.switch_id = move->source};
+  reservation.block_counts.fill(kBlocksPerStage);
+  state_.AddReservation(move->allocation_id, reservation);
+  neighbor_move_ = {move->allocation_id, record.id()};
+  return true;
+}
+
+bool Relocator::MoveWholeGroup(const Record& record) {
+  const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
+  // Each member of a large group would otherwise plan for all of them.
+  if (!blocked_affinity_groups_.contains(group) && MoveAffinityGroup(state_, record)) return true;
+  blocked_affinity_groups_.insert(group);
+  return false;
+}
+
+bool Relocator::MoveGroupMembers(const Record& record, Search& search) {
+  if (MoveWholeGroup(record) || VacateRack(state_, record)) return true;
+  if (record.spec().racks().affinity_group().empty()) return false;
+  // Only a drain remembers the destinations that it cannot reach.
+  if (!record.has_primary()) return false;
+  Drain& drain = drains_[record.primary().host().switch_id()];
+  const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
+  if (const absl::Status& error = destination_id.status(); !error.ok()) {
+    if (!absl::IsUnavailable(error)) drain.failed_destination_ids.clear();
+    if (!absl::IsResourceExhausted(error)) search.error = error;
+    return false;
+  }
+  // Any member may start the next attempt.
+  for (const AllocationId id :
+       state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
+                                     record.spec().racks().affinity_group())) {
+    drain.destination_ids[id] = *destination_id;
+  }
+  return true;
+}
+
+void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal, Search& search) {
+  step_budget_ = 0;
+  search.retry_delay =
+      std::clamp(2 * search.retry_delay, kMinRelocationRetryDelay, kMaxRelocationRetryDelay);
+  search.retry_time = context_.now + search.retry_delay;
+  search.neighbor_move_count = 0;
+
+  const std::string& reason = search.blocked_reason =
+      DescribeBlockage(record, refusal, std::exchange(search.error, {}));
+  if (record.has_primary()) {
+    RecordBlockageEvent("drain_blocked",
+                        fmt::format("switch {}: {}", record.primary().host().switch_id(), reason));
+  } else {
+    RecordBlockageEvent("placement_blocked", "the lost " + reason);
+  }
+}
+
+void Relocator::RecordBlockageEvent(std::string_view kind, std::string description) {
+  if (context_.now < next_event_time_) return;
+  next_event_time_ = context_.now + kBlockageEventInterval;
+  context_.AppendEvent(kind, std::move(description));
+}
+
+}  // namespace capsule::allocator

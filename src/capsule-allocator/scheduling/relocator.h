@@ -1,0 +1,122 @@
+// Finds a switch for each allocation that is lost or on a draining switch. It tries, in order:
+//
+// 1. A switch that has room.
+// 2. Moving other allocations to make room.
+// 3. For a member of a rack group, moving other members.
+//
+// If all fail, it records the reason and starts again after a delay. Its state is in memory only:
+// every step is an ordinary move, so a new leader starts from the first.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "request_handling/request_log.h"
+#include "scheduling/placer.h"
+
+namespace capsule::allocator {
+
+class Relocator {
+ public:
+  Relocator(Context& context, LedgerState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
+
+  // Starts a bounded number of steps.
+  void Tick();
+
+  // Gives freed memory to the lost allocations whose earlier epochs are fenced. Only the number of
+  // failed attempts is bounded, because requests get whatever this leaves.
+  void PlaceLostAllocations();
+
+  // The allocation is idle or gone.
+  void Resume(AllocationId id);
+
+  // Why an allocation cannot leave the draining switch. Empty if none is blocked.
+  std::string DescribeBlockedDrain(SwitchId switch_id) const;
+
+ private:
+  // For an allocation that no switch has room for.
+  struct Search {
+    TimePoint retry_time;
+    Duration retry_delay{};
+    // Since the last delay.
+    uint32_t neighbor_move_count = 0;
+    // See AwaitsMoveOfMember. The allocation keeps its reserved blocks meanwhile.
+    bool awaits_move_of_member = false;
+    // Since the last delay: what has made a step fail, other than a lack of room.
+    absl::Status error;
+    // Set once every step has failed.
+    std::string blocked_reason;
+  };
+  struct Drain {
+    AllocationId cursor = 0;
+    // Of the last move that was started for each allocation.
+    std::map<AllocationId, SwitchId> destination_ids;
+    // Those that a move has failed to reach. They are tried again once no other has room.
+    std::set<SwitchId> failed_destination_ids;
+    // Set from then on.
+    std::string blocked_reason;
+  };
+  struct NeighborMove {
+    AllocationId allocation_id = 0;
+    // It is relocated when the move has ended, before any request can take the room.
+    AllocationId requester_id = 0;
+  };
+
+  bool NeedsRelocation(const Record& record) const;
+  bool CanStartDrainMove(SwitchId switch_id) const;
+  void DrainSwitch(SwitchId switch_id);
+  // Requires that an allocation awaits its placement.
+  AllocationId TakeLostId(AllocationId& cursor);
+  void Relocate(AllocationId id);
+  // Returns the refusal if no switch has room.
+  absl::Status RelocateToFreeMemory(const Record& record, const placement::Demand& demand);
+  // Tries the former switch and its replacement first: the allocations of one switch are known to
+  // fit together, while those of several may fit in no other assignment.
+  absl::StatusOr<placement::Plan> PlanNewEpoch(const Record& record,
+                                               const placement::Demand& demand) const;
+  // The lost `record` is about to get `switch_id`.
+  void RecordReplacement(const Record& record, SwitchId switch_id);
+  // Returns false unless it has started a move to a switch that no move of the drain has failed to
+  // reach.
+  bool StartDrainMove(const Record& record, const placement::Demand& demand, const Drain& drain);
+  void RecordBlockageEvent(std::string_view kind, std::string description);
+  void FinishCreate(Record record, const absl::Status& refusal);
+  bool IsSearchDue(const Search& search) const;
+  // Takes one of steps 2 and 3. Returns false when none is left.
+  bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
+  bool MoveWholeGroup(const Record& record);
+  bool MoveGroupMembers(const Record& record, Search& search);
+  void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
+
+  Context& context_;
+  LedgerState& state_;
+  RequestLog& requests_;
+  AllocationId lost_cursor_ = 0;
+  uint64_t seen_admission_count_ = 0;
+  // By failed switch: the first empty switch that one of its allocations has got.
+  std::map<SwitchId, SwitchId> replacement_switch_ids_;
+  // Its other allocations, which are placed before any that could take their room.
+  AllocationIdSet priority_ids_;
+  std::map<SwitchId, Drain> drains_;
+  // The draining switch of each allocation that was busy in its turn. It moves before its next
+  // change.
+  std::map<AllocationId, SwitchId> skipped_switch_ids_;
+  absl::btree_map<AllocationId, Search> searches_;
+  std::optional<NeighborMove> neighbor_move_;
+  // By tenant ID and name: those that no rack had room for since the last cleanup.
+  std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
+  // What is left of this tick's work.
+  size_t step_budget_ = 0;
+  // By then a new leader has heard every healthy switch.
+  TimePoint heartbeat_deadline_ = TimePoint::max();
+  TimePoint cleanup_time_;
+  TimePoint next_event_time_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,274 @@
+#include "scheduling/scheduler.h"
+
+#include <utility>
+
+#include "allocator_limits/limits.h"
+#include "base/status.h"
+#include "ledger/validation.h"
+
+namespace capsule::allocator {
+
+Duration GetQueueTimeout(const proto::LedgerRequest& request) {
+  return std::chrono::milliseconds(request.has_create() ? request.create().queue_timeout_ms()
+                                                        : request.resize().queue_timeout_ms());
+}
+
+Scheduler::Scheduler(Context& context, Ledger& ledger, LedgerState& state, RequestLog& requests)
+    : context_(context),
+      state_(state),
+      requests_(requests),
+      handler_(context, state, requests),
+      merger_(ledger, state, requests, handler_) {}
+
+void Scheduler::Submit(RequestIdentity identity, proto::LedgerRequest request) {
+  const std::string key = identity.key;
+  Entry& entry = entries_[key];
+  const RecordPointer resized = state_.allocations().Find(identity.allocation_id);
+  entry.tenant_id = (resized ? resized->tenant() : request.tenant()).id();
+  entry.queue_deadline = context_.now + GetQueueTimeout(request);
+  std::list<std::string>& keys = allocation_keys_[identity.allocation_id];
+  entry.position = keys.insert(keys.end(), key);
+  entry.change = {.identity = std::move(identity), .request = std::move(request)};
+  const std::optional<TimePoint> first_deadline = requests_.FindQueueDeadline(key);
+  if (first_deadline) {
+    if (*first_deadline <= context_.now) {
+      return Remove(key, absl::ResourceExhaustedError("the queue timeout expired"));
+    }
+    entry.queue_deadline = std::min(entry.queue_deadline, *first_deadline);
+  }
+  Attempt(key);
+}
+
+proto::LedgerResponse Scheduler::Cancel(const proto::LedgerRequest& request) {
+  const std::string& request_id = request.cancel().request_id();
+  if (const absl::Status status = ValidateRequestId(request_id); !status.ok()) {
+    return MakeResponse(status);
+  }
+  const std::string key = MakeRequestKey(request, request_id);
+  const absl::Status cancellation = absl::CancelledError("the request was cancelled");
+  if (entries_.contains(key)) Remove(key, cancellation);
+  const RequestIdentity* running = requests_.FindInProgress(key);
+  const std::optional<proto::RequestResult> stored = requests_.FindResult(key);
+  // An earlier leader may have queued it.
+  const bool was_queued = requests_.FindQueueDeadline(key).has_value();
+  if (running == nullptr && !stored) {
+    // The request may still be on its way.
+    proto::LedgerResponse tombstone = MakeResponse(cancellation);
+    if (request.has_refusal()) *tombstone.mutable_refusal() = request.refusal();
+    proto::LedgerResponse response = MakeResponse(
+        requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()}, tombstone));
+    response.set_knows_request(was_queued);
+    return response;
+  }
+  const proto::LedgerResponse result = stored ? DecodeResult(*stored) : proto::LedgerResponse();
+  absl::Status status;
+  if (result.status_code() == 0) {
+    status = MakeError(absl::StatusCode::kFailedPrecondition,
+                       "request '{}' has already been granted and cannot be cancelled", request_id);
+  } else if (result.status_code() != cancellation.raw_code()) {
+    status = MakeError(absl::StatusCode::kFailedPrecondition, "request '{}' has already failed: {}",
+                       request_id, result.status_message());
+  }
+  proto::LedgerResponse response = MakeResponse(status);
+  response.set_knows_request(was_queued || !stored || !IsTombstone(*stored));
+  return response;
+}
+
+void Scheduler::Resume(AllocationId id) {
+  state_.RemoveReservation(id);
+  if (!state_.allocations().Find(id)) FlushChanges(id);
+  auto node = waiting_keys_.extract(id);
+  if (!node) return;
+  for (const Priority priority : {kOtherAllocation, kOperator, kOwner}) {
+    ResumeKeys(id, priority, node.mapped()[priority]);
+  }
+}
+
+void Scheduler::FlushChanges(AllocationId id) {
+  blocked_keys_.erase(id);
+  const auto found = allocation_keys_.find(id);
+  if (found == allocation_keys_.end()) return;
+  for (const std::string& key : std::list(found->second)) Attempt(key);
+}
+
+void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys) {
+  for (auto next = keys.begin(); next != keys.end(); ++next) {
+    const RecordPointer record = state_.allocations().Find(id);
+    if (priority != kOtherAllocation &&
+        ((record && IsBusy(*record)) || blocked_keys_.contains(id))) {
+      std::vector<std::string>& waiting = waiting_keys_[id][priority];
+      waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
+      return;
+    }
+    std::advance(next, MergeResizes(id, {next, keys.end()}));
+    if (entries_.contains(*next)) Attempt(*next);
+  }
+}
+
+size_t Scheduler::MergeResizes(AllocationId id, std::span<const std::string> keys) {
+  std::vector<PendingChange*> changes;
+  for (const std::string& key : keys.first(std::min(keys.size(), kMaxMergedChangeCount))) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) break;
+    PendingChange& change = entry->second.change;
+    if (!change.request.has_resize() || change.identity.allocation_id != id) break;
+    changes.push_back(&change);
+  }
+  const size_t merged_count = merger_.MergeResizes(changes);
+  for (const std::string& key : keys.first(merged_count)) Remove(key, absl::OkStatus());
+  return merged_count;
+}
+
+void Scheduler::ServeQueue() {
+  if (std::exchange(served_release_count_, state_.release_count()) != state_.release_count()) {
+    queue_.StartRound();
+  }
+  while (attempts_since_tick_ < kMaxQueueAttemptsPerTick) {
+    const std::optional<std::string> key = queue_.TakeTurn();
+    if (!key) return;
+    ++attempts_since_tick_;
+    if (!entries_.at(*key).blocker_id) Attempt(*key);
+  }
+}
+
+void Scheduler::Tick() {
+  attempts_since_tick_ = 0;
+  while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now) {
+    const std::string key = retry_times_.extract(retry_times_.begin()).value().second;
+    const auto entry = entries_.find(key);
+    if (entry != entries_.end() && entry->second.has_retry_time) Attempt(key);
+  }
+  while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
+    const std::string key = deadlines_.begin()->second;
+    Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
+                          entries_.at(key).shortage));
+  }
+  for (size_t count = 0; count < kMaxRenewalsPerTick && !renewal_times_.empty() &&
+                         renewal_times_.begin()->first <= context_.now;
+       ++count) {
+    const std::string key = renewal_times_.extract(renewal_times_.begin()).value().second;
+    Entry& entry = entries_.at(key);
+    requests_.RenewQueuedRequest(entry.change.identity);
+    ScheduleRenewal(key, entry);
+  }
+}
+
+void Scheduler::RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check) {
+  // A change that blocks its allocation is last, because its end starts those behind it.
+  std::set<std::pair<bool, std::string>> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (!entry.blocker_id || entry.is_queued) continue;
+    keys.emplace(*entry.blocker_id != entry.change.identity.allocation_id, key);
+  }
+  for (const auto& [is_blocking, key] : keys) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) continue;
+    if (const absl::Status status = check(entry->second.change); !status.ok()) Remove(key, status);
+  }
+}
+
+void Scheduler::Attempt(const std::string& key) {
+  Entry& entry = entries_.at(key);
+  RemoveWaiter(key, entry);
+  const AllocationId id = entry.change.identity.allocation_id;
+  if (const auto blocked = blocked_keys_.find(id);
+      blocked != blocked_keys_.end() && blocked->second != key) {
+    return AddWaiter(key, entry, id);
+  }
+  const AttemptResult result = handler_.Attempt(entry.change);
+  if (result.retry_time) {
+    entry.has_retry_time = true;
+    retry_times_.emplace(*result.retry_time, key);
+  }
+  if (result.blocker_id) {
+    AddWaiter(key, entry, *result.blocker_id);
+  } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
+    entry.shortage = GetMessage(result.status);
+    Enqueue(key, entry);
+    UnblockAllocation(id, key);
+  } else {
+    Remove(key, result.status);
+  }
+}
+
+void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id) {
+  const AllocationId id = entry.change.identity.allocation_id;
+  Priority priority = entry.change.request.is_operator() ? kOperator : kOwner;
+  if (id != blocker_id) priority = kOtherAllocation;
+  std::vector<std::string>& keys = waiting_keys_[blocker_id][priority];
+  if (keys.size() >= kMaxWaitersPerAllocation) {
+    return Remove(key,
+                  MakeError(absl::StatusCode::kResourceExhausted,
+                            "{} requests already wait for allocation {:016x}; send fewer at once",
+                            keys.size(), blocker_id));
+  }
+  entry.blocker_id = blocker_id;
+  // A blocked request whose own allocation has become busy is older than that one's waiters.
+  const bool was_blocked = UnmarkBlocked(id, key);
+  keys.insert(was_blocked && priority != kOtherAllocation ? keys.begin() : keys.end(), key);
+  if (priority == kOtherAllocation && !entry.change.request.has_create()) blocked_keys_[id] = key;
+}
+
+void Scheduler::RemoveWaiter(const std::string& key, Entry& entry) {
+  entry.has_retry_time = false;
+  const std::optional<AllocationId> blocker_id = std::exchange(entry.blocker_id, std::nullopt);
+  const auto waiting = blocker_id ? waiting_keys_.find(*blocker_id) : waiting_keys_.end();
+  if (waiting == waiting_keys_.end()) return;
+  for (std::vector<std::string>& keys : waiting->second) std::erase(keys, key);
+}
+
+bool Scheduler::UnmarkBlocked(AllocationId id, const std::string& key) {
+  const auto blocked = blocked_keys_.find(id);
+  if (blocked == blocked_keys_.end() || blocked->second != key) return false;
+  blocked_keys_.erase(blocked);
+  return true;
+}
+
+void Scheduler::UnblockAllocation(AllocationId id, const std::string& key) {
+  if (!UnmarkBlocked(id, key)) return;
+  // Otherwise the end of the change in progress resumes them.
+  if (const RecordPointer record = state_.allocations().Find(id); !record || !IsBusy(*record)) {
+    Resume(id);
+  }
+}
+
+void Scheduler::Enqueue(const std::string& key, Entry& entry) {
+  if (entry.is_queued) return;
+  if (!queue_.Push(entry.tenant_id, key)) {
+    Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
+                          "the admission queue is full ({} requests for a tenant, {} in all): {}",
+                          kMaxTenantAdmissionQueueSize, kMaxAdmissionQueueSize, entry.shortage));
+    return;
+  }
+  entry.is_queued = true;
+  deadlines_.emplace(entry.queue_deadline, key);
+  requests_.StoreQueueDeadline(entry.change.identity, entry.queue_deadline);
+  ScheduleRenewal(key, entry);
+}
+
+void Scheduler::ScheduleRenewal(const std::string& key, Entry& entry) {
+  entry.renewal_time = context_.now + kQueueRenewalInterval;
+  renewal_times_.emplace(entry.renewal_time, key);
+}
+
+void Scheduler::Dequeue(const std::string& key, Entry& entry) {
+  if (!std::exchange(entry.is_queued, false)) return;
+  queue_.Remove(entry.tenant_id, key);
+  deadlines_.erase({entry.queue_deadline, key});
+  renewal_times_.erase({entry.renewal_time, key});
+}
+
+void Scheduler::Remove(const std::string& key, const absl::Status& status) {
+  Entry& entry = entries_.at(key);
+  Dequeue(key, entry);
+  RemoveWaiter(key, entry);
+  if (!status.ok()) requests_.Fail(key, status);
+  const AllocationId id = entry.change.identity.allocation_id;
+  const auto keys = allocation_keys_.find(id);
+  keys->second.erase(entry.position);
+  if (keys->second.empty()) allocation_keys_.erase(keys);
+  entries_.erase(key);
+  UnblockAllocation(id, key);
+}
+
+}  // namespace capsule::allocator

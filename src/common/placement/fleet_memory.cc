@@ -1,0 +1,227 @@
+#include "placement/fleet_memory.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::placement {
+namespace {
+
+// `load` is of a switch or of the fleet, and `part` of a resident or a switch.
+void AddPart(auto& load, const auto& part, double sign) {
+  load.packets_per_s = std::max(0.0, load.packets_per_s + sign * part.packets_per_s);
+  load.core_share = std::max(0.0, load.core_share + sign * part.core_share);
+}
+
+}  // namespace
+
+bool RackFilter::Accepts(uint32_t rack) const {
+  return (allowed.empty() || std::ranges::count(allowed, rack) > 0) &&
+         std::ranges::count(excluded, rack) == 0;
+}
+
+void FleetMemory::SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_placements) {
+  SwitchMemory& memory = switches_.FindOrInsert(switch_id);
+  memory.rack = rack;
+  memory.accepts_placements = accepts_placements;
+  ApplyReservations(switch_id);
+}
+
+void FleetMemory::ClearSwitch(SwitchId switch_id) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return;
+  AddPart(total_load_, *memory, -1);
+  memory->accepts_placements = false;
+  UpdateIndex(switch_id, *memory);
+  *memory = SwitchMemory();
+}
+
+void FleetMemory::RemoveSwitch(SwitchId switch_id) {
+  ClearSwitch(switch_id);
+  switches_.Erase(switch_id);
+}
+
+void FleetMemory::AddLoad(SwitchMemory& memory, const Resident& resident, double sign) {
+  AddPart(memory, resident, sign);
+  AddPart(total_load_, resident, sign);
+}
+
+void FleetMemory::UpdateIndex(SwitchId switch_id, SwitchMemory& memory) {
+  std::optional<uint32_t> used_count;
+  if (memory.accepts_placements) used_count = kBlocksPerSwitch - memory.free_blocks.total_count();
+  if (used_count == memory.indexed_used_count) return;
+  if (memory.indexed_used_count) accepting_switches_.erase({*memory.indexed_used_count, switch_id});
+  if (used_count) accepting_switches_.emplace(*used_count, switch_id);
+  memory.indexed_used_count = used_count;
+}
+
+uint32_t FleetMemory::FindMaxFreeCount(std::optional<SwitchId> excluded) const {
+  for (const auto& [used_count, switch_id] : accepting_switches_) {
+    if (switch_id != excluded) return kBlocksPerSwitch - used_count;
+  }
+  return 0;
+}
+
+void FleetMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Resident resident) {
+  RemoveResident(switch_id, allocation_id);
+  SwitchMemory& memory = switches_.at(switch_id);
+  memory.free_blocks.SetReservedCounts({});
+  resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
+  AddLoad(memory, resident, 1);
+  memory.unsettled_count += resident.IsSettled() ? 0 : 1;
+  resident.stage_counts = CountByStage(resident.layout.blocks());
+  memory.residents[allocation_id] = std::move(resident);
+  ApplyReservations(switch_id);
+}
+
+uint32_t FleetMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_id) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return 0;
+  const auto entry = memory->residents.find(allocation_id);
+  if (entry == memory->residents.end()) return 0;
+  const Resident& resident = entry->second;
+  const uint32_t block_count = resident.CountBlocks();
+  AddLoad(*memory, resident, -1);
+  memory->unsettled_count -= resident.IsSettled() ? 0 : 1;
+  resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
+  memory->residents.erase(entry);
+  ApplyReservations(switch_id);
+  return block_count;
+}
+
+void FleetMemory::SetLoad(SwitchId switch_id, AllocationId allocation_id, double packets_per_s,
+                          double core_share) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return;
+  const auto entry = memory->residents.find(allocation_id);
+  if (entry == memory->residents.end()) return;
+  AddLoad(*memory, entry->second, -1);
+  entry->second.packets_per_s = packets_per_s;
+  entry->second.core_share = core_share;
+  AddLoad(*memory, entry->second, 1);
+}
+
+void FleetMemory::AddReservation(AllocationId neighbor_id, const Reservation& reservation) {
+  RemoveReservation(neighbor_id);
+  reservations_[neighbor_id] = reservation;
+  ApplyReservations(reservation.switch_id);
+}
+
+bool FleetMemory::RemoveReservation(AllocationId neighbor_id) {
+  const auto node = reservations_.extract(neighbor_id);
+  if (node) ApplyReservations(node.mapped().switch_id);
+  return !node.empty();
+}
+
+void FleetMemory::ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id,
+                                    const StageCounts& counts) {
+  lost_reservations_[allocation_id] = {switch_id, counts};
+  StageCounts& sums = lost_counts_[switch_id];
+  std::ranges::transform(sums, counts, sums.begin(), std::plus());
+  ApplyReservations(switch_id);
+}
+
+bool FleetMemory::ReleaseLostBlocks(AllocationId allocation_id) {
+  const auto node = lost_reservations_.extract(allocation_id);
+  if (!node) return false;
+  const SwitchId switch_id = node.mapped().switch_id;
+  StageCounts& sums = lost_counts_.at(switch_id);
+  std::ranges::transform(sums, node.mapped().block_counts, sums.begin(), std::minus());
+  ApplyReservations(switch_id);
+  const SwitchMemory* memory = switches_.Find(switch_id);
+  return memory != nullptr && memory->accepts_placements;
+}
+
+void FleetMemory::ApplyReservations(SwitchId switch_id) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return;
+  const auto lost = lost_counts_.find(switch_id);
+  StageCounts reserved_counts = lost == lost_counts_.end() ? StageCounts{} : lost->second;
+  for (const auto& [neighbor_id, reservation] : reservations_) {
+    if (reservation.switch_id != switch_id) continue;
+    const auto neighbor = memory->residents.find(neighbor_id);
+    const StageCounts held_counts =
+        neighbor == memory->residents.end() ? StageCounts{} : neighbor->second.stage_counts;
+    for (uint32_t stage = 0; stage < kStageCount; ++stage) {
+      const uint32_t block_count = reservation.block_counts[stage];
+      reserved_counts[stage] += block_count - std::min(block_count, held_counts[stage]);
+    }
+  }
+  memory->free_blocks.SetReservedCounts(reserved_counts);
+  UpdateIndex(switch_id, *memory);
+}
+
+bool FleetMemory::IsMovable(AllocationId allocation_id, const Resident& resident) const {
+  return resident.movable && std::ranges::none_of(reservations_, [&](const auto& entry) {
+           return entry.second.requester_id == allocation_id;
+         });
+}
+
+std::optional<AllocationId> FleetMemory::FindPendingRelease(SwitchId switch_id) const {
+  // The largest release, and of equal ones that with the highest ID.
+  std::pair<size_t, AllocationId> largest;
+  for (const auto& [id, resident] : switches_.at(switch_id).residents) {
+    largest = std::max(
+        largest,
+        {resident.is_leaving ? resident.CountBlocks() : resident.retired_blocks.size(), id});
+  }
+  if (largest.first > 0) return largest.second;
+  for (const auto& [neighbor_id, reservation] : reservations_) {
+    if (reservation.switch_id == switch_id) return neighbor_id;
+  }
+  return std::nullopt;
+}
+
+void FleetMemory::VisitSettled(absl::FunctionRef<void(const FleetMemory&)> function) {
+  const Load total_load = total_load_;
+  std::map<AllocationId, Reservation> reservations = std::exchange(reservations_, {});
+  std::map<SwitchId, SwitchMemory> originals;
+  for (const auto& [id, reservation] : reservations) {
+    if (const SwitchMemory* memory = switches_.Find(reservation.switch_id))
+      originals.try_emplace(reservation.switch_id, *memory);
+  }
+  for (const auto& [switch_id, memory] : switches_) {
+    if (memory.unsettled_count > 0) originals.try_emplace(switch_id, memory);
+  }
+  for (const auto& [switch_id, original] : originals) {
+    SwitchMemory& memory = switches_.at(switch_id);
+    for (const auto& [id, resident] : original.residents) {
+      if (resident.is_leaving) RemoveResident(switch_id, id);
+    }
+    for (auto& [id, resident] : memory.residents) {
+      resident.movable = true;
+      for (const BlockId block : std::exchange(resident.retired_blocks, {}))
+        memory.free_blocks.Release(block);
+    }
+    ApplyReservations(switch_id);
+  }
+  function(*this);
+  for (auto& [switch_id, original] : originals) {
+    SwitchMemory& memory = switches_.at(switch_id);
+    original.indexed_used_count = memory.indexed_used_count;
+    memory = std::move(original);
+    UpdateIndex(switch_id, memory);
+  }
+  reservations_ = std::move(reservations);
+  total_load_ = total_load;
+}
+
+FleetMemory FleetMemory::CopyWithoutResidents() const {
+  FleetMemory copy;
+  copy.lost_counts_ = lost_counts_;
+  copy.accepting_switches_ = accepting_switches_;
+  copy.total_load_ = total_load_;
+  for (const auto& [id, memory] : switches_) {
+    copy.switches_.FindOrInsert(id) = {memory.rack,
+                                       memory.accepts_placements,
+                                       memory.packets_per_s,
+                                       memory.core_share,
+                                       memory.has_delays,
+                                       {},
+                                       memory.free_blocks,
+                                       0,
+                                       memory.indexed_used_count};
+  }
+  return copy;
+}
+
+}  // namespace capsule::placement
