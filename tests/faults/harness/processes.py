@@ -65,14 +65,15 @@ class ChildProcess(subprocess.Popen):
         self.wait()
 
 
-def start_process(*command, **options):
+def start_process(*command, group=None, **options):
     """Returns a Popen, by default with text pipes as standard input and output."""
     defaults = dict(
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True
     )
-    process = ChildProcess(
-        ["setpriv", "--pdeathsig", "KILL", *map(str, command)], **(defaults | options)
-    )
+    # Popen's own `group` replaces vfork by fork, whose gRPC handler can wait forever.
+    group_options = [] if group is None else ["--regid", group, "--keep-groups"]
+    command = ["setpriv", *group_options, "--pdeathsig", "KILL", *command]
+    process = ChildProcess(list(map(str, command)), **(defaults | options))
     _started_processes.append(process)
     return process
 
