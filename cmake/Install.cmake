@@ -31,6 +31,7 @@ write_basic_package_version_file(CapsuleConfigVersion.cmake COMPATIBILITY SameMi
 install(FILES packaging/CapsuleConfig.cmake ${PROJECT_BINARY_DIR}/CapsuleConfigVersion.cmake
         DESTINATION ${package_directory})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME capsule.conf)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/capsule)
 install(FILES packaging/fleet.example.toml packaging/prometheus/alerts.yml tools/wireshark/capsule.lua
         DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)

@@ -58,6 +58,4 @@ The last commit with datagram rings to switches and endpoints is 4acd51a.
 
 ## For tenants on other hosts
 
-Not built. A lane to the host agent would carry the same frames. A capsule would have a flag and, after its target, the three words
-of a sender record, so that its channel can repeat it by UDP. The offer's socket name can also name a file in a mounted directory: the tenant
-connects, and nothing else in the set-up depends on the network namespace but the switch's check that an address is local.
+See [lanes between hosts](remote-lanes.md).

@@ -1,3 +1,3 @@
 capsule_add_executable(doorbell_bench SOURCES doorbell_bench.cc
-  DEPENDS capsule_port benchmark::benchmark)
+  DEPENDS capsule_lane benchmark::benchmark)
 capsule_add_executable(wakeup_bench SOURCES wakeup_bench.cc DEPENDS capsule_base)

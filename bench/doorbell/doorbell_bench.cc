@@ -7,20 +7,19 @@
 #include <sys/un.h>
 
 #include "base/file.h"
-#include "port/event_doorbell.h"
+#include "lane/doorbell.h"
 
 namespace capsule {
 namespace {
 
 // Includes the epoll_wait that the sockets would need in addition.
 void MeasureEventDoorbell(benchmark::State& state) {
-  port::EventDoorbell doorbell;
-  doorbell.Open();
+  const FileDescriptor doorbell = lane::CreateDoorbell();
   const FileDescriptor epoll(epoll_create1(0));
   epoll_event event{EPOLLOUT | EPOLLET, {}};
-  epoll_ctl(epoll.get(), EPOLL_CTL_ADD, doorbell.descriptor(), &event);
+  epoll_ctl(epoll.get(), EPOLL_CTL_ADD, doorbell.get(), &event);
   while (state.KeepRunning()) {
-    doorbell.Signal();
+    lane::WakeTenant(doorbell);
     epoll_wait(epoll.get(), &event, 1, 0);
   }
 }

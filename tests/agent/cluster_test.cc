@@ -1,8 +1,6 @@
-// A client, a switch and an endpoint on three hosts, which are network namespaces with an MTU of
-// 1,280. The switch's host routes between the others.
+// A client, a switch and an endpoint on three hosts, which are network namespaces. The switch's
+// host routes between the others.
 #include <gmock/gmock.h>
-#include <sched.h>
-#include <sys/uio.h>
 
 #include <csignal>
 #include <deque>
@@ -13,33 +11,48 @@
 #include "capsule/endpoint.h"
 #include "fleet/profile.h"
 #include "launcher/partition_network.h"
-#include "port/link_mappings.h"
+#include "loadgen/host_network.h"
 #include "support/cluster_fixture.h"
 
 namespace capsule::agent {
 namespace {
 
-constexpr const char* kCliPath = CAPSULE_BINARY_DIRECTORY "/capsule";
-constexpr const char* kAgentPath = CAPSULE_BINARY_DIRECTORY "/capsule-agent";
-constexpr std::string_view kFleet = R"(
-default_allowed_networks = ["10.0.0.0/16"]
-allocators = [{ id = 1, host = "10.0.0.1" }]
-switches = [{ id = 1, rack = 0, host = "10.0.0.1" }]
-)";
+using loadgen::HostScope;
 
-// Host N has the address 10.0.N.2.
+constexpr const char* kCliPath = CAPSULE_BINARY_DIRECTORY "/capsule";
+constexpr std::string_view kFleet = R"(
+default_allowed_networks = ["172.16.0.0/16", "192.168.0.0/16"]
+allocators = [{ id = 1, host = "172.16.0.1" }]
+switches = [{ id = 1, rack = 0, host = "172.16.0.1" }]
+)";
+constexpr uint16_t kEndpointPort = 9000;
+
+// Host N has the address 172.16.N.2.
 enum HostIndex : uint8_t { kClientHost, kEndpointHost };
+
+// In the network namespace of the calling thread.
+std::string ReadReceivedDatagramCount() {
+  const std::string text = ReadFile("/proc/thread-self/net/snmp").value();
+  std::istringstream line(text.substr(text.rfind("\nUdp: ")));
+  std::string field;
+  for (int index = 0; index < 2; ++index) line >> field;
+  return field;
+}
+
+bool HasRelayThread() {
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
+        return ReadFile(task.path() / "comm").value_or("") == "capsule-relay\n";
+      });
+}
 
 class AgentClusterTest : public testing::Test {
  protected:
-  struct Host {
-    FileDescriptor network;
-    std::unique_ptr<ChildProcess> agent;
-  };
-
   void SetUp() override {
     if (!IsInPrivateNetwork()) GTEST_SKIP() << "the kernel refuses a private network";
-    for (const HostIndex index : {kClientHost, kEndpointHost}) AddHost(index);
+    network_ = loadgen::HostNetwork::Create(2, HasContainers(), {}, CAPSULE_BINARY_DIRECTORY,
+                                            directory_.path())
+                   .value();
     ASSERT_OK(WriteFileAtomically(fleet_path_, kFleet));
     ASSERT_EQ(RunCliWithProfile(profile_path_, {"fleet", "init", fleet_path_}).exit_code, 0);
     for (const NodeId node : ListFleetNodes(LoadFleet(fleet_path_).value())) {
@@ -52,88 +65,76 @@ class AgentClusterTest : public testing::Test {
     endpoint_thread_ =
         std::jthread([&](const std::stop_token& token) { RunEndpoint(token, is_open); });
     is_open.get_future().wait();
-    ASSERT_EQ(setns(hosts_[kClientHost].network.get(), CLONE_NEWNET), 0);
+    const HostScope scope(GetHost(kClientHost));
     channel_ = Channel::Open({.max_batch = 1, .timeout = std::chrono::seconds(15)}).value();
   }
 
   void TearDown() override {
     if (IsSkipped()) return;
-    ASSERT_EQ(setns(switch_network_.get(), CLONE_NEWNET), 0);
-    EXPECT_OK(RunIpScript("link delete host0\nlink delete host1\n"));
+    EXPECT_OK(RunIpScript("link delete hostac100002\nlink delete hostac100102\n"));
   }
 
-  void AddHost(HostIndex index) {
-    const int network = (hosts_[index].network = CreateNetworkNamespace().value()).get();
-    EXPECT_OK(
-        RunIpScript(fmt::format("link add host{0} type veth peer name eth0 netns /proc/{1}/fd/{2}\n"
-                                "address add 10.0.{0}.1/24 dev host{0}\n"
-                                "link set host{0} mtu 1280 up\n",
-                                int{index}, getpid(), network)));
-    EXPECT_OK(RunIpScript(fmt::format("link set lo up\n"
-                                      "address add 10.0.{0}.2/24 dev eth0\n"
-                                      "link set eth0 mtu 1280 up\n"
-                                      "route add default via 10.0.{0}.1\n",
-                                      int{index}),
-                          network));
-    StartAgent(index);
+  virtual bool HasContainers() const { return false; }
+  loadgen::TenantHost GetHost(HostIndex index) const {
+    loadgen::TenantHost host = network_->GetHosts()[index];
+    // A user namespace has no second user.
+    host.is_unprivileged = false;
+    return host;
   }
+  ChildProcess& GetAgent(HostIndex index) const { return *network_->GetAgents()[index]; }
 
-  ProcessOptions MakeHostCommand(HostIndex index, std::vector<std::string> arguments) const {
-    return {.arguments = std::move(arguments),
-            .log_path = {},
-            .environment = {},
-            .network_namespace = hosts_[index].network.get()};
-  }
-
-  void StartAgent(HostIndex index) {
-    hosts_[index].agent.reset();
-    hosts_[index].agent =
-        ChildProcess::Start(MakeHostCommand(index, {kAgentPath, "--min-rate=0"})).value();
-  }
-
-  CommandResult RunOnClientHost(const std::string& script) {
-    return RunCommand(MakeHostCommand(kClientHost, {"sh", "-ec", script})).value();
+  void AddFirewallRule(HostIndex index, const std::string& rule) const {
+    ASSERT_OK(RunNftScript(
+        fmt::format("add table ip test\n"
+                    "add chain ip test input {{ type filter hook input priority 0; }}\n"
+                    "add rule ip test input {}\n",
+                    rule),
+        GetHost(index).network_namespace));
   }
 
   absl::Status CreateAllocation() {
     CAPSULE_ASSIGN_OR_RETURN(ClientOptions options, ClientOptions::FromProfile(profile_path_));
     CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(std::move(options)));
+    const Address endpoint{GetHost(kEndpointHost).public_ip, kEndpointPort};
     CAPSULE_ASSIGN_OR_RETURN(
-        allocation_, client_->CreateAllocation({.tables = {{.row_count = 1}},
-                                                .endpoints = {kEndpointAddress.ToString()}}));
+        allocation_, client_->CreateAllocation(
+                         {.tables = {{.row_count = 1}}, .endpoints = {endpoint.ToString()}}));
     return absl::OkStatus();
   }
 
-  // Replies with the counter, the client's address and the payload.
+  // Replies with the counter, the client's IP address and the payload.
   void RunEndpoint(const std::stop_token& token, std::promise<void>& is_open) {
-    EXPECT_EQ(setns(hosts_[kEndpointHost].network.get(), CLONE_NEWNET), 0);
-    const std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kEndpointAddress).value();
+    const HostScope scope(GetHost(kEndpointHost));
+    const auto endpoint = Endpoint::Open({GetHost(kEndpointHost).local_ip, kEndpointPort}).value();
     EXPECT_TRUE(endpoint->Accept(allocation_).ok());
     is_open.set_value();
     while (!token.stop_requested()) {
-      for (const Forward& forward : endpoint->Poll(std::chrono::milliseconds(20))) {
+      for (const Forward& forward : endpoint->Poll(std::chrono::milliseconds(200))) {
         ++forward_count_;
-        const Address client = forward.target.client;
-        endpoint->Reply(forward.target, {{forward.words[0], client.ip, client.port}},
+        endpoint->Reply(forward.target, {{forward.words[0], forward.target.client.ip}},
                         forward.payload);
       }
     }
   }
 
   // Checks that each of `count` concurrent capsules executes once, on the switch and the endpoint.
-  void ExpectIncrements(size_t count, std::string_view payload = {}) {
+  // Calls `inject_fault` while some of them are in flight.
+  void ExpectIncrements(size_t count, std::string_view payload = {},
+                        std::function<void()> inject_fault = nullptr) {
+    const HostScope scope(GetHost(kClientHost));
     std::set<Word> values;
     for (size_t submitted_count = 0; values.size() < count;) {
-      while (submitted_count < count &&
+      while (submitted_count < count && submitted_count < values.size() + 256 &&
              channel_->Submit(allocation_, increment_, {.payload = payload})) {
         ++submitted_count;
       }
+      if (inject_fault != nullptr && !values.empty()) std::exchange(inject_fault, nullptr)();
       for (const Completion& completion : channel_->Poll(std::chrono::seconds(1))) {
         ASSERT_OK(ToStatus(completion));
         ASSERT_THAT(
             std::vector(completion.results.begin(), completion.results.end()),
             testing::ElementsAre(testing::AllOf(testing::Gt(total_), testing::Le(total_ + count)),
-                                 client_ip_, channel_->GetLocalAddress().port));
+                                 GetHost(kClientHost).public_ip));
         ASSERT_EQ(completion.payload, payload);
         ASSERT_TRUE(values.insert(completion.results[0]).second);
       }
@@ -142,152 +143,167 @@ class AgentClusterTest : public testing::Test {
     ASSERT_EQ(forward_count_, total_);
   }
 
-  // By ring of this process.
-  static std::map<std::byte*, uint32_t> GetReadCounts() {
-    std::map<std::byte*, uint32_t> counts;
-    for (port::LinkMemory* link : port::ListLinkMappings()) {
-      for (std::byte* ring : link->data) {
-        // The endpoint's thread may unmap it.
-        const iovec local{&counts[ring], sizeof(uint32_t)};
-        const iovec remote{&port::RingMemory{ring, 0}.control().read_count, sizeof(uint32_t)};
-        process_vm_readv(getpid(), &local, 1, &remote, 1, 0);
-      }
-    }
-    return counts;
-  }
-
-  // Sends capsules until each passes four rings: to and from the agents of both hosts.
-  bool WaitForAgentTraffic() {
-    constexpr size_t kCapsuleCount = 32;
+  // Sends capsules until they use neither UDP nor a relay in this process.
+  bool WaitForLanes() {
     return WaitUntil([&] {
-      auto earlier_counts = GetReadCounts();
-      for (size_t count = 0; count < kCapsuleCount; ++count) ExpectIncrements(1);
+      // A capsule that came by UDP is forwarded by UDP.
+      const HostScope scope(GetHost(kEndpointHost));
+      const std::string earlier_count = ReadReceivedDatagramCount();
+      for (size_t count = 0; count < 32; ++count) ExpectIncrements(1);
       return HasFatalFailure() ||
-             std::ranges::count_if(GetReadCounts(), [&](const auto& entry) {
-               return entry.second >= earlier_counts[entry.first] + kCapsuleCount;
-             }) == 4;
+             (ReadReceivedDatagramCount() == earlier_count && !HasRelayThread());
     });
   }
 
-  static constexpr Address kEndpointAddress = {0x0a000102, 9000};
+  void ExpectIncrementsDuringAgentFaults() {
+    for (const HostIndex index : {kClientHost, kEndpointHost}) {
+      for (const int signal_number : {SIGSTOP, SIGKILL, SIGTERM}) {
+        ASSERT_TRUE(WaitForLanes());
+        ASSERT_NO_FATAL_FAILURE(
+            ExpectIncrements(3000, {}, [&] { GetAgent(index).SendSignal(signal_number); }));
+        // A stopped agent then delivers the frames that it has held.
+        GetAgent(index).SendSignal(SIGCONT);
+        ASSERT_OK(signal_number == SIGSTOP ? absl::OkStatus() : network_->RestartAgent(index));
+        // The lanes return to the agent under load.
+        ASSERT_TRUE(WaitUntil([&] {
+          ExpectIncrements(3000);
+          return HasFatalFailure() || !HasRelayThread();
+        }));
+      }
+    }
+  }
 
-  const FileDescriptor switch_network_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
   const TemporaryDirectory directory_;
   const std::filesystem::path fleet_path_ = directory_.path() / "fleet.toml";
   const std::filesystem::path profile_path_ = directory_.path() / kProfileFileName;
-  std::array<Host, 2> hosts_;
+  std::unique_ptr<loadgen::HostNetwork> network_;
   std::deque<NodeProcess> nodes_;
   std::unique_ptr<Client> client_;
   Allocation allocation_;
   const Program increment_ =
       Program::Assemble(".array a\n.result x\nadd_fetch x, a[0], 1\nforward 0").value();
   std::unique_ptr<Channel> channel_;
-  // As the switch sees it.
-  uint32_t client_ip_ = 0x0a000002;
   Word total_ = 0;
   std::atomic<Word> forward_count_ = 0;
   std::jthread endpoint_thread_;
 };
 
+// The client and the endpoint are behind a NAT, with the socket directory mounted.
+class ContainerClusterTest : public AgentClusterTest {
+  bool HasContainers() const override { return true; }
+};
+
 TEST_F(AgentClusterTest, CarriesEveryPayloadSizeWithoutIpFragments) {
-  ASSERT_TRUE(WaitForAgentTraffic());
+  ASSERT_OK(RunIpScript("link set eth0 mtu 1280\n", GetHost(kClientHost).network_namespace));
+  ASSERT_TRUE(WaitForLanes());
   for (size_t size = 0; size <= kMaxPayloadBytes; size += 4) {
     ASSERT_NO_FATAL_FAILURE(ExpectIncrements(24, std::string(size, 'p')));
   }
-  EXPECT_THAT(RunOnClientHost("nstat -as IpFragCreates IpReasmReqds IpInReceives").output,
+  ProcessOptions command{
+      .arguments = {"nstat", "-as", "IpFragCreates", "IpReasmReqds", "IpInReceives"},
+      .log_path = {},
+      .environment = {},
+      .network_namespace = GetHost(kClientHost).network_namespace};
+  EXPECT_THAT(RunCommand(command).value().output,
               testing::MatchesRegex("#kernel\nIpInReceives[ 0-9.]*\n"));
 }
 
 TEST_F(AgentClusterTest, EachCapsuleExecutesOnceWhileAnAgentIsStoppedOrKilled) {
-  for (const HostIndex index : {kClientHost, kEndpointHost}) {
-    ASSERT_TRUE(WaitForAgentTraffic());
-    hosts_[index].agent->SendSignal(SIGSTOP);
-    ExpectIncrements(500);
-    // It now delivers the copies that it has held.
-    hosts_[index].agent->SendSignal(SIGCONT);
-    ASSERT_TRUE(WaitForAgentTraffic());
-    hosts_[index].agent->SendSignal(SIGKILL);
-    ExpectIncrements(500);
-    StartAgent(index);
-  }
-  EXPECT_TRUE(WaitForAgentTraffic());
+  ExpectIncrementsDuringAgentFaults();
 }
 
-TEST_F(AgentClusterTest, ReturnsToUdpWhenAFirewallBlocksTheAgent) {
-  ASSERT_TRUE(WaitForAgentTraffic());
-  ASSERT_EQ(RunOnClientHost("nft 'table ip test { chain input { type filter hook input priority 0; "
-                            "udp dport 340 drop; }; }'")
-                .exit_code,
-            0);
-  ExpectIncrements(500);
+TEST_F(ContainerClusterTest, EachCapsuleExecutesOnceWhileAnAgentIsStoppedOrKilled) {
+  ExpectIncrementsDuringAgentFaults();
 }
 
-TEST_F(AgentClusterTest, ReturnsToUdpBehindANat) {
-  ASSERT_EQ(
-      RunOnClientHost("ip address add 10.0.0.3/24 dev eth0\n"
-                      "nft 'table ip test { chain output { type nat hook postrouting priority 100; "
-                      "ip protocol udp snat to 10.0.0.3; }; }'")
-          .exit_code,
-      0);
-  ++client_ip_;
-  // Only two rings are in use: that of the forwards, and that of the client's unconfirmed queries.
-  ASSERT_TRUE(WaitUntil([&] {
-    ExpectIncrements(1);
-    return std::ranges::count_if(GetReadCounts(),
-                                 [](const auto& entry) { return entry.second >= 12; }) == 2;
-  }));
-  ExpectIncrements(500);
+TEST_F(AgentClusterTest, EachCapsuleExecutesOnceOnALossyPathWhileAnAgentIsKilled) {
+  ASSERT_TRUE(WaitForLanes());
+  for (const HostIndex index : {kClientHost, kEndpointHost})
+    AddFirewallRule(index, "tcp flags ! syn numgen inc mod 50 0 drop");
+  for (const HostIndex index : {kClientHost, kEndpointHost})
+    ExpectIncrements(3000, {}, [&] { GetAgent(index).SendSignal(SIGKILL); });
 }
 
-TEST_F(AgentClusterTest, FleetRunStartsAnAgentOnlyOnAPrivilegedPort) {
-  const ProcessOptions command =
-      MakeHostCommand(kClientHost, {kCliPath, "fleet", "run", fleet_path_, "--agent",
-                                    "--state-directory", directory_.path() / "client"});
-  hosts_[kClientHost].agent.reset();
-  RunOnClientHost("echo 340 >/proc/sys/net/ipv4/ip_unprivileged_port_start");
+TEST_F(AgentClusterTest, StaysOnUdpWhenAFirewallBlocksTheAgent) {
+  AddFirewallRule(kClientHost, "meta l4proto tcp drop");
+  for (int round = 0; round < 10; ++round) ExpectIncrements(500);
+}
+
+TEST_F(AgentClusterTest, FleetRunStartsAnAgent) {
+  GetAgent(kClientHost).SendSignal(SIGTERM);
+  ASSERT_EQ(GetAgent(kClientHost).WaitForExit(std::chrono::seconds(20)), 0);
+  ProcessOptions command{
+      .arguments = {kCliPath, "fleet", "run", fleet_path_, "--agent", "--state-directory",
+                    directory_.path() / "client"},
+      .log_path = {},
+      .environment = {"CAPSULE_SOCKET_DIRECTORY=" + (directory_.path() / "sockets-0").string()},
+      .network_namespace = GetHost(kClientHost).network_namespace};
+  const auto supervisor = ChildProcess::Start(command).value();
+  ASSERT_TRUE(WaitForLanes());
+  command.arguments.back() += "2";
   const CommandResult refusal = RunCommand(command).value();
   EXPECT_NE(refusal.exit_code, 0);
-  EXPECT_THAT(refusal.output, testing::HasSubstr("ip_unprivileged_port_start is 340"));
-
-  RunOnClientHost("echo 341 >/proc/sys/net/ipv4/ip_unprivileged_port_start");
-  hosts_[kClientHost].agent = ChildProcess::Start(command).value();
-  // With the default --min-rate, the client's two rings carry only queries and their answers.
-  const auto count_rings = [](Word min_frame_count) {
-    return std::ranges::count_if(
-        GetReadCounts(), [&](const auto& entry) { return entry.second >= min_frame_count; });
-  };
-  ASSERT_TRUE(WaitUntil([&] {
-    ExpectIncrements(1);
-    return total_ >= 300 && count_rings(30) >= 3;
-  }));
-  EXPECT_EQ(count_rings(total_ / 3), 1) << "only the endpoint's agent carries capsules";
+  EXPECT_THAT(refusal.output, testing::HasSubstr("Address already in use"));
 }
 
 TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
   const Program program = Program::Assemble(".array a\nwrite a[0], 1\ndrop").value();
+  ASSERT_TRUE(WaitForLanes());
   for (const bool is_allowed : {false, true}) {
     ClientOptions options = ClientOptions::FromProfile(profile_path_).value();
-    const TenantLimits limits{.allowed_networks = {is_allowed ? "10.0.0.2/32" : "10.0.0.3/32"}};
+    const TenantLimits limits{.allowed_networks = {is_allowed ? "172.16.0.2" : "172.16.0.3"}};
     options.credential =
         client_->CreateTenant(is_allowed ? "inside" : "outside", limits).value().credential;
     const std::unique_ptr<Client> tenant = Client::Connect(options).value();
     const Allocation allocation = tenant->CreateAllocation({.tables = {{.row_count = 1}}}).value();
-    ASSERT_TRUE(WaitForAgentTraffic());
-    ASSERT_OK(ToStatus(channel_->Call(allocation, program, {.expect_reply = false})));
-    ASSERT_TRUE(WaitForAgentTraffic());
-    EXPECT_EQ(tenant->AccessMemory(allocation.GetId(), {.epoch = 1, .snapshot = true})
-                  .value()
-                  .arrays[0][0],
-              is_allowed ? 1 : 0);
+    {
+      const HostScope scope(GetHost(kClientHost));
+      const auto channel = Channel::Open({.timeout = std::chrono::milliseconds(100)}).value();
+      // Enough to ask for a lane.
+      for (int count = 0; count < 12; ++count)
+        channel->Call(allocation, program, {.expect_reply = false});
+    }
+    const auto read_word = [&] {
+      return tenant->AccessMemory(allocation.GetId(), {.epoch = 1, .snapshot = true})
+          .value()
+          .arrays[0][0];
+    };
+    EXPECT_TRUE(WaitUntil([&] { return read_word() == (is_allowed ? 1 : 0); }));
   }
 }
 
+TEST_F(AgentClusterTest, OneWayCapsulesOfAChannelThatNeverPollsSurviveItsAgent) {
+  const Program program =
+      Program::Assemble(".array a\n.result x\nadd_fetch x, a[0], 1\ndrop").value();
+  ASSERT_TRUE(WaitForLanes());
+  GetAgent(kClientHost).SendSignal(SIGKILL);
+  {
+    const HostScope scope(GetHost(kClientHost));
+    ASSERT_TRUE(WaitUntil([&] {
+      total_ += channel_->Submit(allocation_, program, {.expect_reply = false}) ? 1 : 0;
+      channel_->Flush();
+      return HasRelayThread();
+    }));
+  }
+  EXPECT_TRUE(WaitUntil([&] {
+    const HostScope scope(GetHost(kClientHost));
+    channel_->Flush();
+    return client_->AccessMemory(allocation_.GetId(), {.epoch = 1, .snapshot = true})
+               .value()
+               .arrays[0][0] == total_;
+  }));
+}
+
 TEST_F(AgentClusterTest, FaultyTenantCostsItsNeighborNoCapsule) {
-  for (const char* fault : {"frames", "garbage"}) {
-    ProcessOptions command = MakeHostCommand(
-        kClientHost, {CAPSULE_BINARY_DIRECTORY "/faulty_agent_tenant", profile_path_,
-                      client_->CreateTenant(fault).value().credential, fault});
-    command.log_path = directory_.path() / fault;
+  // The tenant runs as another user.
+  ASSERT_EQ(chmod(directory_.path().c_str(), 0755), 0);
+  for (const char* fault : {"frames", "garbage", "holes"}) {
+    const ProcessOptions command{
+        .arguments = {CAPSULE_BINARY_DIRECTORY "/faulty_tenant", profile_path_,
+                      client_->CreateTenant(fault).value().credential, fault},
+        .log_path = directory_.path() / fault,
+        .environment = {"CAPSULE_SOCKET_DIRECTORY=" + (directory_.path() / "sockets-0").string()},
+        .network_namespace = GetHost(kClientHost).network_namespace};
     const auto process = ChildProcess::Start(command).value();
     ASSERT_TRUE(WaitUntil(
         [&] {
@@ -296,7 +312,7 @@ TEST_F(AgentClusterTest, FaultyTenantCostsItsNeighborNoCapsule) {
         },
         std::chrono::seconds(50)))
         << ReadFile(command.log_path).value_or("");
-    EXPECT_TRUE(WaitForAgentTraffic());
+    EXPECT_TRUE(WaitForLanes()) << fault;
   }
 }
 

@@ -120,7 +120,7 @@ TEST_F(LaneChannelTest, EnvironmentSelectsUdp) {
   channel_ = Channel::Open().value();
   setenv("CAPSULE_TRANSPORT", "tcp", /*replace=*/1);
   EXPECT_EQ(Channel::Open().status().message(),
-            "CAPSULE_TRANSPORT is \"tcp\"; it must be auto or udp");
+            "CAPSULE_TRANSPORT is \"tcp\"; it must be auto, udp or agent");
   unsetenv("CAPSULE_TRANSPORT");
   node_.lane_secret = 0;
   node_.Connect(*channel_);

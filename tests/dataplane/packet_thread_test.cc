@@ -12,7 +12,6 @@
 #include "dataplane/allocation_counter.h"
 #include "dataplane/batch.h"
 #include "dataplane/packet_thread_fixture.h"
-#include "port/link_message.h"
 #include "support/test_helpers.h"
 #include "wire/udp_socket.h"
 
@@ -114,14 +113,15 @@ TEST_F(PacketThreadTest, BacklogOfUnbatchedCapsulesExecutesSeriallyOnSeveralThre
   EXPECT_EQ(*totals.rbegin(), kRoundCount * kBacklog);
 }
 
-// For ThreadSanitizer. The packet thread removes each doorbell from the batch of an I/O thread.
+// For ThreadSanitizer. The packet thread filters the batch of an I/O thread.
 TEST_F(PacketThreadTest, IoThreadsReadNoSubmittedBatch) {
   thread_->SetLeaseDeadline(TimePoint::max());
   constexpr size_t kCapsuleCount = 100;
+  static constexpr lane::Offer kNoRecords;
   for (size_t round = 0; round < 40; ++round) {
     RunOnPacketThread([&](Pipeline&) {
       for (size_t count = 0; count < kCapsuleCount; ++count) {
-        port::SendLinkMessage(*client_, thread_->local_address(), {});
+        client_->SendDatagram({thread_->local_address(), std::as_bytes(std::span(&kNoRecords, 1))});
         SendCapsules(increment_, 1);
       }
     });

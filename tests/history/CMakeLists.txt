@@ -7,10 +7,10 @@ capsule_add_executable(check_history SOURCES check_main.cc DEPENDS capsule_histo
 
 capsule_add_executable(record_history
   SOURCES datagram_faults.cc drain_driver.cc expensive_tenant.cc fault_injector.cc library_client.cc
-          memory_driver.cc monitors.cc operator_driver.cc packet_filter.cc raw_client.cc
+          host_agent.cc memory_driver.cc monitors.cc operator_driver.cc packet_filter.cc raw_client.cc
           record_main.cc recorder.cc recording.cc scenarios.cc tenant_driver.cc
   DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11)
-add_dependencies(record_history capsule-allocator capsule-switch check_history)
+add_dependencies(record_history capsule-agent capsule-allocator capsule-switch check_history)
 
 capsule_add_test(history_checker_test
   SOURCES admission_checks_test.cc checker_test.cc control_checks_test.cc latency_checks_test.cc

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/status.h"
+#include "history/host_agent.h"
 #include "history/packet_filter.h"
 #include "history/recorder.h"
 
@@ -24,7 +25,8 @@ struct Arguments {
   uint32_t load_factor = 1;
 };
 
-absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options) {
+absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options,
+                                             std::string_view transport) {
   const Scenario& scenario = options.scenario;
   if (scenario.HasPartition() || scenario.HasDatagramFaults() || scenario.packet_loss_percent > 0) {
     const absl::Status status = EnterPrivateNetwork();
@@ -43,6 +45,9 @@ absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options) {
   if (scenario.packet_loss_percent > 0) {
     CAPSULE_RETURN_IF_ERROR(AddPacketLoss(scenario.packet_loss_percent));
   }
+  std::jthread agent;
+  if (transport.ends_with("agent"))
+    agent = StartHostAgent(options.scratch_directory / "agent.log", transport == "faulty_agent");
   return RecordHistory(options, cluster->GetClientOptions(), cluster.get());
 }
 
@@ -53,8 +58,15 @@ absl::Status RecordToFile(const Arguments& arguments) {
     return MakeInvalidArgument("no scenario is named {}: see --list", arguments.scenario);
   }
   // No thread has started yet. The nodes inherit the variable.
-  setenv("CAPSULE_TRANSPORT", scenario->HasDatagramFaults() ? "udp" : arguments.transport.c_str(),
+  const bool uses_agent = arguments.transport.ends_with("agent");
+  setenv("CAPSULE_TRANSPORT",
+         uses_agent                      ? "agent"
+         : scenario->HasDatagramFaults() ? "udp"
+                                         : arguments.transport.c_str(),
          1);
+  if (uses_agent)
+    setenv("CAPSULE_SOCKET_DIRECTORY",
+           std::filesystem::absolute(arguments.output_directory).c_str(), 1);
   RecorderOptions options = {.scenario = *scenario,
                              .seed = arguments.seed,
                              .min_duration = arguments.duration_s * 1000 * kMillisecond,
@@ -67,7 +79,7 @@ absl::Status RecordToFile(const Arguments& arguments) {
   if (error) return MakeInvalidArgument("--output-directory: {}", error.message());
   absl::StatusOr<History> history;
   if (arguments.profile.empty()) {
-    history = RecordOnLocalCluster(options);
+    history = RecordOnLocalCluster(options, arguments.transport);
   } else {
     CAPSULE_ASSIGN_OR_RETURN(const ClientOptions profile,
                              ClientOptions::FromProfile(arguments.profile));
@@ -102,8 +114,9 @@ int main(int argc, char** argv) {
                  "IPv4:port of the cache origin, which the switches must reach")
       ->capture_default_str();
   app.add_option("--transport", arguments.transport,
-                 "Sets CAPSULE_TRANSPORT. A scenario with datagram faults always uses udp")
-      ->check(CLI::IsMember({"auto", "udp"}))
+                 "Sets CAPSULE_TRANSPORT. With datagram faults auto is udp. A faulty_agent is "
+                 "killed and paused in turn")
+      ->check(CLI::IsMember({"auto", "udp", "agent", "faulty_agent"}))
       ->capture_default_str();
   app.add_option("--seed", arguments.seed)->capture_default_str();
   app.add_option("--duration", arguments.duration_s, "Minimum, in seconds")

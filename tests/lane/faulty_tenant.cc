@@ -11,6 +11,7 @@
 #include "capsule/client.h"
 #include "lane/frames.h"
 #include "lane/tenant_lane.h"
+#include "relay/relayed_lane.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::lane {
@@ -48,7 +49,12 @@ class FaultyTenant {
       socket_->Send(request);
       socket_->WaitUntilReadable(std::chrono::milliseconds(10));
       for (const wire::Datagram& datagram : socket_->Receive(buffer_)) {
-        if (const auto offer = ParseOffer(datagram.bytes)) lane_ = TenantLane::Connect(*offer);
+        const std::optional<Offer> offer = ParseOffer(datagram.bytes);
+        if (!offer) continue;
+        lane_ = TenantLane::Connect(*offer);
+        if (lane_ != nullptr) continue;
+        lane_ = relay::RelayedLane::Connect(wire::PackAddress(switch_address_), offer->ticket,
+                                            no_epoll_);
       }
       if (lane_ == nullptr) continue;
       pollfd grant{lane_->connection_descriptor(), POLLIN, 0};
@@ -76,6 +82,7 @@ class FaultyTenant {
   const Program program_ = Program::Assemble(".result words[32]\nmov words.0, 1").value();
   const std::unique_ptr<wire::UdpSocket> socket_ = wire::UdpSocket::Bind({}).value();
   wire::ReceiveBuffer buffer_;
+  const FileDescriptor no_epoll_;
   std::unique_ptr<TenantLane> lane_;
   RingWriter writer_;
   std::mt19937_64 random_;

@@ -8,7 +8,7 @@ ROOT = Path(__file__).parents[2]
 COMPONENTS = list(ROOT.glob("src/*/*"))
 GROUPS = {component.name: component.parent.name for component in COMPONENTS}
 # The components of other groups that a group may include, besides those of `common`.
-IMPORTS = {"capsule-agent": {"dataplane"}, "capsule-cli": {"client", "services", "store"}}
+IMPORTS = {"capsule-cli": {"client", "services", "store"}}
 
 
 def list_dependencies(component):

@@ -8,7 +8,6 @@
 #include "base/file.h"
 #include "fleet/child_process.h"
 #include "isa/opcode_table.h"
-#include "port/bundle_codec.h"
 #include "support/test_helpers.h"
 #include "wire/send_buffer.h"
 
@@ -153,33 +152,6 @@ TEST_F(DissectorTest, SplitsASegmentedSend) {
   AddPacket(buffer_.bytes());
   EXPECT_THAT(GetFields({"request_id", "malformed"}),
               ElementsAre(fmt::format("{}|", fmt::join(request_ids, ","))));
-}
-
-TEST_F(DissectorTest, DecodesBundlesAndReportsDamagedOnes) {
-  std::vector<std::vector<Word>> entries;
-  for (const uint64_t request_id : {uint64_t{11}, 11 + (uint64_t{1} << 48)}) {
-    buffer_.Clear();
-    buffer_.AppendProbe(kTarget, request_id);
-    std::vector<Word>& entry = entries.emplace_back(1 + buffer_.bytes().size() / sizeof(Word));
-    CopyBytes(buffer_.bytes(), &entry[1]);
-    entry[0] =
-        std::bit_cast<Word>(port::EntryHeader{5000, 7410, port::MessageType::kDatagram, 1, 56});
-    entry[1] = std::bit_cast<Word>(port::ProgramReference{3, 0, 0xabc});
-  }
-  entries.push_back(
-      {std::bit_cast<Word>(port::EntryHeader{5001, 7410, port::MessageType::kQuery, 0, 16}), 0xc0,
-       9});
-  port::BundleEncoder encoder;
-  for (const std::vector<Word>& entry : entries) ASSERT_TRUE(encoder.AppendEntry(entry, 0));
-  buffer_.Clear();
-  buffer_.MakeRoom(port::kMaxBodyBytes);
-  buffer_.AppendUnfilledRecord<port::BundleHeader>(0, encoder.bytes());
-  AddPacket(buffer_.bytes());
-  EXPECT_THAT(GetFields({"entry.source_port", "entry.type", "entry.program_offset", "request_id",
-                         "tenant_id", "entry.cookie", "malformed"}),
-              ElementsAre("5000,5000,5001|0,0,2|3,3|11,281474976710667|7,7,9|0x00000000000000c0|"));
-  AddDamagedPackets(/*change_count=*/1);
-  EXPECT_THAT(RunTshark({"-V"}), HasSubstr("a bundle cannot be decompressed"));
 }
 
 TEST_F(DissectorTest, NamesEveryOpcodeAndStatusAsTheLibraryDoes) {

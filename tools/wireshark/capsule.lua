@@ -11,14 +11,11 @@ local TRACE_FLAG = 1
 local TRACE_STEP_BYTES = 24
 local STATUS_MOVED = 33
 local TARGET_OFFSET = 16
-local BUNDLE_TYPE = 10
-local COOKIE_BYTES = 16
 
 local RECORD_NAMES = {
   "program", "capsule", "probe", "reply", "forward", "short_capsule", "sender", "relay",
-  "clock_query", "bundle",
+  "clock_query",
 }
-local ENTRY_NAMES = { [0] = "datagram", "accept", "query", "confirm" }
 local PART_NAMES = { [0] = "whole", "first_fragment", "second_fragment" }
 
 local STATUS_NAMES = {
@@ -53,18 +50,17 @@ for _, name in ipairs({
   "format_version", "instruction_count", "constant_count", "register_count", "argument_count",
   "result_count", "program_index", "instruction.destination", "instruction.array",
   "instruction.immediate", "trace.stage", "trace.instruction_index", "trace.array",
-  "entry.reference_count", "entry.program_offset", "entry.program_word_count", "is_background",
+  "is_background",
 }) do
   declare_field(name, ProtoField.uint8, 1)
 end
 for _, name in ipairs({
-  "size", "payload_size", "instruction_index", "client_port", "moved_port", "entry.source_port",
-  "entry.destination_port", "entry.size",
+  "size", "payload_size", "instruction_index", "client_port", "moved_port",
 }) do
   declare_field(name, ProtoField.uint16, 2)
 end
 for _, name in ipairs({
-  "tenant_id", "epoch", "version", "trace.row", "unacknowledged_count", "entry.datagram_count",
+  "tenant_id", "epoch", "version", "trace.row", "unacknowledged_count",
 }) do
   declare_field(name, ProtoField.uint32, 4)
 end
@@ -81,10 +77,6 @@ declare_field("part", ProtoField.uint8, 1, base.DEC, PART_NAMES)
 declare_field("type", ProtoField.uint8, 1, base.DEC, RECORD_NAMES)
 declare_field("status", ProtoField.uint8, 1, base.DEC, STATUS_NAMES)
 declare_field("instruction.opcode", ProtoField.uint8, 1, base.DEC, OPCODE_NAMES)
-declare_field("entry.type", ProtoField.uint8, 1, base.DEC, ENTRY_NAMES)
-declare_field("entry.program_id", ProtoField.uint64, 6, base.HEX)
-declare_field("entry.cookie", ProtoField.uint64, 8, base.HEX)
-declare_field("address_checksum", ProtoField.uint32, 4, base.HEX)
 declare_field("flags", ProtoField.uint8, 1, base.HEX)
 declare_field("client_ip", ProtoField.ipv4, 4)
 declare_field("moved_ip", ProtoField.ipv4, 4)
@@ -194,36 +186,7 @@ local function get_record_size(format, header)
   return format.header_bytes + word_count * WORD_BYTES
 end
 
--- Returns the entries that the string `input` encodes, or nil if it is malformed.
-local function decompress_entries(input)
-  local segments, texts, position = {}, {}, 0
-  local function read_byte()
-    position = position + 1
-    return input:byte(position) or 0
-  end
-  while position < #input do
-    local number = read_byte()
-    if number > #segments then return nil end
-    local segment = {}
-    for index = 1, number == 0 and read_byte() * WORD_BYTES or #segments[number] do
-      segment[index] = number == 0 and 0 or segments[number][index]
-    end
-    local codes
-    for offset = 0, #segment - 1, WORD_BYTES do
-      codes = offset % (2 * WORD_BYTES) == 0 and read_byte() or bit.rshift(codes, 4)
-      local first, last = 1, codes % 16
-      if last > WORD_BYTES then first, last = 2 * WORD_BYTES + 1 - last, WORD_BYTES end
-      for index = offset + first, offset + last do
-        segment[index] = bit.bxor(segment[index], read_byte())
-      end
-    end
-    table.insert(segments, segment)
-    for _, value in ipairs(segment) do table.insert(texts, string.format("%02x", value)) end
-  end
-  return position == #input and ByteArray.new(table.concat(texts)):tvb("Bundle entries") or nil
-end
-
--- These four add to `record_counts`, by record type. They return nil, or what is malformed.
+-- These two add to `record_counts`, by record type. They return nil, or what is malformed.
 local function dissect_records(tree, range, offset, size, record_counts)
   while offset < size do
     local record_type = range(offset, 1):uint()
@@ -239,41 +202,6 @@ local function dissect_records(tree, range, offset, size, record_counts)
   end
 end
 
-local function dissect_entry(tree, range, record_counts)
-  add_fields(tree, range, { "entry.source_port", "entry.destination_port", "entry.type",
-                            "entry.reference_count", "entry.size" })
-  local body_offset = (1 + range(5, 1):uint()) * WORD_BYTES
-  if body_offset > range:len() then return "the program references exceed their entry" end
-  for offset = WORD_BYTES, body_offset - 1, WORD_BYTES do
-    add_fields(tree, range(offset),
-               { "entry.program_offset", "entry.program_word_count", "entry.program_id" })
-  end
-  if ENTRY_NAMES[range(4, 1):uint()] == "datagram" then
-    return dissect_records(tree, range, body_offset, range:len(), record_counts)
-  end
-  if range:len() - body_offset ~= COOKIE_BYTES then return "an entry has no cookie" end
-  add_fields(tree, range, { body_offset, "entry.cookie", "tenant_id", "entry.datagram_count" })
-end
-
-local function dissect_bundle(tree, range, record_counts)
-  record_counts[BUNDLE_TYPE] = (record_counts[BUNDLE_TYPE] or 0) + 1
-  add_fields(tree, range, { "type", 1, "payload_size", "address_checksum" })
-  local size = range(2, 2):le_uint()
-  if size == 0 or WORD_BYTES + size > range:len() then return "a bundle has a wrong size" end
-  local entries = decompress_entries(range(WORD_BYTES, size):bytes():raw())
-  if not entries then return "a bundle cannot be decompressed" end
-  local offset = 0
-  while offset + WORD_BYTES <= entries:len() do
-    local entry_size = WORD_BYTES + entries(offset + 6, 2):le_uint()
-    if offset + entry_size > entries:len() then return "an entry exceeds its bundle" end
-    local entry = entries(offset, entry_size)
-    local label = "Entry: " .. (ENTRY_NAMES[entry(4, 1):uint()] or "unknown")
-    local problem = dissect_entry(tree:add(entry, label), entry, record_counts)
-    if problem then return problem end
-    offset = offset + entry_size
-  end
-end
-
 local function dissect_datagram(tree, range, record_counts)
   if range:len() < HEADER_BYTES or range(0, 4):string() ~= MAGIC then return "no datagram header" end
   add_fields(tree, range, { 4, "format_version", "part", "size" })
@@ -284,9 +212,6 @@ local function dissect_datagram(tree, range, record_counts)
     if size < HEADER_BYTES + WORD_BYTES then return "no fragment ID" end
     record_counts.fragment = (record_counts.fragment or 0) + 1
     return add_fields(tree, range, { HEADER_BYTES, "fragment_id" })
-  end
-  if size >= HEADER_BYTES + WORD_BYTES and range(HEADER_BYTES, 1):uint() == BUNDLE_TYPE then
-    return dissect_bundle(tree, range(HEADER_BYTES, size - HEADER_BYTES), record_counts)
   end
   return dissect_records(tree, range, HEADER_BYTES, size, record_counts)
 end

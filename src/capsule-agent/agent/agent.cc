@@ -1,162 +1,119 @@
 #include "agent/agent.h"
 
-#include <net/if_arp.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
 
-#include <thread>
-
-#include "agent/limits.h"
-#include "base/status.h"
-#include "port/agent_link.h"
+#include "lane/unix_socket.h"
 
 namespace capsule::agent {
+namespace {
 
-using port::MessageType;
+constexpr size_t kMaxLaneCount = 16384;
+// One owner may have this fraction of the lanes.
+constexpr size_t kOwnerShareDivisor = 4;
+// Beyond this, the owner with the most loses its oldest.
+constexpr size_t kMaxPendingCount = 64;
+constexpr size_t kMaxRememberedSwitchCount = 65536;
+constexpr std::chrono::milliseconds kAcceptRetryInterval{10};
+
+// A lane has three descriptors.
+size_t GetMaxLaneCount() {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(limit.rlim_cur / 4, kMaxLaneCount);
+}
+
+// Returns 0 if the kernel lacks the option.
+template <typename Value>
+Value GetSocketOption(const FileDescriptor& socket, int name) {
+  Value value{};
+  socklen_t size = sizeof(value);
+  getsockopt(socket.get(), SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(const Options& options) {
-  CAPSULE_RETURN_IF_ERROR(port::CheckAgentPortIsPrivileged());
-  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({0, port::kAgentPort}));
-  std::unique_ptr<Agent> agent(new Agent(std::move(socket), options));
-  if (!agent->OpenLocalSocket())
-    return MakeErrnoError("cannot open a second socket on port {}", port::kAgentPort);
-  if (agent->sockets_.QueryOwner({INADDR_LOOPBACK, port::kAgentPort})) return agent;
-  return absl::FailedPreconditionError(
-      "the kernel does not report the owners of UDP sockets; load the module udp_diag");
+  const std::filesystem::path directory = options.socket_path.parent_path();
+  if (mkdir(directory.c_str(), 0755) == 0) chmod(directory.c_str(), 0755);
+  FileDescriptor listener = lane::ListenAt(options.socket_path);
+  if (!listener.is_open())
+    return MakeErrnoError("cannot listen at {}", options.socket_path.string());
+  return std::unique_ptr<Agent>(new Agent(std::move(listener), options));
 }
 
-bool Agent::OpenLocalSocket() {
-  constexpr std::array<sock_filter, 4> kSelectByInterface = {{
-      {BPF_LD | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_HATYPE)},
-      {BPF_JMP | BPF_JEQ, 0, 1, ARPHRD_LOOPBACK},
-      {BPF_RET, 0, 0, 1},
-      {BPF_RET, 0, 0, 0},
-  }};
-  return local_socket_.JoinPort(*socket_) && socket_->SetPortFilter(kSelectByInterface);
+Agent::Agent(FileDescriptor listener, const Options& options)
+    : options_(options), listener_(std::move(listener)), max_lane_count_(GetMaxLaneCount()) {
+  while (threads_.size() < options.thread_count)
+    threads_.emplace_back(relay::Relay::Kind::kAgent, options.busy_poll_duration);
 }
+
+Agent::~Agent() { unlink(options_.socket_path.c_str()); }
 
 void Agent::Run(const std::stop_token& stop_token) {
+  const FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  const std::stop_callback callback(stop_token, [&] { eventfd_write(stop_event.get(), 1); });
   while (!stop_token.stop_requested()) {
-    const TimePoint now = ServeTurn();
-    overflow_queues_.WriteQueuedFrames(now);
-    tunnel_.SendDueOutput(now);
-    rings_.links().CheckLinks(now);
-    polling_policy_.RecordTurn(now, std::exchange(message_count_, 0), /*ring_count=*/0);
-    if (input_.IsFull() || scheduler_.HasBacklog()) continue;
-    if (polling_policy_.ShouldPoll(now)) {
-      const TimePoint start = Clock::now();
-      std::this_thread::yield();
-      polling_policy_.RecordYield(start, Clock::now());
-    } else if (rings_.links().RequestDoorbells()) {
-      WaitForWork(now);
-    }
-  }
-}
-
-void Agent::ReceiveLinkMessages() {
-  const TimePoint now = Clock::now();
-  for (const wire::Datagram& datagram : local_socket_.Receive(local_input_)) {
-    if (const auto message = port::ParseLinkMessage(datagram.bytes)) {
-      sockets_.HandleMessage(datagram.peer, *message, now);
-    }
-  }
-  sockets_.CheckOwners(now);
-}
-
-TimePoint Agent::ServeTurn() {
-  ReceiveLinkMessages();
-  socket_->Receive(input_);
-  const TimePoint start = Clock::now();
-  for (const wire::Datagram& datagram : input_.datagrams()) {
-    if (!port::IsBundle(datagram.bytes)) continue;
-    tunnel_.SplitBundle(datagram, [&](const port::TunnelMessage& message) {
-      HandleIncomingMessage(datagram.peer, message, start);
+    std::vector<pollfd> requests = {{listener_.get(), POLLIN, 0}, {stop_event.get(), POLLIN, 0}};
+    for (const PendingClient& pending : pending_clients_)
+      requests.push_back({pending.client.connection.get(), POLLIN, 0});
+    poll(requests.data(), requests.size(), /*timeout=*/-1);
+    const pollfd* request = requests.data() + 2;
+    std::erase_if(pending_clients_, [&](PendingClient& pending) {
+      if (request++->revents == 0) return false;
+      HandleRequest(std::move(pending));
+      return true;
     });
-  }
-  frames_.Clear();
-  rings_.ReceiveSharedBatch(frames_);
-  SendFrames(start);
-  TimePoint now = Clock::now();
-  scheduler_.EndTurn(now - start);
-  // Slices get as much time as the shared batch took, and at least one runs.
-  for (const TimePoint end = now + (now - start); scheduler_.HasBacklog() && now <= end;) {
-    now = ServeSlice(now);
-  }
-  return now;
-}
-
-TimePoint Agent::ServeSlice(TimePoint start) {
-  const dataplane::FairScheduler::Slice slice = scheduler_.StartSlice();
-  frames_.Clear();
-  size_t byte_count = scheduler_.DequeueDatagrams(slice, frames_);
-  for (const wire::Datagram& frame : frames_.datagrams()) {
-    port::Link* link = sockets_.FindLink(frame.peer);
-    if (link != nullptr && link->tenant_id == slice.tenant_id) {
-      overflow_queues_.WriteOrEnqueueFrame(*link, frame.bytes, start);
-    }
-  }
-  frames_.Clear();
-  byte_count += rings_.ReceiveSlice(slice, frames_);
-  SendFrames(start);
-  const TimePoint end = Clock::now();
-  scheduler_.ChargeTenant(slice.tenant_id, end - start);
-  scheduler_.EndSlice(slice, byte_count, end - start);
-  return end;
-}
-
-void Agent::HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now) {
-  port::Link* link = sockets_.FindLink(message.destination);
-  if (link == nullptr) return;
-  ++message_count_;
-  if (message.type == MessageType::kQuery) {
-    const MessageType type =
-        AdmitQuery(message.body, now) ? MessageType::kConfirm : MessageType::kAccept;
-    return tunnel_.AddMessage(peer, {type, message.destination, message.source, message.body});
-  }
-  port::MessageBuffer buffer;
-  const std::span<const std::byte> frame =
-      buffer.MakeFrame({message.source.ip, message.source.port, message.type}, message.body);
-  if (scheduler_.AdmitToSharedBatch(link->tenant_id, frame.size())) {
-    overflow_queues_.WriteOrEnqueueFrame(*link, frame, now);
-  } else {
-    scheduler_.EnqueueDatagram(link->tenant_id, {link->peer, frame});
+    if (requests[0].revents != 0) AcceptClient();
   }
 }
 
-bool Agent::AdmitQuery(std::span<const std::byte> body, TimePoint now) {
-  const port::Cookie cookie = port::ConsumeValue<port::Cookie>(body).value_or(port::Cookie());
-  return merge_policy_.RecordDatagrams(cookie.datagram_count, now);
+void Agent::AcceptClient() {
+  absl::erase_if(reservations_, [](const auto& entry) { return entry.second.expired(); });
+  size_t total_count = 0;
+  for (const auto& [owner, reservation] : reservations_) total_count += reservation.use_count();
+  FileDescriptor connection(
+      total_count < max_lane_count_
+          ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)
+          : -1);
+  if (!connection.is_open()) return std::this_thread::sleep_for(kAcceptRetryInterval);
+  // An accepted Unix socket belongs to the network namespace of its peer.
+  const Owner owner(GetSocketOption<uint64_t>(connection, SO_NETNS_COOKIE),
+                    GetSocketOption<ucred>(connection, SO_PEERCRED).uid);
+  std::shared_ptr<void> reservation = reservations_[owner].lock();
+  if (reservation == nullptr) reservations_[owner] = reservation = std::make_shared<Owner>(owner);
+  pending_clients_.push_back({{std::move(connection), {}, std::move(reservation)}, owner});
+  if (pending_clients_.size() <= kMaxPendingCount) return;
+  const auto displaced =
+      std::ranges::max_element(pending_clients_, {}, [&](const PendingClient& pending) {
+        return std::ranges::count(pending_clients_, pending.owner, &PendingClient::owner);
+      });
+  Discard(std::move(displaced->client));
+  pending_clients_.erase(displaced);
 }
 
-void Agent::SendFrames(TimePoint now) {
-  for (const wire::Datagram& frame : frames_.datagrams()) {
-    std::span<const std::byte> body = frame.bytes;
-    const std::optional<port::Envelope> envelope = port::ConsumeEnvelope(body);
-    if (!envelope) continue;
-    const Address peer{envelope->ip, envelope->is_switch != 0 ? envelope->port : port::kAgentPort};
-    if (envelope->type != MessageType::kDatagram) {
-      port::Link* link = sockets_.FindLink(frame.peer);
-      if (link == nullptr) continue;
-      if (envelope->type == MessageType::kQuery && !AdmitQuery(body, now)) {
-        port::MessageBuffer answer;
-        rings_.links().WriteFrame(
-            *link, answer.MakeFrame({envelope->ip, envelope->port, MessageType::kAccept}, body),
-            now);
-        continue;
-      }
-      tunnel_.AddPeer(peer, link->tenant_id);
-      tunnel_.TrustPeer(peer);
-    }
-    tunnel_.AddMessage(peer, {envelope->type, frame.peer, envelope->address(), body});
+void Agent::HandleRequest(PendingClient pending) {
+  relay::LaneClient& client = pending.client;
+  const auto request = lane::PeekMessage<relay::LaneRequest>(client.connection);
+  const Address address = wire::UnpackAddress(request ? request->switch_address : 0);
+  const auto has_address = [&](const Network& network) { return network.Contains(address.ip); };
+  if (!request || std::ranges::none_of(options_.switch_networks, has_address) ||
+      std::cmp_greater(client.reservation.use_count(), max_lane_count_ / kOwnerShareDivisor)) {
+    return Discard(std::move(client));
   }
-  message_count_ += frames_.datagrams().size();
+  client.request = *request;
+  client.request.switch_address = wire::PackAddress(address);
+  if (thread_indexes_.size() == kMaxRememberedSwitchCount) thread_indexes_.clear();
+  const auto [entry, is_new] = thread_indexes_.try_emplace(
+      client.request.switch_address, thread_indexes_.size() % threads_.size());
+  threads_[entry->second].AddClient(std::move(client));
 }
 
-void Agent::WaitForWork(TimePoint now) {
-  TimePoint deadline = std::min(now + port::kLinkCheckInterval, sockets_.GetNextCheckTime());
-  if (!overflow_queues_.empty()) deadline = std::min(deadline, now + kOverflowRetryInterval);
-  if (tunnel_.HasOutput()) deadline = std::min(deadline, tunnel_.next_send_time());
-  std::array<pollfd, 2> requests = {
-      {{socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};
-  wire::WaitForEvents(requests, deadline - now);
+void Agent::Discard(relay::LaneClient client) {
+  release_queue_.Add(std::make_shared<relay::LaneClient>(std::move(client)));
 }
 
 }  // namespace capsule::agent

@@ -1,72 +1,64 @@
-// The host agent: merges the datagrams of this host's tenants for each remote switch or host, and
-// hands out those that arrive merged. It holds no secret and no state that matters after a crash.
-// docs/agent.md describes it.
+// The host agent: takes the requests for lanes on its Unix socket, and passes each to the relay
+// thread of its switch. It has no privilege, and no state that matters after a crash. docs/agent.md
+// describes it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
+#include <deque>
+#include <filesystem>
 #include <stop_token>
 
-#include "agent/merge_policy.h"
-#include "agent/overflow_queues.h"
-#include "agent/ring_port.h"
-#include "agent/socket_registry.h"
-#include "dataplane/polling_policy.h"
-#include "port/tunnel.h"
+#include "lane/socket_directory.h"
+#include "relay/relay_thread.h"
 
 namespace capsule::agent {
 
-// Divides its time among the host's users as a switch does among tenants. Not thread-safe.
 class Agent {
  public:
   struct Options {
+    std::filesystem::path socket_path = lane::GetAgentSocketPath();
+    // The agent connects to no other address. The default is the private networks of RFC 1918.
+    std::vector<Network> switch_networks = {
+        {0x0a000000, 0xff000000}, {0xac100000, 0xfff00000}, {0xc0a80000, 0xffff0000}};
+    uint32_t thread_count = 1;
     Duration busy_poll_duration = std::chrono::milliseconds(1);
-    // Of datagrams in both directions. The default is above what one sequential caller reaches.
-    uint32_t min_rate_per_s = 40'000;
   };
 
-  // Binds port::kAgentPort. Fails on a host where any user could.
+  // Creates the directory of the socket if it is missing. Fails if another agent listens there.
   static absl::StatusOr<std::unique_ptr<Agent>> Open(const Options& options);
+  // Removes the socket.
+  ~Agent();
 
   void Run(const std::stop_token& stop_token);
 
  private:
-  Agent(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
-      : socket_(std::move(socket)),
-        merge_policy_(options.min_rate_per_s),
-        polling_policy_(options.busy_poll_duration, /*read_conditions=*/nullptr) {}
+  // A network namespace and a user ID. So containers that share a user ID differ.
+  using Owner = std::pair<uint64_t, uint32_t>;
 
-  // Returns false if the kernel refuses.
-  bool OpenLocalSocket();
-  void ReceiveLinkMessages();
-  // These return the current time.
-  TimePoint ServeTurn();
-  TimePoint ServeSlice(TimePoint start);
-  void HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now);
-  // Passes the contents of `frames_` to the tunnel.
-  void SendFrames(TimePoint now);
-  // Returns whether the route may open.
-  bool AdmitQuery(std::span<const std::byte> body, TimePoint now);
-  void WaitForWork(TimePoint now);
+  struct PendingClient {
+    relay::LaneClient client;
+    Owner owner;
+  };
 
-  const std::unique_ptr<wire::UdpSocket> socket_;
-  // Receives what this host sends to the same port, so that no local user can fill the queue of
-  // `socket_`.
-  wire::UdpSocket local_socket_;
-  MergePolicy merge_policy_;
-  dataplane::PollingPolicy polling_policy_;
-  dataplane::FairScheduler scheduler_;
-  RingPort rings_{*socket_, scheduler_};
-  SocketRegistry sockets_{rings_.links()};
-  OverflowQueues overflow_queues_{rings_.links(), sockets_};
-  port::Tunnel tunnel_{*socket_, port::Tunnel::Side::kAgent};
-  wire::ReceiveBuffer input_;
-  // Small, because link messages are not scheduled.
-  wire::ReceiveBuffer local_input_{/*max_message_count=*/8};
-  // Each has an envelope, and the address of the local socket.
-  wire::ReceiveBuffer frames_{/*max_message_count=*/1};
-  // In this turn.
-  uint64_t message_count_ = 0;
+  Agent(FileDescriptor listener, const Options& options);
+
+  void AcceptClient();
+  void HandleRequest(PendingClient pending);
+  void Discard(relay::LaneClient client);
+
+  const Options options_;
+  const FileDescriptor listener_;
+  const size_t max_lane_count_;
+  // Each connection holds a reference to the entry of its owner, until its files are closed.
+  absl::flat_hash_map<Owner, std::weak_ptr<void>> reservations_;
+  // Those that have sent nothing yet, oldest first.
+  std::vector<PendingClient> pending_clients_;
+  // By packed address. The switches are dealt to the threads in turn.
+  absl::flat_hash_map<Word, uint32_t> thread_indexes_;
+  std::deque<relay::RelayThread> threads_;
+  relay::ReleaseQueue release_queue_;
 };
 
 }  // namespace capsule::agent

@@ -1,4 +1,4 @@
-// capsule-agent: merges the traffic of a host's tenants.
+// capsule-agent: relays the lanes of a host's tenants to switches on other hosts.
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -10,20 +10,29 @@
 #include "fleet/logging.h"
 
 int main(int argc, char** argv) {
-  CLI::App app(
-      "Merges the datagrams of this host's tenants until SIGTERM or SIGINT. Needs root or "
-      "CAP_NET_BIND_SERVICE.",
-      "capsule-agent");
+  CLI::App app("Relays the lanes of this host's tenants to other hosts until SIGTERM or SIGINT",
+               "capsule-agent");
   capsule::agent::Agent::Options options;
-  app.add_option("--min-rate", options.min_rate_per_s,
-                 "Leave the traffic on plain UDP below this many datagrams/s, sent and received")
-      ->capture_default_str();
+  std::vector<std::string> networks;
+  app.add_option("--switch-network", networks,
+                 "Connect only to switches in this network; may be repeated (default: 10.0.0.0/8, "
+                 "172.16.0.0/12 and 192.168.0.0/16)")
+      ->type_name("CIDR")
+      ->check([](const std::string& text) {
+        return std::string(capsule::Network::Parse(text).status().message());
+      });
+  app.add_option("--threads", options.thread_count, "Threads among which the switches are divided")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 64));
   uint32_t busy_poll_us = options.busy_poll_duration / std::chrono::microseconds(1);
   app.add_option("--busy-poll-us", busy_poll_us, "As for capsule-switch")
       ->capture_default_str()
       ->check(CLI::Range(0, 50'000));
   CLI11_PARSE(app, argc, argv);
   options.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
+  if (!networks.empty()) options.switch_networks.clear();
+  for (const std::string& text : networks)
+    options.switch_networks.push_back(*capsule::Network::Parse(text));
 
   capsule::ReserveFileDescriptors();
   capsule::StartLogging("agent");
@@ -33,7 +42,7 @@ int main(int argc, char** argv) {
     spdlog::error("{}", capsule::GetMessage(agent.status()));
     return 1;
   }
-  spdlog::info("listening on UDP port {}", capsule::port::kAgentPort);
+  spdlog::info("listening at {}", options.socket_path.string());
   const std::jthread thread([&](const std::stop_token& token) { (*agent)->Run(token); });
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);

@@ -112,9 +112,10 @@ absl::Status StartHosts(const GeneratorConfig& config, Environment& environment)
     cores = std::span(environment.reservation->cores)
                 .subspan(plan.client_core_count + plan.worker_core_count, plan.agent_core_count);
   }
-  CAPSULE_ASSIGN_OR_RETURN(environment.host_network,
-                           HostNetwork::Create(config.host_count, config.has_containers, cores,
-                                               environment.cluster->state_directory() / "logs"));
+  CAPSULE_ASSIGN_OR_RETURN(
+      environment.host_network,
+      HostNetwork::Create(config.host_count, config.has_containers, cores, GetProgramDirectory(),
+                          environment.cluster->state_directory() / "logs"));
   environment.share.hosts = environment.host_network->GetHosts();
   environment.share.allowed_networks = HostNetwork::ListAllowedNetworks();
   return absl::OkStatus();

@@ -20,6 +20,8 @@ struct TenantHost {
   uint32_t public_ip = 0;
   // Negative: the namespace of the process.
   int network_namespace = -1;
+  // In it, the default socket directory is that of the host's agent.
+  int mount_namespace = -1;
   bool is_unprivileged = false;
 };
 
@@ -30,7 +32,9 @@ class HostScope {
   ~HostScope();
 
  private:
-  FileDescriptor previous_namespace_;
+  FileDescriptor previous_network_;
+  FileDescriptor previous_mounts_;
+  FileDescriptor previous_directory_;
   const bool is_unprivileged_;
 };
 
@@ -40,10 +44,14 @@ class HostNetwork {
   // Covers the hosts and the fleet's own network, from which the control client probes.
   static std::vector<std::string> ListAllowedNetworks() { return {"172.16.0.0/16", "10.0.0.0/8"}; }
 
-  // Requires IsInPrivateNetwork(). Each agent gets one of `agent_cores`, unless that is empty.
+  // Requires IsInPrivateNetwork(). The agents divide `agent_cores`, unless that is empty, and have
+  // a thread for each. Their logs and sockets are in `directory`.
   static absl::StatusOr<std::unique_ptr<HostNetwork>> Create(
       uint32_t host_count, bool has_containers, std::span<const int> agent_cores,
-      const std::filesystem::path& log_directory);
+      const std::filesystem::path& program_directory, const std::filesystem::path& directory);
+
+  // Kills the host's present agent first.
+  absl::Status RestartAgent(size_t host_index);
 
   const std::vector<TenantHost>& GetHosts() const { return hosts_; }
   const std::vector<std::unique_ptr<ChildProcess>>& GetAgents() const { return agents_; }
@@ -55,6 +63,7 @@ class HostNetwork {
 
   std::vector<FileDescriptor> namespaces_;
   std::vector<TenantHost> hosts_;
+  std::vector<ProcessOptions> agent_commands_;
   std::vector<std::unique_ptr<ChildProcess>> agents_;
 };
 

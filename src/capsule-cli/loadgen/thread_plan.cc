@@ -70,7 +70,6 @@ double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, Traffic
 
 bool UsesLanes(const Workload& workload, bool has_local_cluster) {
   return !workload.sockets.AreShared() && workload.sockets.transport != Transport::kUdp &&
-         !workload.generator.has_containers &&
          (has_local_cluster || workload.generator.wait == WaitMode::kPoll);
 }
 
@@ -212,8 +211,9 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
     plan.flood_core_count = count;
   }
   uint32_t free_count = core_count - plan.flood_core_count;
-  if (config.dedicate_cores && free_count >= 2 * config.host_count + kMinCoreCountToDedicate) {
-    plan.agent_core_count = config.host_count;
+  if (const uint32_t count = config.host_count * config.agent_thread_count;
+      config.dedicate_cores && free_count >= count + config.host_count + kMinCoreCountToDedicate) {
+    plan.agent_core_count = count;
   }
   free_count -= plan.agent_core_count;
   if (!has_local_cluster) {

@@ -7,7 +7,6 @@
 
 #include "base/timing.h"
 #include "pipeline/pipeline.h"
-#include "port/tunnel_format.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
@@ -54,7 +53,8 @@ class Batch final : private wire::DatagramSink {
   void PrefetchInput() const;
   // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.
   // `submit_frames` is for Pipeline::ProcessInto. Returns the start time.
-  TimePoint Execute(pipeline::Pipeline& pipeline, absl::FunctionRef<void()> submit_frames = [] {});
+  TimePoint Execute(
+      pipeline::Pipeline& pipeline, absl::FunctionRef<void()> submit_frames = [] {});
   // The capsules that the last Execute throttled.
   uint64_t throttled_count() const { return throttled_count_; }
   void SendOutput() { outbox_.Flush(); }
@@ -86,12 +86,9 @@ inline bool IsUnbatched(const wire::ReceiveBuffer& input) {
   return input.message_count() >= kMinMessageCount && HasMostlySingleDatagrams(input);
 }
 
-// True if more such messages are probably queued. An agent's bundles are batches already.
+// True if more such messages are probably queued.
 inline bool IsUnbatchedBacklog(const wire::ReceiveBuffer& input) {
-  if (!input.IsFull() || !IsUnbatched(input)) return false;
-  const size_t bundle_count =
-      std::ranges::count_if(input.datagrams(), port::IsBundle, &wire::Datagram::bytes);
-  return 2 * bundle_count <= input.datagrams().size();
+  return input.IsFull() && IsUnbatched(input);
 }
 
 }  // namespace capsule::dataplane

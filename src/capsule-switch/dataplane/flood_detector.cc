@@ -1,10 +1,10 @@
 #include "dataplane/flood_detector.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "pipeline/handover.h"
-#include "port/tunnel_format.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -15,12 +15,13 @@ constexpr uint64_t kNoSenderId = UINT64_MAX;
 
 // For a datagram in which FindFirstTarget finds nothing.
 uint64_t GetSenderIdWithoutTarget(std::span<const std::byte> datagram) {
-  std::span<const std::byte> records = datagram;
-  const auto header = port::ConsumeValue<wire::DatagramHeader>(records);
-  if (header && header->magic == pipeline::kHandoverMagic) return kNoSenderId;
-  if (!header || header->magic != wire::kMagic) return kMalformedSenderId;
-  const bool has_token_bytes = header->part == wire::DatagramPart::kWhole &&
-                               !port::IsBundle(datagram) &&
+  wire::DatagramHeader header;
+  if (datagram.size() < sizeof(header)) return kMalformedSenderId;
+  std::memcpy(&header, datagram.data(), sizeof(header));
+  const std::span<const std::byte> records = datagram.subspan(sizeof(header));
+  if (header.magic == pipeline::kHandoverMagic) return kNoSenderId;
+  if (header.magic != wire::kMagic) return kMalformedSenderId;
+  const bool has_token_bytes = header.part == wire::DatagramPart::kWhole &&
                                records.size() >= sizeof(wire::RequestHeader) + sizeof(wire::Target);
   return has_token_bytes ? kUnknownTokensSenderId : kNoSenderId;
 }

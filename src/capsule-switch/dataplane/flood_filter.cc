@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "pipeline/handover.h"
-#include "port/tunnel_format.h"
 #include "wire/reader.h"
 
 namespace capsule::dataplane {
@@ -87,9 +86,6 @@ FloodFilter BuildFloodFilter(std::span<const FloodClass> classes,
       // X = the size of the sender record and the first program, or 0 without a sender record.
       MakeStatement(BPF_LDX | BPF_IMM, 0),
       MakeStatement(BPF_LD | BPF_B | BPF_ABS, kFirstRecordOffset),
-      // A bundle mixes tenants.
-      MakeJump(BPF_JEQ, port::BundleHeader::kRecordType, 0, 1),
-      kReturnSharedQueue,
       MakeJump(BPF_JEQ, static_cast<uint32_t>(wire::RecordType::kSender), 0, 7),
       MakeProgramByteLoad(offsetof(isa::ProgramHeader, instruction_count)),
       MakeStatement(BPF_MISC | BPF_TAX),

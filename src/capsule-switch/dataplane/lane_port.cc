@@ -305,7 +305,8 @@ void LanePort::FinishClosing(TimePoint now) {
   next_check_time_ = std::min(next_check_time_, now + kLaneClosingCheckInterval);
   for (Lane* lane : closing_lanes_) {
     if (now >= lane->activity_time + kLaneClosingTimeout ||
-        (!lane->is_held && !lane->reader.HasFrame())) {
+        (!lane->is_held && !lane->reader.HasFrame() &&
+         (!lane->is_relayed || now >= lane->activity_time + kRemoteLaneClosingDelay))) {
       table_.Close(*lane);
     }
   }

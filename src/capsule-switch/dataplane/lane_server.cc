@@ -5,8 +5,9 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
-#include "base/host_addresses.h"
 #include "lane/doorbell.h"
+#include "lane/socket_directory.h"
+#include "lane/unix_socket.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
@@ -46,6 +47,8 @@ LaneServer::LaneServer(wire::UdpSocket& socket, Notifier& packet_thread)
       max_lane_count_(GetMaxLaneCount()),
       socket_name_(GenerateRandomValue<uint64_t>()),
       listener_(lane::Listen(socket_name_)),
+      mountable_path_(lane::GetSwitchSocketPath(socket.local_address())),
+      mountable_listener_(lane::ListenAt(mountable_path_)),
       offers_(kOfferQueueSize),
       new_lanes_(max_lane_count_),
       closed_lanes_(max_lane_count_),
@@ -58,6 +61,7 @@ LaneServer::~LaneServer() {
   }
   wakeup_.Notify();
   setup_thread_.join();
+  if (mountable_listener_.is_open()) unlink(mountable_path_.c_str());
   has_garbage_.notify_one();
   if (release_thread_.joinable()) release_thread_.join();
 }
@@ -75,7 +79,7 @@ void LaneServer::RunSetup() {
   pthread_setname_np(pthread_self(), "lane-setup");
   std::vector<pollfd> requests;
   while (!is_stopping_) {
-    requests = {{}, {listener_.get(), POLLIN, 0}};
+    requests = {{}, {listener_.get(), POLLIN, 0}, {mountable_listener_.get(), POLLIN, 0}};
     for (const FileDescriptor& connection : pending_connections_) {
       requests.push_back({connection.get(), POLLIN, 0});
     }
@@ -84,7 +88,7 @@ void LaneServer::RunSetup() {
     }
     wakeup_.Wait(requests);
 
-    const pollfd* request = &requests[2];
+    const pollfd* request = requests.data() + 3;
     std::erase_if(pending_connections_, [&](FileDescriptor& connection) {
       if (request++->revents == 0) return false;
       HandleTicket(std::move(connection));
@@ -96,7 +100,8 @@ void LaneServer::RunSetup() {
       return true;
     });
     while (const std::optional<lane::Offer> offer = offers_.TryPop()) IssueOffer(*offer);
-    if (requests[1].revents != 0) AcceptConnections();
+    if (requests[1].revents != 0) AcceptConnections(listener_);
+    if (requests[2].revents != 0) AcceptConnections(mountable_listener_);
     while (std::unique_ptr<Lane> lane = closed_lanes_.TryPop().value_or(nullptr)) {
       // The tenant of a held lane got no close frame, and learns of the end by the connection.
       if (!lane->is_held && lane->resources.mapping.CountResidentBytes() > kMaxAbandonedBytes) {
@@ -110,7 +115,7 @@ void LaneServer::RunSetup() {
 
 void LaneServer::IssueOffer(lane::Offer offer) {
   const Address peer = wire::UnpackAddress(offer.ticket.peer);
-  if (!listener_.is_open() || !HasRoom(offer.ticket.tenant_id) || !IsLocalIp(peer.ip)) return;
+  if (!listener_.is_open() || !HasRoom(offer.ticket.tenant_id)) return;
   const TimePoint now = Clock::now();
   while (!offer_expiries_.empty() &&
          (now >= offer_expiries_.front().first || offer_expiries_.size() >= kMaxIssuedOfferCount)) {
@@ -125,14 +130,14 @@ void LaneServer::IssueOffer(lane::Offer offer) {
   socket_.SendDatagram({peer, std::as_bytes(std::span(&offer, 1))});
 }
 
-void LaneServer::AcceptConnections() {
+void LaneServer::AcceptConnections(const FileDescriptor& listener) {
   // Few enough that the next poll sees the ticket of each before a later one displaces it.
   for (size_t count = 0; count < kMaxPendingConnectionCount / 4; ++count) {
     std::unique_lock lock(mutex_);
     const bool has_room = garbage_.size() < lane_count_ + kMaxGarbageConnectionCount;
     lock.unlock();
     FileDescriptor connection(
-        has_room ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1);
+        has_room ? accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1);
     if (!connection.is_open()) {
       if (!has_room || errno != EAGAIN) std::this_thread::sleep_for(kAcceptRetryInterval);
       return;
@@ -148,7 +153,10 @@ void LaneServer::AcceptConnections() {
 void LaneServer::HandleTicket(FileDescriptor connection) {
   const std::optional<lane::Ticket> ticket = lane::PeekTicket(connection);
   const auto offer = issued_offers_.extract(ticket.value_or(lane::Ticket()).secret);
-  std::unique_ptr<Lane> lane = offer.empty() ? nullptr : GrantLane(offer.mapped(), connection);
+  if (ticket && !offer.empty()) offer.mapped().ticket.is_relayed = ticket->is_relayed;
+  // The gateway relies on the other fields of a ticket that brings a grant.
+  const bool is_valid = !offer.empty() && offer.mapped().ticket == ticket;
+  std::unique_ptr<Lane> lane = is_valid ? GrantLane(offer.mapped(), connection) : nullptr;
   if (lane == nullptr) return Discard({.connection = std::move(connection)});
   {
     const std::scoped_lock lock(mutex_);

@@ -28,6 +28,8 @@ class LaneServer {
   LaneServer(wire::UdpSocket& socket, Notifier& packet_thread);
   ~LaneServer();
 
+  uint64_t socket_name() const { return socket_name_; }
+
   // These are for the packet thread.
 
   // Takes what PipelineOptions::offer_lane does. It drops the offer if the thread is behind.
@@ -50,7 +52,7 @@ class LaneServer {
 
   void RunSetup();
   void IssueOffer(lane::Offer offer);
-  void AcceptConnections();
+  void AcceptConnections(const FileDescriptor& listener);
   void HandleTicket(FileDescriptor connection);
   // Leaves `connection` alone on failure.
   std::unique_ptr<Lane> GrantLane(const IssuedOffer& offer, FileDescriptor& connection);
@@ -64,6 +66,9 @@ class LaneServer {
   const uint32_t max_lane_count_;
   const uint64_t socket_name_;
   const FileDescriptor listener_;
+  // For containers. Closed unless the socket directory exists and is writable.
+  const std::filesystem::path mountable_path_;
+  const FileDescriptor mountable_listener_;
   SpscQueue<lane::Offer> offers_;
   SpscQueue<std::unique_ptr<Lane>> new_lanes_;
   SpscQueue<std::unique_ptr<Lane>> closed_lanes_;

@@ -193,17 +193,22 @@ class PacketThread::Loop {
     const PollingPolicy::IdleAction action = polling_policy_.SelectIdleAction(now);
     LanePort& lanes = traffic_.lanes();
     if (action == kSpin || (action == kSleepUntilWoken && !lanes.PrepareToSleep())) return;
+    Gateway& gateway = traffic_.gateway();
+    const TimePoint wake_time =
+        std::min(gateway.GetWakeTime(), action == kTimedSleep
+                                            ? now + kTimedSleepDuration
+                                            : lanes.GetWakeTime().value_or(TimePoint::max()));
     std::optional<Duration> timeout;
-    if (action == kTimedSleep) {
-      timeout = kTimedSleepDuration;
-    } else if (const std::optional<TimePoint> wake_time = lanes.GetWakeTime()) {
-      timeout = *wake_time - now;
-    }
-    pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}, {lanes.descriptor(), POLLIN, 0}};
+    if (wake_time != TimePoint::max()) timeout = wake_time - now;
+    pollfd requests[] = {{},
+                         {socket_->descriptor(), POLLIN, 0},
+                         {lanes.descriptor(), POLLIN, 0},
+                         {gateway.descriptor(), POLLIN, 0}};
     is_sleeping_.store(action == kSleepUntilWoken, std::memory_order_relaxed);
     wakeup_.Wait(requests, timeout);
     is_sleeping_.store(false, std::memory_order_relaxed);
     lanes.RecordWakeup(/*is_readable=*/requests[2].revents != 0);
+    gateway.RecordWakeup(/*is_readable=*/requests[3].revents != 0);
   }
 
   // Shared by the threads.

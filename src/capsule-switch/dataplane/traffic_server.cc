@@ -20,7 +20,7 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
     : pipeline_(pipeline),
       socket_(socket),
       device_(device),
-      agents_(socket, lease_deadline),
+      gateway_(socket.local_address(), lane_server.socket_name()),
       lanes_(pipeline, lane_server, scheduler_, lease_deadline, residence_histogram_),
       shared_batch_(lease_deadline, sink_),
       slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),
@@ -38,15 +38,14 @@ const wire::ReceiveBuffer& TrafficServer::ReceiveFromSocket() {
 TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_function) {
   wire::ReceiveBuffer& input = shared_batch_.input();
   FilterSocketInput(input);
-  const size_t socket_datagram_count = input.datagrams().size();
-  SplitBundles(&input);
+  gateway_.Receive();
   const Duration shared_cost =
       lanes_.Scan() || !input.datagrams().empty()
           ? MeasureExecution(shared_batch_, [this] { lanes_.SubmitSharedBatch(); })
           : Duration::zero();
   if (IsUnbatched(input)) {
     shared_batch_.SendOutputInterleaved(interleaved_function);
-  } else if (input.datagrams().size() > socket_datagram_count || device_ != nullptr) {
+  } else if (device_ != nullptr) {
     shared_batch_.SendOutput();
   } else {
     // Requests that arrive meanwhile share the remaining sends; see journal/send-scheduling.md.
@@ -72,8 +71,8 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
     RecordPendingSends(*batch);
   }
 
-  agents_.SendDueOutput(now);
   lanes_.CheckLanes(now);
+  gateway_.Send(now);
   if (now >= next_account_removal_time_) {
     next_account_removal_time_ = now + kAccountRemovalInterval;
     scheduler_.RemoveIdleAccounts();
@@ -92,7 +91,7 @@ TimePoint TrafficServer::ServeSlice() {
   size_t lane_bytes = 0;
   const Duration earlier_send_time = GetChargedSendTime();
   const Duration cost = MeasureExecution(batch, [&] { lane_bytes = lanes_.SubmitSlice(slice); });
-  if (device_ != nullptr || agents_.HasAgents()) batch.SendOutput();
+  if (device_ != nullptr) batch.SendOutput();
   // Limits the tenant's next slice to about kDestinationsPerSlice.
   const Duration min_cost = kQuantum * std::ssize(batch.open_buffers()) / kDestinationsPerSlice;
   scheduler_.ChargeTenant(slice.tenant_id, cost);
@@ -116,8 +115,6 @@ void TrafficServer::RecordPendingSends(const Batch& batch) {
 
 void TrafficServer::ExecuteBatch(Batch& batch) {
   FilterSocketInput(batch.input());
-  // An I/O thread would send each answer alone.
-  SplitBundles(nullptr);
   batch.Execute(pipeline_);
   residence_histogram_.Record(batch.input().datagrams(), Clock::now());
 }
@@ -134,29 +131,8 @@ void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
   const Admission admission = !has_device_input && HasMostlySingleDatagrams(input)
                                   ? Admission::kAlwaysIfOneRequest
                                   : Admission::kByScheduler;
-  input.RemoveDatagrams([&](const wire::Datagram& datagram) {
-    if (port::IsBundle(datagram.bytes)) {
-      bundles_.push_back(datagram);
-      return false;
-    }
-    return !AdmitDatagram(datagram, admission);
-  });
-}
-
-void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
-  if (bundles_.empty()) return;
-  for (const wire::Datagram& bundle : bundles_) {
-    const uint64_t earlier_count = authentic_count_;
-    agents_.SplitBundle(bundle, [&](const wire::Datagram& datagram) {
-      if (input == nullptr || !input->CanAddCopy()) {
-        AdmitDatagram(datagram, Admission::kNever);
-      } else if (AdmitDatagram(datagram, Admission::kByScheduler)) {
-        input->AddCopy(datagram);
-      }
-    });
-    if (authentic_count_ != earlier_count) agents_.TrustAgent(bundle.peer);
-  }
-  bundles_.clear();
+  input.RemoveDatagrams(
+      [&](const wire::Datagram& datagram) { return !AdmitDatagram(datagram, admission); });
 }
 
 // The tenant that got the sender ID pays for a datagram, or else that of its first request. So the
@@ -174,7 +150,6 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
   if (header == nullptr) return !is_fragment || AdmitSecondFragment(datagram);
   uint32_t tenant_id = kUnauthenticatedTenantId;
   if (pipeline_.IsAuthentic(*header)) {
-    ++authentic_count_;
     tenant_id = header->target().tenant_id;
     if (header->type == wire::RecordType::kCapsule) {
       tenant_id = pipeline_.senders().FindTenantId(reader.sender().sender_id).value_or(tenant_id);
@@ -183,8 +158,7 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
   // A lone request costs little more than its receive did. The flood queues deal with those.
   if ((admission == Admission::kAlwaysIfOneRequest && reader.IsComplete() &&
        !scheduler_.ShouldQueueLoneRequest(tenant_id)) ||
-      (admission != Admission::kNever &&
-       scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size()))) {
+      scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size())) {
     return true;
   }
   scheduler_.EnqueueDatagram(tenant_id, datagram, /*is_lone_request=*/reader.IsComplete());
@@ -208,7 +182,6 @@ void TrafficServer::SendAllOutput() {
   shared_batch_.SendOutput();
   slice_batch_.SendOutput();
   fanout_batch_.SendOutput();
-  agents_.SendAllOutput();
 }
 
 }  // namespace capsule::dataplane

@@ -4,10 +4,10 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "dataplane/agent_port.h"
 #include "dataplane/batch.h"
 #include "dataplane/device_port.h"
 #include "dataplane/fair_scheduler.h"
+#include "dataplane/gateway.h"
 #include "dataplane/lane_port.h"
 #include "dataplane/udp_port.h"
 #include "port/residence_histogram.h"
@@ -31,12 +31,13 @@ class TrafficServer {
 
   void SendAllOutput();
   // True if the next turn has work even if nothing arrives.
-  bool HasWork() const { return HasOutput() || scheduler_.HasBacklog() || agents_.HasOutput(); }
+  bool HasWork() const { return HasOutput() || scheduler_.HasBacklog(); }
   bool HasOutput() const {
     return shared_batch_.HasOutput() || slice_batch_.HasOutput() || fanout_batch_.HasOutput();
   }
 
   LanePort& lanes() { return lanes_; }
+  Gateway& gateway() { return gateway_; }
   FairScheduler& scheduler() { return scheduler_; }
   // These are thread-safe.
   const port::ResidenceHistogram& residence_histogram() const { return residence_histogram_; }
@@ -44,18 +45,15 @@ class TrafficServer {
   uint32_t lane_count() const { return lane_count_; }
 
  private:
-  enum class Admission : uint8_t { kByScheduler, kAlwaysIfOneRequest, kNever };
+  enum class Admission : uint8_t { kByScheduler, kAlwaysIfOneRequest };
 
   struct QueuedFragment {
     uint64_t id = 0;
     uint32_t tenant_id = 0;
   };
 
-  // Lists the bundles of `input`, and removes the datagrams that must wait for their
-  // tenant's slice.
+  // Removes the datagrams that must wait for their tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
-  // Adds the bundles' datagrams to `input`, or queues them for slices. With null it queues all.
-  void SplitBundles(wire::ReceiveBuffer* input);
   // These return false if the datagram has been queued for a slice.
   bool AdmitDatagram(const wire::Datagram& datagram, Admission admission);
   bool AdmitSecondFragment(const wire::Datagram& fragment);
@@ -72,12 +70,11 @@ class TrafficServer {
   wire::UdpSocket& socket_;
   DevicePort* const device_;
   FairScheduler scheduler_;
-  AgentPort agents_;
-  UdpPort udp_{socket_, agents_, scheduler_};
+  UdpPort udp_{socket_, scheduler_};
   port::ResidenceHistogram residence_histogram_;
+  // It outlives `lanes_`, whose close frames it sends.
+  Gateway gateway_;
   LanePort lanes_;
-  // What FilterSocketInput has set aside for SplitBundles.
-  std::vector<wire::Datagram> bundles_;
   DeviceSink sink_{device_, udp_};
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
@@ -86,8 +83,6 @@ class TrafficServer {
   Batch fanout_batch_;
   // The latest first fragments that were queued, by ID modulo the size.
   std::array<QueuedFragment, 256> queued_fragments_;
-  // The datagrams in which AdmitDatagram has found a valid token.
-  uint64_t authentic_count_ = 0;
   TimePoint slice_time_;
   TimePoint next_account_removal_time_;
   std::atomic<uint64_t> drop_count_ = 0;

@@ -1,8 +1,8 @@
-// The packet thread's sends: through a host agent where there is one, and otherwise by UDP.
+// The packet thread's datagrams, whose system calls are charged to their tenants.
 #pragma once
 
-#include "dataplane/agent_port.h"
 #include "dataplane/fair_scheduler.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
 
@@ -10,17 +10,15 @@ namespace capsule::dataplane {
 class UdpPort final : public wire::DatagramSink {
  public:
   // The arguments must outlive the port.
-  UdpPort(wire::UdpSocket& socket, AgentPort& agents, FairScheduler& scheduler)
-      : socket_(socket), agents_(agents), scheduler_(scheduler) {}
+  UdpPort(wire::UdpSocket& socket, FairScheduler& scheduler)
+      : socket_(socket), scheduler_(scheduler) {}
 
-  // Charges each system call to its tenant. Requires at most Outbox::kMaxDestinations buffers.
   void Send(std::span<const wire::SendBuffer> buffers) override;
-  // The sum of those charges.
+  // The sum of the charges.
   Duration charged_send_time() const { return charged_send_time_; }
 
  private:
   wire::UdpSocket& socket_;
-  AgentPort& agents_;
   FairScheduler& scheduler_;
   Duration charged_send_time_{0};
 };

@@ -165,6 +165,17 @@ inline constexpr Duration kMaxLaneRetryInterval = std::chrono::milliseconds(4);
 // A closing lane has this long for its remaining frames.
 inline constexpr Duration kLaneClosingTimeout = std::chrono::seconds(1);
 inline constexpr Duration kLaneClosingCheckInterval = std::chrono::milliseconds(1);
+// The closing lane of another host waits this long for the frames that are on their way.
+inline constexpr Duration kRemoteLaneClosingDelay = std::chrono::milliseconds(100);
+
+// ---- Gateway ----
+
+// A polling switch without links notices the first within this time.
+inline constexpr Duration kLinkAcceptInterval = std::chrono::milliseconds(1);
+// For a lane without a relay to get another, and for the tenant of a closed lane to read its end.
+inline constexpr Duration kRemoteLaneTimeout = std::chrono::seconds(10);
+inline constexpr Duration kDetachedEndpointTimeout = std::chrono::seconds(2);
+inline constexpr Duration kRemoteLaneCheckInterval = std::chrono::milliseconds(20);
 
 // ---- Packet thread ----
 

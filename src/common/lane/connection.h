@@ -18,9 +18,13 @@ struct Ticket {
   AllocationId allocation_id = 0;
   uint32_t tenant_id = 0;
   Role role = Role::kChannel;
-  std::array<uint8_t, 3> reserved = {};
+  // Set by the switch's gateway, for a tenant on another host.
+  uint8_t is_relayed = 0;
+  std::array<uint8_t, 2> reserved = {};
   // Random. The switch accepts it once.
   std::array<uint64_t, 2> secret = {};
+
+  bool operator==(const Ticket&) const = default;
 };
 
 // A datagram without records, with these fields in its padding. A program that has no lanes

@@ -149,6 +149,8 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint32_t> is_closing;
   // Set by the tenant once it has mapped the memory.
   std::atomic<uint32_t> is_attached;
+  // Set by the tenant in place of `is_attached` if the switch is on another host.
+  std::atomic<uint64_t> relay_start;
 };
 
 struct LaneMemory {

@@ -56,6 +56,21 @@ size_t Mapping::CountResidentBytes() const {
 
 void Mapping::DiscardPages() const { madvise(start_.get(), kFileBytes, MADV_REMOVE); }
 
+bool Mapping::MoveContents(const FileDescriptor& file, Mapping destination) {
+  // A read of a hole would allocate its page.
+  for (off_t start = 0, end = 0; (start = lseek(file.get(), end, SEEK_DATA)) >= 0;) {
+    end = lseek(file.get(), start, SEEK_HOLE);
+    if (pread(file.get(), destination.start_.get() + start, end - start, start) != end - start)
+      return false;
+  }
+  if (mremap(destination.start_.get(), kFileBytes, kFileBytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+             start_.get()) == MAP_FAILED) {
+    return false;
+  }
+  std::ignore = destination.start_.release();
+  return true;
+}
+
 void Mapping::Unmapper::operator()(std::byte* start) const { munmap(start, kFileBytes); }
 
 }  // namespace capsule::lane

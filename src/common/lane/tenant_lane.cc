@@ -1,13 +1,19 @@
 #include "lane/tenant_lane.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <cstring>
 
+#include "lane/socket_directory.h"
+#include "lane/unix_socket.h"
+
 namespace capsule::lane {
 
-std::unique_ptr<TenantLane> TenantLane::Connect(const Offer& offer) {
+std::unique_ptr<TenantLane> TenantLane::Connect(const Offer& offer, Address switch_address) {
   FileDescriptor connection = lane::Connect(offer.socket_name, offer.ticket);
+  if (!connection.is_open())
+    connection = ConnectAndSend(GetSwitchSocketPath(switch_address), offer.ticket);
   if (!connection.is_open()) return nullptr;
   return std::unique_ptr<TenantLane>(new TenantLane(std::move(connection), offer.proof));
 }
@@ -21,6 +27,11 @@ TenantLane::AttachResult TenantLane::Attach() {
   doorbell_ = std::move(received->doorbell);
   mapping_.memory().to_tenant_control.is_attached = 1;
   return AttachResult::kAttached;
+}
+
+bool TenantLane::IsInterrupted() const {
+  pollfd request{connection_.get(), POLLIN, 0};
+  return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
 void TenantLane::Disconnect() const { shutdown(connection_.get(), SHUT_RDWR); }

@@ -15,12 +15,13 @@ namespace capsule::lane {
 class TenantLane {
  public:
   // Requires an offer whose source and secret the caller has checked. Returns null if the switch is
-  // not on this host.
-  static std::unique_ptr<TenantLane> Connect(const Offer& offer);
+  // not on this host. In a container it is found by `switch_address`, in the socket directory.
+  static std::unique_ptr<TenantLane> Connect(const Offer& offer, Address switch_address = {});
+  virtual ~TenantLane() = default;
 
   enum class AttachResult : uint8_t { kPending, kAttached, kFailed };
   // Call it when the connection is readable, until the result is not kPending.
-  AttachResult Attach();
+  virtual AttachResult Attach();
   // Ends the lane even if a forked process holds its descriptors. The switch still reads the
   // published frames, and may then zero the memory.
   void Disconnect() const;
@@ -29,6 +30,17 @@ class TenantLane {
   int connection_descriptor() const { return connection_.get(); }
 
   // The rest requires kAttached.
+
+  // Whether an event of `descriptor` is one for HandleControlEvent.
+  virtual bool HasControlDescriptor(int descriptor) const {
+    return descriptor == connection_.get();
+  }
+  // Returns false if the lane has ended. No frame from `read_position` on may be in use.
+  virtual bool HandleControlEvent(RingPosition /*read_position*/) { return false; }
+  // Asks the kernel whether the lane has ended, or may have.
+  virtual bool IsInterrupted() const;
+  // Whether the switch is on another host. The lane then needs its events even to send.
+  virtual bool is_relayed() const { return false; }
 
   // Watch it for kTenantDoorbellEvents.
   int doorbell_descriptor() const { return doorbell_.get(); }
@@ -45,14 +57,16 @@ class TenantLane {
   // For ParseCapsule.
   const Word* programs() const { return mapping_.memory().programs.data(); }
 
- private:
+ protected:
   TenantLane(FileDescriptor connection, uint64_t proof)
       : connection_(std::move(connection)), proof_(proof) {}
 
-  const FileDescriptor connection_;
-  const uint64_t proof_;
+  FileDescriptor connection_;
   FileDescriptor doorbell_;
   Mapping mapping_;
+
+ private:
+  const uint64_t proof_;
   uint32_t next_segment_index_ = 0;
 };
 

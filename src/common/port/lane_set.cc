@@ -1,9 +1,12 @@
 #include "port/lane_set.h"
 
-#include <poll.h>
 #include <sys/resource.h>
 
+#include "base/host_addresses.h"
+#include "lane/doorbell.h"
+#include "lane/socket_directory.h"
 #include "port/limits.h"
+#include "relay/relayed_lane.h"
 
 namespace capsule::port {
 namespace {
@@ -23,6 +26,11 @@ bool LaneSet::Control(int operation, int descriptor, uint32_t events) const {
   return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
 }
 
+bool LaneSet::CanReachSwitch(Address switch_address) {
+  return IsLocalIp(switch_address.ip) || access(lane::GetAgentSocketPath().c_str(), W_OK) == 0 ||
+         access(lane::GetSwitchSocketPath(switch_address).c_str(), W_OK) == 0;
+}
+
 void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint now) {
   // A forked process may hold a descriptor open, so closing it would not end its events.
   std::erase_if(set_ups_, [&](const SetUp& set_up) {
@@ -38,7 +46,11 @@ void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint no
       IsDescriptorScarce(FileDescriptor(dup(epoll_.get())).get())) {
     return;
   }
-  auto tenant_lane = lane::TenantLane::Connect(offer);
+  std::unique_ptr<lane::TenantLane> tenant_lane;
+  if (!requires_agent_)
+    tenant_lane = lane::TenantLane::Connect(offer, wire::UnpackAddress(key.switch_address));
+  if (tenant_lane == nullptr)
+    tenant_lane = relay::RelayedLane::Connect(key.switch_address, offer.ticket, epoll_);
   if (tenant_lane == nullptr ||
       !Control(EPOLL_CTL_ADD, tenant_lane->connection_descriptor(), EPOLLIN)) {
     return;
@@ -49,7 +61,10 @@ void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint no
 void LaneSet::HandleEvent(int descriptor) {
   for (Lane* lane : lanes_) {
     if (lane->tenant_lane->doorbell_descriptor() == descriptor) return;
-    if (lane->tenant_lane->connection_descriptor() == descriptor) return MarkDisconnected(*lane);
+    if (!lane->tenant_lane->HasControlDescriptor(descriptor)) continue;
+    if (lane->is_disconnected || !lane->tenant_lane->HandleControlEvent(lane->reader.GetPosition()))
+      MarkDisconnected(*lane);
+    return;
   }
   const auto set_up = std::ranges::find_if(set_ups_, [&](const SetUp& candidate) {
     return candidate.connection.tenant_lane->connection_descriptor() == descriptor;
@@ -68,9 +83,10 @@ void LaneSet::HandleEvent(int descriptor) {
   set_ups_.erase(set_up);
 }
 
-void LaneSet::CheckConnection(Lane& lane) {
-  pollfd request{lane.tenant_lane->connection_descriptor(), POLLIN, 0};
-  if (poll(&request, 1, /*timeout=*/0) > 0) MarkDisconnected(lane);
+bool LaneSet::IsInterrupted(Lane& lane) {
+  if (!lane.tenant_lane->IsInterrupted()) return lane.is_disconnected;
+  if (!lane.tenant_lane->is_relayed()) MarkDisconnected(lane);
+  return true;
 }
 
 void LaneSet::MarkDisconnected(Lane& lane) { lane.is_disconnected = has_changes_ = true; }
@@ -85,12 +101,16 @@ std::vector<LaneConnection> LaneSet::TakeConnections() {
   return connections;
 }
 
-void LaneSet::Add(Lane& lane) { lanes_.push_back(&lane); }
+void LaneSet::Add(Lane& lane) {
+  lanes_.push_back(&lane);
+  relayed_count_ += lane.tenant_lane->is_relayed() ? 1 : 0;
+}
 
 void LaneSet::Remove(Lane& lane) {
   Control(EPOLL_CTL_DEL, lane.tenant_lane->connection_descriptor(), 0);
   Control(EPOLL_CTL_DEL, lane.tenant_lane->doorbell_descriptor(), 0);
   lanes_.erase(std::ranges::find(lanes_, &lane));
+  relayed_count_ -= lane.tenant_lane->is_relayed() ? 1 : 0;
 }
 
 bool LaneSet::RequestDoorbells() const {

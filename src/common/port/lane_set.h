@@ -53,15 +53,21 @@ class LaneSet {
   static constexpr size_t kMaxLaneCount = 250;
 
   // Registers descriptors with `epoll`, as their own event data. Without one it takes no lane.
-  explicit LaneSet(const FileDescriptor& epoll) : epoll_(epoll) {}
+  // With `requires_agent`, even the lanes to a switch on this host pass through the agent.
+  LaneSet(const FileDescriptor& epoll, bool requires_agent)
+      : requires_agent_(requires_agent), epoll_(epoll) {}
 
   bool is_enabled() const { return epoll_.is_open(); }
+  // Whether the switch is on this host, or this host has an agent. It takes several system calls.
+  static bool CanReachSwitch(Address switch_address);
   // Starts the set-up, unless `key` has a lane or a limit is reached. Requires an authentic offer.
   void Connect(const LaneKey& key, const lane::Offer& offer, TimePoint now);
   // Takes an event of the epoll instance. Ignores a descriptor that is no lane's connection.
   void HandleEvent(int descriptor);
-  // Asks the kernel now whether `lane` is disconnected.
-  void CheckConnection(Lane& lane);
+  // Asks the kernel now whether `lane` is disconnected, or is changing its relay.
+  bool IsInterrupted(Lane& lane);
+  // Such a lane stalls if its relay fails, until HandleEvent is called.
+  bool has_relayed_lanes() const { return relayed_count_ > 0; }
 
   // Whether a set-up has ended or a lane has been disconnected since the last TakeConnections.
   bool has_changes() const { return has_changes_; }
@@ -107,6 +113,8 @@ class LaneSet {
 
   absl::InlinedVector<Lane*, 2> lanes_;
   bool has_changes_ = false;
+  const bool requires_agent_;
+  uint32_t relayed_count_ = 0;
   const FileDescriptor& epoll_;
   std::vector<SetUp> set_ups_;
 };

@@ -14,11 +14,12 @@
 namespace capsule::port {
 namespace {
 
-absl::StatusOr<bool> AreRingsEnabled() {
+absl::StatusOr<std::string_view> ReadTransportVariable() {
   const char* variable = std::getenv("CAPSULE_TRANSPORT");
   const std::string_view transport = variable == nullptr ? "" : variable;
-  if (transport.empty() || transport == "auto" || transport == "udp") return transport != "udp";
-  return MakeInvalidArgument("CAPSULE_TRANSPORT is {:?}; it must be auto or udp", transport);
+  if (transport.empty() || transport == "auto" || transport == "udp" || transport == "agent")
+    return transport;
+  return MakeInvalidArgument("CAPSULE_TRANSPORT is {:?}; it must be auto, udp or agent", transport);
 }
 
 bool WatchDescriptor(const FileDescriptor& epoll, int descriptor, uint32_t events = EPOLLIN) {
@@ -28,36 +29,28 @@ bool WatchDescriptor(const FileDescriptor& epoll, int descriptor, uint32_t event
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role) {
-  CAPSULE_ASSIGN_OR_RETURN(const bool uses_rings, AreRingsEnabled());
+absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address) {
+  CAPSULE_ASSIGN_OR_RETURN(const std::string_view transport, ReadTransportVariable());
+  const bool uses_rings = transport != "udp";
   CAPSULE_ASSIGN_OR_RETURN(auto udp_socket, wire::UdpSocket::Bind(address));
   FileDescriptor epoll(uses_rings ? epoll_create1(EPOLL_CLOEXEC) : -1);
   if (uses_rings && (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor()))) {
     return MakeErrnoError("cannot create an epoll instance for {}", address.ToString());
   }
-  return std::unique_ptr<Socket>(new Socket(std::move(udp_socket), role, std::move(epoll)));
+  return std::unique_ptr<Socket>(
+      new Socket(std::move(udp_socket), std::move(epoll), transport == "agent"));
 }
 
-Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll)
-    : udp_socket_(std::move(udp_socket)),
-      epoll_(std::move(epoll)),
-      links_(*udp_socket_, role),
-      agent_link_(*udp_socket_, links_, role) {}
+Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, FileDescriptor epoll,
+               bool requires_agent)
+    : lanes_(epoll_, requires_agent),
+      udp_socket_(std::move(udp_socket)),
+      epoll_(std::move(epoll)) {}
 
 void Socket::Send(std::span<const wire::SendBuffer> buffers) {
-  const TimePoint now = ReadPollingClock();
-  links_.CheckLinks(now);
-  for (size_t first = 0, end = 0; first < buffers.size(); first = ++end) {
-    while (end < buffers.size() && !buffers[end].empty() &&
-           !(epoll_.is_open() &&
-             agent_link_.SendByTunnel({wire::PackAddress(buffers[end].destination())}, buffers[end],
-                                      now))) {
-      ++end;
-    }
-    if (end == first) continue;
-    udp_send_time_ = now;
-    udp_socket_->Send(buffers.subspan(first, end - first));
-  }
+  if (std::ranges::all_of(buffers, &wire::SendBuffer::empty)) return;
+  udp_send_time_ = ReadPollingClock();
+  udp_socket_->Send(buffers);
 }
 
 std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, TimePoint now) {
@@ -65,20 +58,13 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
   lane_offers_.clear();
   if (!UsesEpoll()) {
     is_udp_readable_ = true;
-  } else if (!is_udp_readable_ && !is_local_readable_ &&
-             (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now)) && !ReadEvents() &&
-             !event_loop_.NeedsEventRead() &&
+  } else if (!is_udp_readable_ && (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now)) &&
+             !ReadEvents() && !event_loop_.NeedsEventRead() &&
              now - std::max(sleep_end_time_, GetUdpActivityTime()) >= kSilenceBeforeWatch) {
     kernel_watch_.Start(epoll_.get());
   }
   if (is_udp_readable_) ReceiveUdp(buffer, now);
-  if (std::exchange(is_local_readable_, false))
-    local_socket_.Receive([&](const ReceivedLink& link) { AttachAgentLink(link, now); });
-  if (links_.link_count() > 0) {
-    links_.CheckLinks(now);
-    ReceiveAgentFrames(buffer);
-  }
-  needs_receive_ = local_socket_.is_open() || !UsesEpoll();
+  needs_receive_ = !UsesEpoll();
   return buffer.datagrams();
 }
 
@@ -88,8 +74,6 @@ bool Socket::ReadEvents() {
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.fd == udp_socket_->descriptor()) {
       needs_receive_ = is_udp_readable_ = true;
-    } else if (event.data.fd == local_socket_.descriptor()) {
-      needs_receive_ = is_local_readable_ = true;
     } else if ((event.events & EPOLLOUT) == 0) {
       lanes_.HandleEvent(event.data.fd);
     }
@@ -101,70 +85,10 @@ void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
   if (!udp_socket_->Receive(buffer).empty()) udp_receive_time_ = now;
   is_udp_readable_ = false;
   buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
-    if (const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes)) {
-      if (epoll_.is_open()) HandleLinkMessage(datagram.peer, *message, now);
-      return true;
-    }
     const std::optional<lane::Offer> offer = lane::ParseOffer(datagram.bytes);
     if (offer) lane_offers_.push_back({datagram.peer, *offer});
     return offer.has_value();
   });
-}
-
-void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {
-  if (message.type == LinkMessage::Type::kOffer) {
-    if (agent_link_.IsAgent(source)) AcceptAgentOffer(source, message.cookie);
-  } else if (message.type == LinkMessage::Type::kSwitchRouteOffer ||
-             message.type == LinkMessage::Type::kEndpointRouteOffer) {
-    agent_link_.AcceptRoute(source, message, now);
-  } else {
-    links_.HandleMessage(source, message, now);
-  }
-}
-
-void Socket::AcceptAgentOffer(Address agent, uint64_t cookie) {
-  if (!local_socket_.is_open()) {
-    LocalSocket socket = LocalSocket::OpenReceiver();
-    if (!WatchDescriptor(epoll_, socket.descriptor())) return;
-    local_socket_ = std::move(socket);
-  }
-  offer_source_ = agent;
-  offer_cookie_ = cookie;
-  SendLinkMessage(*udp_socket_, agent,
-                  {.type = LinkMessage::Type::kAccept,
-                   .cookie = cookie,
-                   .local_address = local_socket_.address()});
-}
-
-void Socket::AttachAgentLink(const ReceivedLink& link, TimePoint now) {
-  const LinkDescription& description = link.description;
-  if (offer_cookie_ == 0 || GetOfferId(offer_cookie_) != description.offer_id ||
-      !links_.HasRoom(description.tenant_id)) {
-    return;
-  }
-  LinkMapping mapping = MapLinkMemory(link.memory);
-  if (mapping == nullptr || (link.doorbell.is_open() &&
-                             !WatchDescriptor(epoll_, link.doorbell.get(), EPOLLOUT | EPOLLET))) {
-    return;
-  }
-  mapping->cookie = std::exchange(offer_cookie_, 0);
-  links_.AddLink(std::make_unique<Link>(Link::Side::kAcceptor, offer_source_, description,
-                                        std::move(mapping), now));
-}
-
-void Socket::ReceiveAgentFrames(wire::ReceiveBuffer& buffer) {
-  for (Link* link : links_.polled_links()) {
-    RingReader& reader = link->reader;
-    while (reader.HasFrame() ||
-           (event_loop_.NeedsDoorbells() && !reader.RequestDoorbell() && reader.HasFrame())) {
-      if (!buffer.CanAddCopy()) {
-        if (event_loop_.is_enabled()) local_socket_.SendDoorbell(local_socket_.address());
-        return;
-      }
-      reader.PrefetchFrame();
-      agent_link_.ReceiveMessage(*link, buffer);
-    }
-  }
 }
 
 bool Socket::WaitUntilReadable(Duration timeout) {
@@ -214,7 +138,6 @@ int Socket::GetDescriptor() {
   if (epoll_.is_open() && !event_loop_.is_enabled()) {
     event_loop_.Enable();
     FinishReceive();
-    if (!links_.RequestDoorbells()) local_socket_.SendDoorbell(local_socket_.address());
   }
   return GetInputDescriptor();
 }

@@ -1,5 +1,5 @@
-// The socket of a channel or an endpoint: UDP, the host agent for peers on other hosts, and lanes
-// to the switches on this host. It tells its owner which of them has input, and waits for any.
+// The socket of a channel or an endpoint: UDP, and lanes to its switches. It tells its owner which
+// of them has input, and waits for any.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -8,12 +8,11 @@
 #include <vector>
 
 #include "base/polling_clock.h"
-#include "port/agent_link.h"
 #include "port/event_loop_policy.h"
 #include "port/kernel_watch.h"
 #include "port/lane_set.h"
 #include "port/limits.h"
-#include "port/link_table.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::port {
 
@@ -25,8 +24,9 @@ class Socket final : public wire::DatagramSink {
     lane::Offer offer;
   };
 
-  // With CAPSULE_TRANSPORT=udp in the environment, the socket uses neither lanes nor the agent.
-  static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
+  // With CAPSULE_TRANSPORT=udp in the environment, the socket uses no lanes. With `agent`, all its
+  // lanes pass through the host agent.
+  static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address);
 
   void Send(std::span<const wire::SendBuffer> buffers) override;
 
@@ -52,9 +52,8 @@ class Socket final : public wire::DatagramSink {
     if (event_loop_.NeedsDoorbells() && !lanes_.RequestDoorbells()) lanes_.SignalSelf();
   }
   // Returns whether an event loop is sure to see the next datagram without another Receive.
-  bool PrepareToSkipReceive() {
-    return lanes_.lanes().empty() && (!event_loop_.NeedsDoorbells() || links_.RequestDoorbells());
-  }
+  bool PrepareToSkipReceive() const { return lanes_.lanes().empty(); }
+
   // A request has been written to a lane.
   void RecordLaneSend(TimePoint now) { lane_send_time_ = now; }
 
@@ -84,12 +83,10 @@ class Socket final : public wire::DatagramSink {
   }
   // Whether Receive has nothing to do unless the descriptor is readable.
   bool HasOnlyLaneInput() const { return !needs_receive_ && !event_loop_.is_enabled(); }
-  bool HasFrame() const { return lanes_.HasFrame() || links_.HasFrame(); }
+  bool HasFrame() const { return lanes_.HasFrame(); }
   // Returns false if a frame has arrived, so that the caller must not sleep.
-  bool RequestDoorbells() { return lanes_.RequestDoorbells() && links_.RequestDoorbells(); }
-  bool has_agent_link() const { return local_socket_.is_open(); }
+  bool RequestDoorbells() { return lanes_.RequestDoorbells(); }
 
-  // Sends through it do not use the agent.
   wire::UdpSocket& udp_socket() const { return *udp_socket_; }
   Address local_address() const { return udp_socket_->local_address(); }
   // Of the last send that no ring took.
@@ -97,21 +94,16 @@ class Socket final : public wire::DatagramSink {
   TimePoint GetUdpActivityTime() const { return std::max(udp_receive_time_, udp_send_time()); }
 
  private:
-  Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll);
+  Socket(std::unique_ptr<wire::UdpSocket> udp_socket, FileDescriptor epoll, bool requires_agent);
 
   // Whether any input can arrive in shared memory, or by a descriptor other than the UDP socket.
   bool UsesEpoll() const {
-    return !lanes_.lanes().empty() || lanes_.is_connecting() || local_socket_.is_open() ||
-           timer_.is_open();
+    return !lanes_.lanes().empty() || lanes_.is_connecting() || timer_.is_open();
   }
   // Consumes the signals of doorbells, and records which descriptors are readable. Returns whether
   // there was any event.
   bool ReadEvents();
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
-  void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
-  void AcceptAgentOffer(Address agent, uint64_t cookie);
-  void AttachAgentLink(const ReceivedLink& link, TimePoint now);
-  void ReceiveAgentFrames(wire::ReceiveBuffer& buffer);
   // Returns whether there is input.
   bool Sleep(TimePoint deadline);
 
@@ -120,9 +112,8 @@ class Socket final : public wire::DatagramSink {
   // Whatever the kernel watch says.
   bool needs_receive_ = true;
   bool is_udp_readable_ = false;
-  bool is_local_readable_ = false;
   KernelWatch kernel_watch_;
-  LaneSet lanes_{epoll_};
+  LaneSet lanes_;
   TimePoint lane_send_time_;
 
   const std::unique_ptr<wire::UdpSocket> udp_socket_;
@@ -135,15 +126,6 @@ class Socket final : public wire::DatagramSink {
   std::vector<ReceivedOffer> lane_offers_;
   // Opened by ScheduleWakeup.
   FileDescriptor timer_;
-
-  // Opened with the agent's first offer.
-  LocalSocket local_socket_;
-  // Has at most the agent's link, and its closed predecessors.
-  LinkTable links_;
-  AgentLink agent_link_;
-  // Of the agent's latest offer. The cookie is 0 once that has brought a link.
-  Address offer_source_;
-  uint64_t offer_cookie_ = 0;
 };
 
 }  // namespace capsule::port

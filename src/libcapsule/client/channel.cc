@@ -37,8 +37,7 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
-  CAPSULE_ASSIGN_OR_RETURN(auto socket,
-                           port::Socket::Open(options.local_address, port::Role::kClient));
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, port::Socket::Open(options.local_address));
   return std::unique_ptr<Channel>(new Channel(std::make_unique<Impl>(options, std::move(socket))));
 }
 

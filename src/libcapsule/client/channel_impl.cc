@@ -162,8 +162,11 @@ void Channel::Impl::Flush() {
       bypass_.HasUnsentCapsules() || bypass_gate_.flush_deadline() != TimePoint();
   if (has_bypasses) bypass_.RunTimers(Clock::now());
   datagrams_.SendBatches(TimePoint::max(), now);
-  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a lane.
-  if (!datagrams_.HasSentDatagrams() && socket_->udp_send_time() == now &&
+  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a lane, or
+  // the relay of a lane may have failed.
+  if (!datagrams_.HasSentDatagrams() &&
+      (socket_->udp_send_time() == now ||
+       (socket_->lanes().has_relayed_lanes() && !lanes_.HasAttempts())) &&
       now >= capsules_.last_poll_time() + kOfferCheckInterval) {
     RunDueWork(now);
     capsules_.RetainReplies();

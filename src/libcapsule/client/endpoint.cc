@@ -169,7 +169,7 @@ void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
 }
 
 absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) {
-  CAPSULE_ASSIGN_OR_RETURN(auto socket, port::Socket::Open(local_address, port::Role::kEndpoint));
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, port::Socket::Open(local_address));
   return std::unique_ptr<Endpoint>(new Endpoint(std::make_unique<Impl>(std::move(socket))));
 }
 

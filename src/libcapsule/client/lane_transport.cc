@@ -1,6 +1,5 @@
 #include "client/lane_transport.h"
 
-#include "base/host_addresses.h"
 #include "client/staged_send.h"
 #include "wire/id_generator.h"
 
@@ -68,8 +67,7 @@ void LaneTransport::FindLane(Flow& flow, const Program& program) {
   for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
     if (lane == nullptr || lane->key.switch_address != flow.switch_address) continue;
     // The route has changed, perhaps because the switch has been restarted.
-    socket_.lanes().CheckConnection(*lane);
-    if (lane->is_disconnected || lane->is_closing) continue;
+    if (socket_.lanes().IsInterrupted(*lane) || lane->is_closing) continue;
     flow.lane = lane.get();
     return;
   }
@@ -78,10 +76,7 @@ void LaneTransport::FindLane(Flow& flow, const Program& program) {
       std::clamp(2 * interval, kMinCapsulesPerLaneRequest, kMaxCapsulesPerLaneRequest);
   if (interval == 0) return;
   const Address address = wire::UnpackAddress(flow.switch_address);
-  if (!IsLocalIp(address.ip)) {
-    flow.lane_request_countdown = INT32_MAX;
-    return;
-  }
+  if (!port::LaneSet::CanReachSwitch(address)) return;
   const auto [secret, is_new] = request_secrets_.try_emplace(flow.switch_address);
   if (is_new) secret->second = wire::IdGenerator().GenerateId();
   const uint8_t flags = wire::kLaneRequestFlag | (program.can_forward() ? wire::kEndpointFlag : 0);

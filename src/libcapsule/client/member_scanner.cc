@@ -99,7 +99,7 @@ void MemberScanner::UpdateCursors(TimePoint now) {
 [[gnu::noinline]] void MemberScanner::RecordOtherInput(PollerMember& member) {
   port::Socket& socket = member.socket();
   kernel_activity_time_ = std::max(kernel_activity_time_, socket.GetUdpActivityTime());
-  const bool has_several_rings = socket.lanes().lanes().size() > 1 || socket.has_agent_link();
+  const bool has_several_rings = socket.lanes().lanes().size() > 1;
   if (std::exchange(member.has_several_rings_, has_several_rings) == has_several_rings) return;
   if (has_several_rings) {
     members_with_several_rings_.push_back(&member);

@@ -79,7 +79,8 @@ def test_fatal_error_ends_a_node_with_a_stalled_log(command):
     assert process.wait(EXIT_TIMEOUT_S) == 1
 
 
-def test_fleet_run_and_its_agent_serve_with_stalled_output():
+def test_fleet_run_and_its_agent_serve_with_stalled_output(monkeypatch):
+    monkeypatch.setenv("CAPSULE_SOCKET_DIRECTORY", "lanes")
     fleet = Fleet(2, allocator_count=1)
     fleet.write_fleet_file()
     hosts = [f"--host={fleet.get_ip(node)}" for node in [*fleet.allocators, *fleet.switches]]

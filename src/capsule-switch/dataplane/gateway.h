@@ -1,0 +1,78 @@
+// The switch's end of the lanes of other hosts. It accepts the links of their relays, and acts as
+// the tenant of an ordinary lane for each stream. So the pipeline and the scheduler treat local and
+// remote tenants alike. docs/agent.md has the protocol.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "pipeline/rate_limiter.h"
+#include "relay/link.h"
+
+namespace capsule::dataplane {
+
+// For the packet thread. No method blocks. Not thread-safe.
+class Gateway {
+ public:
+  // Listens on the TCP port with the number of `data_address`. `socket_name` is the LaneServer's.
+  Gateway(Address data_address, uint64_t socket_name);
+  // Sends the lanes' last frames.
+  ~Gateway();
+
+  // Copies the frames that have arrived into the lanes.
+  void Receive() {
+    if (!links_.empty() || send_time_ >= next_event_time_) ReadEvents(Clock::now());
+  }
+  // Copies the lanes' output to the links.
+  void Send(TimePoint now);
+
+  // The caller sleeps at most until then, and until this descriptor is readable.
+  TimePoint GetWakeTime() const;
+  int descriptor() const { return epoll_.get(); }
+  // Required after each sleep.
+  void RecordWakeup(bool is_readable) {
+    if (is_readable) next_event_time_ = {};
+  }
+
+ private:
+  struct RelayLink;
+  struct RemoteLane;
+
+  bool Watch(const FileDescriptor& descriptor) const;
+  void ReadEvents(TimePoint now);
+  void AcceptLink();
+  bool HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
+                    TimePoint now);
+  // Returns null to refuse the request.
+  RemoteLane* FindOrAddLane(RelayLink& link, const relay::LaneRequest& request, TimePoint now);
+  void HandleLaneEvent(RemoteLane& lane, TimePoint now);
+  void SendAcceptance(const RemoteLane& lane);
+  // Ends the lane's stream. The lane then waits for another.
+  void DetachLane(RemoteLane& lane, TimePoint now);
+  void RemoveLane(RemoteLane& lane, TimePoint now);
+  void RemoveExpiredLanes(TimePoint now);
+  void RemoveFailedLinks(TimePoint now);
+
+  const FileDescriptor epoll_;
+  FileDescriptor listener_;
+  const uint64_t socket_name_;
+  // Oldest first.
+  std::vector<std::unique_ptr<RelayLink>> links_;
+  absl::flat_hash_map<int, RelayLink*> links_by_descriptor_;
+  // By the secret of the ticket.
+  absl::flat_hash_map<std::array<uint64_t, 2>, std::unique_ptr<RemoteLane>> lanes_;
+  absl::flat_hash_map<int, RemoteLane*> lanes_by_descriptor_;
+  // By tenant ID: the lanes that the LaneServer has granted.
+  absl::flat_hash_map<uint32_t, uint32_t> lane_counts_;
+  // Of the last Send.
+  TimePoint send_time_;
+  // While there is no link.
+  TimePoint next_event_time_;
+  TimePoint next_expiry_time_ = TimePoint::max();
+  const std::unique_ptr<relay::Link::ReceiveBuffer> receive_buffer_ =
+      std::make_unique_for_overwrite<relay::Link::ReceiveBuffer>();
+};
+
+}  // namespace capsule::dataplane

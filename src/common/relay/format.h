@@ -1,0 +1,83 @@
+// The messages between a tenant and its relay, and the records between a relay and a switch.
+// docs/agent.md describes the protocol.
+#pragma once
+
+#include <cstdint>
+
+#include "lane/connection.h"
+
+namespace capsule::relay {
+
+// From a tenant to its relay. It is also the body of RecordType::kOpen.
+struct LaneRequest {
+  // A result of wire::PackAddress.
+  Word switch_address = 0;
+  // The first request for a lane redeems it. Later ones name the lane by it.
+  lane::Ticket ticket{};
+  // Counts the requests for the lane, from 1. The switch follows the relay with the highest.
+  uint64_t generation = 1;
+};
+
+// The relay's answer, once the switch has accepted. It has the descriptors of the memory file, the
+// doorbell and the watchdog timer.
+struct LaneGrant {
+  static constexpr size_t kDescriptorCount = 3;
+  uint64_t generation = 0;
+};
+
+// Every memory file of a lane has the same layout, so that one can replace another.
+inline uint32_t GetOffsetIndex(const lane::Ticket& ticket) { return ticket.secret[0] % 256; }
+
+// The value of RingControl::relay_start: the tenant's position in its input ring.
+struct RelayStart {
+  static constexpr uint64_t kGenerationMask = (1 << 19) - 1;
+  uint64_t frame_number : 32;
+  uint64_t line : 13;
+  uint64_t generation : 19;
+};
+static_assert(lane::kRingLines <= 1 << 13);
+
+enum class RecordType : uint8_t {
+  // From the switch, before the relay sends anything: kGreetingWord.
+  kGreeting = 1,
+  // From the relay: a LaneRequest.
+  kOpen = 2,
+  // From the switch: an Acceptance. The lane's earlier relay is cut off.
+  kAccept = 3,
+  // From the relay: the lane::RingPosition of the first frame that the tenant lacks.
+  kStart = 4,
+  // The next frame of the sender's ring, with its header.
+  kFrame = 5,
+  // From the relay, before the first frame that uses it: a program.
+  kSegment = 6,
+  // The released count of the ring that the receiver reads frames from.
+  kRelease = 7,
+  // From the switch, without a body: RingControl::is_closing is set.
+  kClosing = 8,
+  // Without a body: the sender has forgotten the stream.
+  kEnd = 9,
+};
+
+struct RecordHeader {
+  RecordType type;
+  // Of kSegment.
+  uint8_t segment_index;
+  // Of the body that follows.
+  uint16_t word_count;
+  // The relay numbers the streams of a link, one for each LaneRequest.
+  uint32_t stream_id;
+};
+
+struct Acceptance {
+  // Of the first frame that the switch lacks.
+  lane::RingPosition position;
+  uint64_t tenant_id;
+};
+
+// "CAPL", the version 1, and 3 bytes that are 0 while the stream is not encrypted.
+inline constexpr Word kGreetingWord = 0x01'4c'50'41'43;
+inline constexpr size_t kMaxRecordWords = 1 + lane::kMaxFrameWords;
+
+static_assert(sizeof(LaneRequest) == 56 && sizeof(RecordHeader) == 8 && sizeof(Acceptance) == 16);
+
+}  // namespace capsule::relay

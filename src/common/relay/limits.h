@@ -1,0 +1,36 @@
+// The timeouts of lanes between hosts.
+#pragma once
+
+#include <chrono>
+
+#include "base/timing.h"
+
+namespace capsule::relay {
+
+// ---- Links ----
+
+// For the greeting, and for the acknowledgement of any byte.
+inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
+// A relay closes a link that has had no lane for this long.
+inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
+inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(200);
+// Up to kMaxSendBurst sends, and then this mean interval, no frame waits for its link.
+inline constexpr Duration kSendInterval = std::chrono::microseconds(50);
+inline constexpr int kMaxSendBurst = 4;
+// The readers' released counts join other output after the first time, and go alone after the
+// second.
+inline constexpr Duration kMinReleaseInterval = std::chrono::milliseconds(1);
+inline constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(4);
+
+// ---- Relay ----
+
+// The agent restarts each watchdog this often, with kWatchdogTimeout.
+inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(20);
+inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(60);
+// A lane that its own process relays looks for the agent this often.
+inline constexpr Duration kAgentSearchInterval = std::chrono::seconds(1);
+// A relay polls only after an interval with this many frames.
+inline constexpr Duration kPollingRateInterval = std::chrono::milliseconds(10);
+inline constexpr size_t kMinPollingFrameCount = 1000;
+
+}  // namespace capsule::relay

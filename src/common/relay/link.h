@@ -1,0 +1,119 @@
+// The TCP connection between a relay and a switch, which carries the lanes of many tenants.
+//
+// The receiver has room for every frame, so a stalled lane never delays another. While the
+// connection is congested, frames wait in their rings, and the tenants share it equally.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstring>
+#include <memory>
+#include <vector>
+
+#include "base/timing.h"
+#include "relay/mirrored_lane.h"
+
+namespace capsule::relay {
+
+// Returns a nonblocking TCP socket with the options of a link. Accepted sockets inherit them.
+FileDescriptor OpenLinkSocket();
+
+// Returns nothing unless `body` has the size of a `Value`.
+template <typename Value>
+std::optional<Value> ParseBody(std::span<const Word> body) {
+  if (body.size_bytes() != sizeof(Value)) return std::nullopt;
+  Value value;
+  std::memcpy(static_cast<void*>(&value), body.data(), sizeof(value));
+  return value;
+}
+
+// No method blocks. Not thread-safe.
+class Link {
+ public:
+  // Shared by the links of a thread.
+  using ReceiveBuffer = std::array<Word, 8192>;
+  // Returns false if the record is malformed. It may add and remove lanes, and add records.
+  using RecordHandler = absl::FunctionRef<bool(RecordHeader, std::span<const Word>)>;
+
+  explicit Link(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  // Requires MirroredLane::StartOutput. `lane` must stay alive until RemoveLane.
+  void AddLane(MirroredLane& lane);
+  // Ignores a lane that has not been added.
+  void RemoveLane(MirroredLane& lane);
+
+  // Queues a record for the next Send.
+  void AddRecord(RecordType type, uint32_t stream_id, std::span<const std::byte> body = {});
+  template <typename Value>
+  void AddRecord(RecordType type, uint32_t stream_id, const Value& body) {
+    AddRecord(type, stream_id, std::span<const std::byte>(std::as_bytes(std::span(&body, 1))));
+  }
+
+  // Reads the socket once. `handle_record` gets the types that MirroredLane does not take. Returns
+  // the number of records.
+  size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record);
+  // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
+  size_t Send(TimePoint now);
+  size_t SendNow() {
+    next_send_time_ = {};
+    return Send(Clock::now());
+  }
+
+  void RequestDoorbells() const;
+  // When Send must be called next. TimePoint::max() if only after a doorbell or a Receive.
+  TimePoint GetSendTime() const;
+
+  // The connection has ended, or the peer has broken the protocol.
+  bool has_failed() const { return has_failed_; }
+  int descriptor() const { return socket_.get(); }
+
+ private:
+  // In words. Frames are added only below the first size, and the link fails at the second.
+  static constexpr size_t kFullOutputSize = 8192;
+  static constexpr size_t kMaxOutputSize = 65536;
+
+  // What the scan for frames reads, and the lane's state in deficit round robin.
+  struct Cursor {
+    bool HasFrame() const { return lane::LoadHeader(frame).stamp() == stamp; }
+
+    const Word* frame;
+    MirroredLane* lane;
+    // In words.
+    int32_t deficit;
+    uint16_t quantum;
+    uint8_t stamp;
+  };
+
+  void DivideQuanta();
+  // Removes the complete records from the front of `words`, and returns their number.
+  size_t ApplyRecords(std::span<const Word>& words, RecordHandler handle_record);
+  void PrefetchRings(std::span<const Word> words) const;
+  void SignalReaders();
+  size_t WriteFrames();
+  void WriteControlFields(TimePoint now);
+  void Flush(TimePoint now);
+
+  const FileDescriptor socket_;
+  bool has_failed_ = false;
+  std::vector<Cursor> cursors_;
+  absl::flat_hash_map<uint32_t, MirroredLane*> lanes_;
+
+  const std::unique_ptr<Word[]> output_ = std::make_unique_for_overwrite<Word[]>(kMaxOutputSize);
+  size_t output_size_ = 0;
+  // Of the first word of `output_`.
+  size_t sent_byte_count_ = 0;
+  TimePoint next_send_time_;
+  // The cursor that is served first.
+  size_t first_index_ = 0;
+  TimePoint release_time_;
+  bool awaits_release_ = false;
+
+  // The start of a record whose end has not arrived.
+  std::vector<std::byte> partial_record_;
+  // Scratch space.
+  std::vector<uint32_t> ready_indexes_;
+  std::vector<MirroredLane*> unsignaled_lanes_;
+};
+
+}  // namespace capsule::relay

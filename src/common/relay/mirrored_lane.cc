@@ -1,0 +1,155 @@
+#include "relay/mirrored_lane.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/words.h"
+#include "lane/doorbell.h"
+#include "lane/frames.h"
+
+namespace capsule::relay {
+namespace {
+
+using lane::FrameHeader;
+using lane::FrameType;
+
+// A tenant releases only whole chunks, and these frames cannot fill its ring.
+constexpr uint32_t kMaxUnreleasedTenantFrames = lane::kChunkCount / 4;
+
+uint32_t CountProgramWords(const Word* program) {
+  const auto header = std::bit_cast<isa::ProgramHeader>(__atomic_load_n(program, __ATOMIC_RELAXED));
+  return std::min<uint32_t>(header.GetProgramBytes() / sizeof(Word), lane::kMaxProgramWords);
+}
+
+// May exceed lane::kMaxFrameWords for a malformed frame.
+uint32_t CountFrameWords(FrameHeader header, const Word* frame) {
+  const uint32_t content_count = header.argument_count() + lane::CountWords(header.payload_size());
+  switch (header.type()) {
+    case FrameType::kCapsule: {
+      const uint32_t count = lane::kFrameWords<lane::CapsuleFrame> + content_count;
+      return count + (header.segment_index() == lane::kInlineProgram
+                          ? CountProgramWords(frame + count)
+                          : 0);
+    }
+    case FrameType::kReply: {
+      const wire::ReplyHeader& reply = reinterpret_cast<const lane::ReplyFrame*>(frame)->reply;
+      return lane::kFrameWords<lane::ReplyFrame> + reply.result_count +
+             lane::CountWords(reply.payload_size);
+    }
+    case FrameType::kClose:
+      return lane::kFrameWords<lane::CloseFrame>;
+    default:
+      return lane::kFrameWords<lane::EndpointFrame> + content_count + header.result_count();
+  }
+}
+
+}  // namespace
+
+void MirroredLane::SetMemory(lane::Mapping mapping, FileDescriptor doorbell, uint32_t tenant_id) {
+  mapping_ = std::move(mapping);
+  doorbell_ = std::move(doorbell);
+  tenant_id_ = tenant_id;
+  input_ = side_ == Side::kTenant ? mapping_.to_tenant() : mapping_.to_switch();
+}
+
+void MirroredLane::StartOutput(lane::RingPosition position) {
+  const lane::RingMemory ring =
+      side_ == Side::kTenant ? mapping_.to_switch() : mapping_.to_tenant();
+  reader_ = lane::RingReader(ring, position);
+  output_control_ = ring.control;
+  written_released_count_.reset();
+  has_written_closing_ = false;
+}
+
+void MirroredLane::SetInputPosition(lane::RingPosition position) {
+  input_position_ = {position.frame_number, position.line % lane::kRingLines};
+  signaled_count_ = position.frame_number;
+}
+
+inline Word* MirroredLane::WriteHeader(Word* output, RecordType type, size_t word_count,
+                                       uint8_t segment) const {
+  *output = std::bit_cast<Word>(
+      RecordHeader{type, segment, static_cast<uint16_t>(word_count), stream_id_});
+  return output + 1;
+}
+
+Word* MirroredLane::WriteFrame(Word* output) {
+  const FrameHeader header = reader_.LoadHeader();
+  const Word* const frame = reader_.frame();
+  if (const uint8_t segment = header.segment_index(); header.type() == FrameType::kCapsule &&
+                                                      segment != lane::kInlineProgram &&
+                                                      !written_segments_[segment]) [[unlikely]] {
+    written_segments_[segment] = true;
+    const Word* const program = &mapping_.memory().programs[segment * lane::kSegmentWords];
+    const uint32_t count = CountProgramWords(program);
+    output = std::copy_n(program, count, WriteHeader(output, RecordType::kSegment, count, segment));
+  }
+  has_written_close_frame_ |= header.type() == FrameType::kClose;
+  const uint32_t count = std::min(CountFrameWords(header, frame), lane::kMaxFrameWords);
+  output = WriteHeader(output, RecordType::kFrame, count);
+  *output = header.word();
+  reader_.Consume(header);
+  return CopyWords({frame + 1, count - 1}, output + 1);
+}
+
+Word* MirroredLane::WriteControlFields(Word* output) {
+  const uint32_t released_count = input_.control->released_count.load(std::memory_order_acquire);
+  if (std::exchange(written_released_count_, released_count) != released_count) {
+    output = WriteHeader(output, RecordType::kRelease, 1);
+    *output++ = released_count;
+  }
+  if (reports_closing_ && !has_written_closing_ && input_.control->is_closing != 0) {
+    has_written_closing_ = true;
+    output = WriteHeader(output, RecordType::kClosing, 0);
+  }
+  return output;
+}
+
+bool MirroredLane::AwaitsRelease() const {
+  return input_position_.frame_number - written_released_count_.value_or(0) >
+         (side_ == Side::kTenant ? kMaxUnreleasedTenantFrames : 0);
+}
+
+inline void MirroredLane::ApplyFrame(std::span<const Word> frame) {
+  const FrameHeader header(frame[0]);
+  if (header.type() == FrameType::kClose) [[unlikely]] {
+    output_control_->is_closing = 1;
+  }
+  Word* const destination = GetInputFrame();
+  CopyWords(frame.subspan(1), destination + 1);
+  input_position_ = {input_position_.frame_number + 1, header.next_line()};
+  // The reader looks there next, and must not take older bytes for a frame.
+  if (lane::LoadHeader(GetInputFrame()).stamp() ==
+      FrameHeader::GetStamp(input_position_.frame_number)) [[unlikely]] {
+    lane::StoreHeader(GetInputFrame(), 0);
+  }
+  lane::StoreHeader(destination, header.word());
+}
+
+bool MirroredLane::ApplyRecord(RecordHeader header, std::span<const Word> body) {
+  if (header.type == RecordType::kFrame && !body.empty()) [[likely]] {
+    ApplyFrame(body);
+  } else if (header.type == RecordType::kRelease && body.size() == 1) {
+    output_control_->released_count.store(body[0], std::memory_order_release);
+  } else if (header.type == RecordType::kSegment && body.size() <= lane::kMaxProgramWords &&
+             header.segment_index != lane::kInlineProgram) {
+    std::ranges::copy(body,
+                      &mapping_.memory().programs[header.segment_index * lane::kSegmentWords]);
+  } else if (header.type == RecordType::kClosing) {
+    output_control_->is_closing = 1;
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void MirroredLane::SignalReader() {
+  const uint32_t first = std::exchange(signaled_count_, input_position_.frame_number);
+  if (input_.control->doorbell_number.load(std::memory_order_relaxed) - first <
+      signaled_count_ - first) {
+    side_ == Side::kTenant ? lane::WakeTenant(doorbell_) : lane::WakeSwitch(doorbell_);
+  }
+}
+
+}  // namespace capsule::relay

@@ -1,0 +1,255 @@
+#include "relay/relay.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <bit>
+
+#include "lane/doorbell.h"
+#include "lane/unix_socket.h"
+#include "relay/limits.h"
+
+namespace capsule::relay {
+namespace {
+
+// Input waits for at most this many sends.
+constexpr size_t kSendsPerTurn = 2;
+
+}  // namespace
+
+struct Relay::SwitchLink {
+  SwitchLink(FileDescriptor socket, Word address, TimePoint deadline)
+      : link(std::move(socket)), address(address), deadline(deadline) {}
+
+  Link link;
+  const Word address;
+  // The peer gets no byte before it has proved to be a switch.
+  bool has_greeting = false;
+  // For the greeting, and afterwards for the next stream.
+  TimePoint deadline;
+  uint32_t last_stream_id = 0;
+  absl::flat_hash_map<uint32_t, Stream*> streams;
+};
+
+struct Relay::Stream {
+  enum class State : uint8_t { kOpening, kGranted, kStarted, kEnded };
+
+  Stream(LaneClient client, SwitchLink& link)
+      : client(std::move(client)), lane(Side::kTenant, ++link.last_stream_id), link(&link) {}
+  // The relay is charged for the pages, also if the tenant keeps its mapping.
+  ~Stream() {
+    if (has_hung_up && lane.mapping().is_mapped()) lane.mapping().DiscardPages();
+  }
+
+  LaneClient client;
+  MirroredLane lane;
+  Watchdog watchdog;
+  // Null in State::kEnded.
+  SwitchLink* link;
+  State state = State::kOpening;
+  bool has_hung_up = false;
+  // Of the first frame that the switch lacks.
+  lane::RingPosition output_position;
+};
+
+Relay::Relay(Kind kind) : kind_(kind), epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
+
+Relay::~Relay() {
+  ReadEvents(Clock::now());
+  for (const auto& link : links_) {
+    // A tenant that still writes cannot delay the end.
+    for (uint32_t count = 0; link->has_greeting && count < lane::kChunkCount; ++count) {
+      if (link->link.SendNow() == 0) break;
+    }
+  }
+  RemoveClosingStreams();
+  for (const auto& link : links_) {
+    if (link->has_greeting) link->link.SendNow();
+  }
+}
+
+bool Relay::Watch(int descriptor, uint32_t events) const {
+  epoll_event event{events, {.fd = descriptor}};
+  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+Relay::SwitchLink& Relay::GetLink(Word switch_address, TimePoint now) {
+  const auto found = std::ranges::find(links_, switch_address, &SwitchLink::address);
+  if (found != links_.end()) return **found;
+  SwitchLink& link = *links_.emplace_back(
+      std::make_unique<SwitchLink>(OpenLinkSocket(), switch_address, now + kLinkTimeout));
+  const int descriptor = link.link.descriptor();
+  const sockaddr_in address = wire::UnpackAddress(switch_address).ToSockaddr();
+  // A failure makes the socket readable, or else the deadline passes.
+  std::ignore = connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
+  return link;
+}
+
+void Relay::AddClient(LaneClient client, TimePoint now) {
+  const int descriptor = client.connection.get();
+  if (!Watch(descriptor, EPOLLHUP | EPOLLONESHOT))
+    return release_queue_.Add(std::make_shared<LaneClient>(std::move(client)));
+  SwitchLink& link = GetLink(client.request.switch_address, now);
+  Stream& stream = *(streams_[descriptor] = std::make_shared<Stream>(std::move(client), link));
+  link.streams[stream.lane.stream_id()] = &stream;
+  link.link.AddRecord(RecordType::kOpen, stream.lane.stream_id(), stream.client.request);
+}
+
+size_t Relay::ServeTurn(TimePoint now) {
+  size_t frame_count = ReadEvents(now);
+  for (size_t count = 0, send_count = 0; count < links_.size() && send_count < kSendsPerTurn;
+       ++count) {
+    if (++next_link_index_ >= links_.size()) next_link_index_ = 0;
+    SwitchLink& link = *links_[next_link_index_];
+    const size_t sent_count = link.has_greeting ? link.link.Send(now) : 0;
+    frame_count += sent_count;
+    send_count += sent_count > 0 ? 1 : 0;
+  }
+  if (!closing_streams_.empty()) RemoveClosingStreams();
+  watchdogs_.RestartDueWatchdogs(now);
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kLinkCheckInterval;
+    CheckLinks(now);
+  }
+  return frame_count;
+}
+
+size_t Relay::ReadEvents(TimePoint now) {
+  std::array<epoll_event, 256> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+  size_t record_count = 0;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    const int descriptor = event.data.fd;
+    if (const auto entry = links_by_descriptor_.find(descriptor);
+        entry != links_by_descriptor_.end()) {
+      SwitchLink& link = *entry->second;
+      record_count += link.link.Receive(receive_buffer_, [&](RecordHeader header, auto body) {
+        return HandleRecord(link, header, body);
+      });
+      if (!link.link.has_failed()) continue;
+      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+      next_check_time_ = now;
+    } else if ((event.events & EPOLLHUP) != 0) {
+      const auto stream = streams_.find(descriptor);
+      if (stream != streams_.end()) HandleHangup(*stream->second);
+    } else if (const auto stream = granted_streams_.find(descriptor);
+               stream != granted_streams_.end()) {
+      CheckStart(*stream->second);
+    }
+  }
+  return record_count;
+}
+
+bool Relay::HandleRecord(SwitchLink& link, RecordHeader header, std::span<const Word> body) {
+  if (!link.has_greeting) {
+    return link.has_greeting =
+               header.type == RecordType::kGreeting && ParseBody<Word>(body) == kGreetingWord;
+  }
+  const std::optional<Acceptance> acceptance = ParseBody<Acceptance>(body);
+  if (header.type != (acceptance ? RecordType::kAccept : RecordType::kEnd)) return false;
+  const auto entry = link.streams.find(header.stream_id);
+  if (entry == link.streams.end()) return true;
+  Stream& stream = *entry->second;
+  if (acceptance && stream.state == Stream::State::kOpening) {
+    GrantLane(stream, *acceptance);
+  } else {
+    EndStream(stream);
+  }
+  return true;
+}
+
+void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
+  const LaneRequest& request = stream.client.request;
+  const FileDescriptor file = lane::CreateLaneFile();
+  lane::Mapping mapping(file, GetOffsetIndex(request.ticket));
+  if (!mapping.is_mapped()) return EndStream(stream);
+  mapping.Prefault();
+  stream.lane.SetMemory(std::move(mapping), lane::CreateDoorbell(), acceptance.tenant_id);
+  stream.output_position = acceptance.position;
+  stream.watchdog = kind_ == Kind::kAgent
+                        ? watchdogs_.GetWatchdog(stream.client.reservation.get(),
+                                                 acceptance.tenant_id, Clock::now())
+                        : StartWatchdog(kAgentSearchInterval);
+  const int doorbell = stream.lane.doorbell().get();
+  if (!Watch(doorbell, lane::kSwitchDoorbellEvents) ||
+      !lane::SendMessage(stream.client.connection, LaneGrant{request.generation},
+                         {file.get(), doorbell, stream.watchdog->get()})) {
+    return EndStream(stream);
+  }
+  stream.state = Stream::State::kGranted;
+  granted_streams_[doorbell] = &stream;
+}
+
+void Relay::CheckStart(Stream& stream) {
+  const auto start = std::bit_cast<RelayStart>(
+      stream.lane.mapping().memory().to_tenant_control.relay_start.load());
+  if (start.generation != (stream.client.request.generation & RelayStart::kGenerationMask)) return;
+  granted_streams_.erase(stream.lane.doorbell().get());
+  stream.state = Stream::State::kStarted;
+  stream.lane.SetInputPosition(
+      {static_cast<uint32_t>(start.frame_number), static_cast<uint32_t>(start.line)});
+  stream.lane.StartOutput(stream.output_position);
+  stream.link->link.AddRecord(RecordType::kStart, stream.lane.stream_id(),
+                              stream.lane.input_position());
+  stream.link->link.AddLane(stream.lane);
+}
+
+void Relay::HandleHangup(Stream& stream) {
+  if (std::exchange(stream.has_hung_up, true)) return;
+  if (stream.state == Stream::State::kGranted) CheckStart(stream);
+  closing_streams_.push_back(&stream);
+}
+
+void Relay::RemoveClosingStreams() {
+  std::erase_if(closing_streams_, [&](Stream* stream) {
+    if (stream->state == Stream::State::kStarted && stream->lane.HasFrame()) return false;
+    EndStream(*stream);
+    RemoveStream(*stream);
+    return true;
+  });
+}
+
+void Relay::EndStream(Stream& stream) {
+  if (std::exchange(stream.state, Stream::State::kEnded) == Stream::State::kEnded) return;
+  SwitchLink& link = *std::exchange(stream.link, nullptr);
+  link.link.RemoveLane(stream.lane);
+  link.link.AddRecord(RecordType::kEnd, stream.lane.stream_id());
+  link.streams.erase(stream.lane.stream_id());
+  granted_streams_.erase(stream.lane.doorbell().get());
+  // The tenant needs the memory until it hangs up.
+  lane::SendMessage(stream.client.connection, RecordType::kEnd);
+}
+
+void Relay::RemoveStream(Stream& stream) {
+  const int descriptor = stream.client.connection.get();
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream.lane.doorbell().get(), nullptr);
+  release_queue_.Add(std::move(streams_.extract(descriptor).mapped()));
+}
+
+void Relay::CheckLinks(TimePoint now) {
+  std::erase_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
+    if (link->has_greeting && !link->streams.empty()) link->deadline = now + kLinkIdleTimeout;
+    const bool may_fail_early = link->has_greeting || kind_ == Kind::kInProcess;
+    if (now < link->deadline && !(link->link.has_failed() && may_fail_early)) return false;
+    while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
+    // A forked process may hold the descriptor open, so closing it would not end its events.
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link->link.descriptor(), nullptr);
+    links_by_descriptor_.erase(link->link.descriptor());
+    return true;
+  });
+}
+
+TimePoint Relay::PrepareToSleep() {
+  for (const auto& link : links_) link->link.RequestDoorbells();
+  lane::FenceRings();
+  TimePoint wake_time = std::min(watchdogs_.GetNextRestartTime(),
+                                 links_.empty() ? TimePoint::max() : next_check_time_);
+  for (const auto& link : links_) {
+    if (link->has_greeting) wake_time = std::min(wake_time, link->link.GetSendTime());
+  }
+  return wake_time;
+}
+
+}  // namespace capsule::relay

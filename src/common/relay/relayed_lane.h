@@ -1,0 +1,66 @@
+// A tenant's side of a lane to a switch on another host.
+//
+// The host agent relays it. If the agent ends, stalls or loses its link, the lane moves to a relay
+// thread in this process, and back once an agent answers. Each move copies the memory and maps the
+// copy at the same address. So the earlier relay can no longer write to it, and the owner of the
+// lane notices nothing.
+#pragma once
+
+#include <memory>
+
+#include "lane/tenant_lane.h"
+#include "relay/relay_thread.h"
+
+namespace capsule::relay {
+
+// No method blocks, except that the destructor may join the relay thread. Not thread-safe.
+class RelayedLane final : public lane::TenantLane {
+ public:
+  // Returns null if this host has no agent. The lane keeps `epoll`, which must outlive it, up to
+  // date with its descriptors, except for the first connection and the first doorbell.
+  static std::unique_ptr<RelayedLane> Connect(Word switch_address, const lane::Ticket& ticket,
+                                              const FileDescriptor& epoll);
+  ~RelayedLane() override;
+
+  AttachResult Attach() override;
+  bool HasControlDescriptor(int descriptor) const override;
+  bool HandleControlEvent(lane::RingPosition read_position) override;
+  bool IsInterrupted() const override;
+  bool is_relayed() const override { return true; }
+
+ private:
+  enum class State : uint8_t {
+    kOnAgent,
+    kInProcess,
+    // As kInProcess, and `pending_connection_` asks the agent.
+    kAskingAgent,
+    // The relay has failed, and `pending_connection_` asks the agent until the watchdog expires.
+    kAwaitingAgent,
+    // The relay has failed, and `pending_connection_` asks the thread.
+    kAwaitingThread,
+  };
+
+  RelayedLane(FileDescriptor connection, const LaneRequest& request, const FileDescriptor& epoll)
+      : TenantLane(std::move(connection), /*proof=*/0), epoll_(epoll), request_(request) {}
+
+  // Receives the grant of the latest request from `connection`, and starts to use its memory.
+  AttachResult AdoptGrant(const FileDescriptor& connection, lane::RingPosition read_position);
+  void AskAgent();
+  // Returns false if a resource is lacking.
+  bool AskThread();
+  // Also moves the registration with the epoll instance.
+  void ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor replacement, uint32_t events);
+  void Unwatch(const FileDescriptor& descriptor) const;
+
+  const FileDescriptor& epoll_;
+  // The latest.
+  LaneRequest request_;
+  State state_ = State::kOnAgent;
+  FileDescriptor file_;
+  FileDescriptor watchdog_;
+  FileDescriptor pending_connection_;
+  // Shared by the lanes that have moved on one thread. Null in State::kOnAgent.
+  std::shared_ptr<RelayThread> relay_thread_;
+};
+
+}  // namespace capsule::relay

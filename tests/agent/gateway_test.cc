@@ -1,0 +1,186 @@
+// A packet thread, whose relays are played by the test.
+#include <sys/socket.h>
+
+#include "base/temporary_directory.h"
+#include "dataplane/packet_thread_fixture.h"
+#include "lane/doorbell.h"
+#include "lane/frames.h"
+#include "lane/socket_directory.h"
+#include "lane/tenant_lane.h"
+#include "relay/link.h"
+
+namespace capsule::dataplane {
+namespace {
+
+using relay::RecordType;
+
+// A link with one stream.
+class TestRelay {
+ public:
+  explicit TestRelay(Address address) : link_(relay::OpenLinkSocket()) {
+    const sockaddr_in name = address.ToSockaddr();
+    std::ignore =
+        connect(link_.descriptor(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
+    EXPECT_EQ(AwaitRecord(), RecordType::kGreeting);
+  }
+
+  RecordType Open(const lane::Ticket& ticket, uint64_t generation) {
+    link_.AddRecord(RecordType::kOpen, 1, relay::LaneRequest{0, ticket, generation});
+    link_.SendNow();
+    return AwaitRecord();
+  }
+
+  // Requires RecordType::kAccept from Open.
+  void Start(relay::MirroredLane& lane, lane::RingPosition read_position) {
+    lane.SetInputPosition(read_position);
+    lane.StartOutput(acceptance_.position);
+    link_.AddRecord(RecordType::kStart, 1, read_position);
+    link_.AddLane(lane);
+  }
+
+  void ServeUntil(absl::FunctionRef<bool()> is_done) {
+    for (const TimePoint deadline = Clock::now() + kTimeout; !is_done();) {
+      ASSERT_LT(Clock::now(), deadline);
+      pollfd request{link_.descriptor(), POLLIN, 0};
+      if (poll(&request, 1, /*timeout=*/1) <= 0) continue;
+      link_.Receive(buffer_, [&](relay::RecordHeader header, std::span<const Word> body) {
+        acceptance_ = relay::ParseBody<relay::Acceptance>(body).value_or(acceptance_);
+        type_ = header.type;
+        return true;
+      });
+    }
+  }
+
+  RecordType AwaitRecord() {
+    ServeUntil([&] { return type_.has_value(); });
+    return std::exchange(type_, std::nullopt).value_or(RecordType{});
+  }
+
+  relay::Link& link() { return link_; }
+
+ private:
+  relay::Link link_;
+  relay::Link::ReceiveBuffer buffer_ = {};
+  std::optional<RecordType> type_;
+  relay::Acceptance acceptance_ = {};
+};
+
+class GatewayTest : public PacketThreadTest {
+ protected:
+  GatewayTest() {
+    thread_->SetLeaseDeadline(TimePoint::max());
+    mirror_.SetMemory(lane::Mapping(lane::CreateLaneFile(), 0), lane::CreateDoorbell(), 0);
+    writer_ = lane::RingWriter(mirror_.mapping().to_switch());
+    reader_ = lane::RingReader(mirror_.mapping().to_tenant());
+  }
+
+  lane::Offer RequestOffer() {
+    wire::SendBuffer probe(thread_->local_address());
+    probe.AppendControlRequest({.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag},
+                               target_, {});
+    client_->Send(probe);
+    EXPECT_TRUE(client_->WaitUntilReadable(kTimeout));
+    return lane::ParseOffer(client_->Receive(receive_buffer_).front().bytes).value();
+  }
+
+  void WriteIncrement() {
+    lane::WriteCapsule(writer_, 0, writer_.write_count(), target_, lane::kInlineProgram, {}, {},
+                       increment_.bytes());
+  }
+
+  // Returns the counter.
+  Word ReadReply(TestRelay& relay) {
+    relay.link().SendNow();
+    relay.ServeUntil([&] { return reader_.HasFrame(); });
+    const lane::FrameHeader header = reader_.LoadHeader();
+    const std::optional<wire::ReplyView> reply = lane::ParseReply(header, reader_.frame());
+    reader_.Consume(header);
+    return reply ? reply->results[0] : 0;
+  }
+
+  relay::MirroredLane mirror_{relay::Side::kTenant, 1};
+  lane::RingWriter writer_;
+  lane::RingReader reader_{{}};
+};
+
+TEST_F(GatewayTest, NextRelayGetsTheLostReplyAndRepeatsNoCapsule) {
+  const lane::Ticket ticket = RequestOffer().ticket;
+  TestRelay stalled(thread_->local_address());
+  ASSERT_EQ(stalled.Open(ticket, 1), RecordType::kAccept);
+  stalled.Start(mirror_, {});
+  WriteIncrement();
+  stalled.link().SendNow();
+  // The reply arrives, but not in the tenant's memory.
+  stalled.ServeUntil([&] { return reader_.HasFrame(); });
+  lane::StoreHeader(const_cast<Word*>(reader_.frame()), 0);
+
+  TestRelay next(thread_->local_address());
+  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  WriteIncrement();
+  stalled.link().SendNow();
+  stalled.link().RemoveLane(mirror_);
+  EXPECT_EQ(stalled.AwaitRecord(), RecordType::kEnd);
+  next.Start(mirror_, reader_.GetPosition());
+  EXPECT_EQ(ReadReply(next), 1);
+  EXPECT_EQ(ReadReply(next), 2);
+  EXPECT_EQ(Increment().results[0], 3);
+  EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 2), RecordType::kEnd);
+}
+
+TEST_F(GatewayTest, RefusesATicketThatItHasNotIssued) {
+  for (const bool changes_secret : {false, true}) {
+    lane::Ticket ticket = RequestOffer().ticket;
+    changes_secret ? ++ticket.secret[1] : ++ticket.tenant_id;
+    EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kEnd);
+  }
+}
+
+TEST_F(GatewayTest, ExecutesTheLastFramesOfATenantThatLeavesAndReleasesItsLane) {
+  TestRelay relay(thread_->local_address());
+  ASSERT_EQ(relay.Open(RequestOffer().ticket, 1), RecordType::kAccept);
+  relay.Start(mirror_, {});
+  WriteIncrement();
+  ASSERT_EQ(ReadReply(relay), 1);
+  relay.ServeUntil([&] { return thread_->GetLaneCount() == 1; });
+  WriteIncrement();
+  relay.link().SendNow();
+  relay.link().AddRecord(RecordType::kEnd, 1);
+  relay.link().SendNow();
+  relay.ServeUntil([&] { return thread_->GetLaneCount() == 0; });
+  EXPECT_EQ(Increment().results[0], 3);
+}
+
+TEST_F(GatewayTest, StoppingSwitchSendsACloseFrame) {
+  TestRelay relay(thread_->local_address());
+  ASSERT_EQ(relay.Open(RequestOffer().ticket, 1), RecordType::kAccept);
+  relay.Start(mirror_, {});
+  WriteIncrement();
+  ASSERT_EQ(ReadReply(relay), 1);
+  thread_.reset();
+  relay.ServeUntil([&] { return reader_.HasFrame(); });
+  const auto position = lane::ParseClose(reader_.LoadHeader(), reader_.frame());
+  EXPECT_EQ(position.value_or(lane::RingPosition()).frame_number, 1);
+  EXPECT_TRUE(writer_.IsClosing());
+}
+
+TEST_F(GatewayTest, ContainerFindsTheSwitchInTheSocketDirectory) {
+  const TemporaryDirectory directory;
+  thread_.reset();
+  setenv("CAPSULE_SOCKET_DIRECTORY", directory.path().c_str(), /*replace=*/1);
+  thread_ = *PacketThread::Start({.address = kLoopback});
+  RunOnPacketThread([&](Pipeline& pipeline) { pipeline.Publish(bounds_); });
+  lane::Offer offer = RequestOffer();
+  // As in another network namespace, the abstract name does not exist.
+  ++offer.socket_name;
+  const auto lane = lane::TenantLane::Connect(offer, thread_->local_address());
+  unsetenv("CAPSULE_SOCKET_DIRECTORY");
+  ASSERT_NE(lane, nullptr);
+  pollfd request{lane->connection_descriptor(), POLLIN, 0};
+  ASSERT_EQ(poll(&request, 1, kTimeout / std::chrono::milliseconds(1)), 1);
+  EXPECT_EQ(lane->Attach(), lane::TenantLane::AttachResult::kAttached);
+  thread_.reset();
+  EXPECT_TRUE(std::filesystem::is_empty(directory.path()));
+}
+
+}  // namespace
+}  // namespace capsule::dataplane

@@ -1,0 +1,206 @@
+// Two links on a socket pair, driven by one thread.
+#include "relay/link.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <deque>
+#include <random>
+
+#include "lane/doorbell.h"
+#include "lane/frames.h"
+
+namespace capsule::relay {
+namespace {
+
+// The memories of one lane on both hosts, with the tenant's writer and the switch's reader.
+struct TestLane {
+  TestLane(uint32_t stream_id, uint32_t tenant_id)
+      : tenant_end(Side::kTenant, stream_id), switch_end(Side::kSwitch, stream_id) {
+    for (MirroredLane* end : {&tenant_end, &switch_end})
+      end->SetMemory(lane::Mapping(lane::CreateLaneFile(), 0), lane::CreateDoorbell(), tenant_id);
+    writer = lane::RingWriter(tenant_end.mapping().to_switch());
+    reader = lane::RingReader(switch_end.mapping().to_switch());
+  }
+
+  // The request ID counts the frames, and decides the payload.
+  static std::vector<std::byte> MakePayload(uint64_t id, size_t max_size) {
+    return std::vector(id * 37 % (max_size + 1), static_cast<std::byte>(id));
+  }
+
+  size_t Write(size_t max_count) {
+    size_t count = 0;
+    for (; count < max_count && writer.HasRoom(); ++count) {
+      const uint64_t id = writer.write_count();
+      lane::WriteCapsule(writer, 0, id, {}, 0, {}, MakePayload(id, max_payload_size));
+    }
+    return count;
+  }
+
+  size_t Read(size_t max_count = SIZE_MAX) {
+    size_t count = 0;
+    for (; count < max_count && reader.HasFrame(); ++count) {
+      const lane::FrameHeader header = reader.LoadHeader();
+      const auto view =
+          lane::ParseCapsule(header, reader.frame(), switch_end.mapping().memory().programs.data());
+      EXPECT_TRUE(
+          view && view->frame->request_id == reader.read_count() &&
+          std::ranges::equal(view->payload, MakePayload(reader.read_count(), max_payload_size)));
+      reader.Consume(header);
+    }
+    reader.ReleaseAll();
+    return count;
+  }
+
+  MirroredLane tenant_end;
+  MirroredLane switch_end;
+  lane::RingWriter writer;
+  lane::RingReader reader{{}};
+  size_t max_payload_size = kMaxPayloadBytes;
+};
+
+class LinkTest : public testing::Test {
+ protected:
+  LinkTest() { Reconnect(); }
+
+  // Loses whatever the old connection holds.
+  void Reconnect() {
+    std::array<int, 2> pair = {};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+    // Sends then end in the middle of a record.
+    const int buffer_bytes = 20'001;
+    setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof(buffer_bytes));
+    tenant_link_ = std::make_unique<Link>(FileDescriptor(pair[0]));
+    switch_link_ = std::make_unique<Link>(FileDescriptor(pair[1]));
+    for (TestLane& lane : lanes_) StartLane(lane);
+  }
+
+  void StartLane(TestLane& lane) {
+    lane.tenant_end.StartOutput(lane.switch_end.input_position());
+    lane.switch_end.StartOutput(lane.tenant_end.input_position());
+    tenant_link_->AddLane(lane.tenant_end);
+    switch_link_->AddLane(lane.switch_end);
+  }
+
+  TestLane& AddLane(uint32_t tenant_id) {
+    StartLane(lanes_.emplace_back(lanes_.size() + 1, tenant_id));
+    return lanes_.back();
+  }
+
+  void Receive(Link& link) {
+    link.Receive(*buffer_, [](RecordHeader, std::span<const Word>) { return false; });
+  }
+
+  void Exchange() {
+    now_ += std::chrono::milliseconds(5);
+    tenant_link_->Send(now_);
+    Receive(*switch_link_);
+    switch_link_->Send(now_);
+    Receive(*tenant_link_);
+  }
+
+  TimePoint now_;
+  const std::unique_ptr<Link::ReceiveBuffer> buffer_ = std::make_unique<Link::ReceiveBuffer>();
+  std::deque<TestLane> lanes_;
+  std::unique_ptr<Link> tenant_link_;
+  std::unique_ptr<Link> switch_link_;
+};
+
+TEST_F(LinkTest, DeliversEachFrameOnceAndInOrderAcrossLostConnections) {
+  std::mt19937 random(1);
+  for (const uint32_t tenant_id : {1, 1, 2}) AddLane(tenant_id);
+  lanes_[0].max_payload_size = 16;
+  for (int step = 0; step < 20'000; ++step) {
+    TestLane& lane = lanes_[random() % lanes_.size()];
+    const uint32_t choice = random() % 100;
+    if (choice < 30) lane.Write(random() % 100);
+    if (choice >= 30 && choice < 50) lane.Read(random() % 200);
+    if (choice >= 50 && choice < 60) tenant_link_->Send(now_ += std::chrono::milliseconds(1));
+    if (choice >= 60 && choice < 99) Exchange();
+    if (choice == 99) Reconnect();
+  }
+  for (TestLane& lane : lanes_) {
+    for (int round = 0; round < 1000; ++round, lane.Read()) Exchange();
+    EXPECT_EQ(lane.reader.read_count(), lane.writer.write_count());
+    EXPECT_GT(lane.reader.read_count(), 10'000);
+  }
+}
+
+TEST_F(LinkTest, StalledReaderFillsOnlyItsOwnLane) {
+  TestLane& stalled = AddLane(1);
+  TestLane& neighbor = AddLane(2);
+  for (int round = 0; round < 100; ++round, stalled.Write(SIZE_MAX)) Exchange();
+  ASSERT_FALSE(stalled.writer.HasRoom());
+  neighbor.Write(1);
+  Exchange();
+  EXPECT_EQ(neighbor.Read(), 1);
+  EXPECT_EQ(stalled.Read(), stalled.writer.write_count());
+  Exchange();
+  EXPECT_TRUE(stalled.writer.HasRoom());
+}
+
+TEST_F(LinkTest, TenantsShareACongestedLinkEquallyWhateverTheirLaneCounts) {
+  for (int count = 0; count < 32; ++count) AddLane(1);
+  AddLane(2);
+  std::map<uint32_t, double> frame_counts;
+  for (int round = 0; round < 500; ++round) {
+    for (TestLane& lane : lanes_) lane.Write(SIZE_MAX);
+    Exchange();
+    for (TestLane& lane : lanes_) frame_counts[lane.tenant_end.tenant_id()] += lane.Read();
+  }
+  EXPECT_NEAR(frame_counts[2] / frame_counts[1], 1, 0.1);
+}
+
+TEST_F(LinkTest, CopiesAProgramBeforeItsFirstFrame) {
+  TestLane& lane = AddLane(1);
+  const std::array<Word, 3> program = {
+      std::bit_cast<Word>(isa::ProgramHeader{.instruction_count = 2}), 11, 12};
+  std::ranges::copy(program, lane.tenant_end.mapping().memory().programs.data());
+  lane.Write(1);
+  Exchange();
+  EXPECT_TRUE(
+      std::ranges::equal(std::span(lane.switch_end.mapping().memory().programs).first(3), program));
+}
+
+TEST_F(LinkTest, SleepsWithoutFramesOnceTheReaderHasReleasedThem) {
+  TestLane& lane = AddLane(1);
+  lane.Write(1);
+  EXPECT_LE(tenant_link_->GetSendTime(), now_);
+  Exchange();
+  EXPECT_NE(switch_link_->GetSendTime(), TimePoint::max());
+  lane.Read();
+  Exchange();
+  EXPECT_EQ(lane.writer.GetReleasedCount(), 1);
+  EXPECT_EQ(tenant_link_->GetSendTime(), TimePoint::max());
+  EXPECT_EQ(switch_link_->GetSendTime(), TimePoint::max());
+}
+
+TEST_F(LinkTest, CorruptRingHarmsNeitherTheLinkNorAnotherLane) {
+  std::mt19937_64 random(2);
+  TestLane& faulty = AddLane(1);
+  TestLane& neighbor = AddLane(2);
+  for (int round = 0; round < 2000; ++round) {
+    Word* const frame = const_cast<Word*>(faulty.tenant_end.output_frame());
+    std::generate_n(frame, 64, std::ref(random));
+    // Half of them are capsules, whose programs are random too.
+    *frame = (*frame & ~Word{0xffff}) | random() % 12 << 8 | faulty.tenant_end.output_stamp();
+    faulty.tenant_end.mapping().memory().programs[random() % 255 * lane::kSegmentWords] = random();
+    neighbor.Write(1);
+    Exchange();
+    ASSERT_EQ(neighbor.Read(), 1);
+  }
+  EXPECT_FALSE(switch_link_->has_failed());
+}
+
+TEST_F(LinkTest, FailsOnARecordThatIsTooLargeOrUnknown) {
+  for (const RecordHeader header : {RecordHeader{RecordType::kFrame, 0, kMaxRecordWords, 1},
+                                    RecordHeader{RecordType{77}, 0, 0, 1}}) {
+    Reconnect();
+    ASSERT_EQ(send(tenant_link_->descriptor(), &header, sizeof(header), 0), sizeof(header));
+    Receive(*switch_link_);
+    EXPECT_TRUE(switch_link_->has_failed());
+  }
+}
+
+}  // namespace
+}  // namespace capsule::relay
