@@ -54,11 +54,20 @@ TEST_F(AgentTest, SendsNoByteToAServerThatIsNoSwitch) {
   const FileDescriptor connection = lane::ConnectAndSend(options_.socket_path, request_);
   ASSERT_TRUE(WaitUntilReadable(listener_));
   const FileDescriptor server(accept(listener_.get(), nullptr, nullptr));
-  ASSERT_TRUE(WriteAll(server.get(), "220 mail.example ready\r\n"));
-  char byte = 0;
-  EXPECT_EQ(recv(server.get(), &byte, 1, 0), 0);
+  std::string banner = "220 mail.example ready\r\n";
+  send(server.get(), banner.data(), banner.size(), MSG_NOSIGNAL);
+  EXPECT_LE(recv(server.get(), banner.data(), banner.size(), 0), 0);
   ASSERT_TRUE(WaitUntilReadable(connection));
   EXPECT_GE(Clock::now() - start, std::chrono::seconds(2)) << "the time must reveal no server";
+}
+
+TEST_F(AgentTest, ConnectsAgainWithoutAGreeting) {
+  options_.switch_networks = {{INADDR_LOOPBACK, UINT32_MAX}};
+  StartAgent();
+  const FileDescriptor connection = lane::ConnectAndSend(options_.socket_path, request_);
+  ASSERT_TRUE(WaitUntilReadable(listener_));
+  const FileDescriptor silent_server(accept(listener_.get(), nullptr, nullptr));
+  EXPECT_TRUE(WaitUntilReadable(listener_));
 }
 
 TEST_F(AgentTest, SilentConnectionsDisplaceEachOtherAndBlockNoRequest) {

@@ -11,6 +11,9 @@ namespace capsule::relay {
 
 // For the greeting, and for the acknowledgement of any byte.
 inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
+// TCP repeats a lost handshake only after 1 s. A relay connects again after this time without a
+// greeting, and doubles it.
+inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
 inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(200);

@@ -38,6 +38,12 @@ class Link {
 
   explicit Link(FileDescriptor socket) : socket_(std::move(socket)) {}
 
+  // Requires that nothing has been sent. The queued records stay.
+  void ReplaceSocket(FileDescriptor socket) {
+    socket_ = std::move(socket);
+    partial_record_.clear();
+  }
+
   // Requires MirroredLane::StartOutput. `lane` must stay alive until RemoveLane.
   void AddLane(MirroredLane& lane);
   // Ignores a lane that has not been added.
@@ -94,7 +100,7 @@ class Link {
   void WriteControlFields(TimePoint now);
   void Flush(TimePoint now);
 
-  const FileDescriptor socket_;
+  FileDescriptor socket_;
   bool has_failed_ = false;
   std::vector<Cursor> cursors_;
   absl::flat_hash_map<uint32_t, MirroredLane*> lanes_;

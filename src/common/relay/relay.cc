@@ -18,15 +18,17 @@ constexpr size_t kSendsPerTurn = 2;
 }  // namespace
 
 struct Relay::SwitchLink {
-  SwitchLink(FileDescriptor socket, Word address, TimePoint deadline)
-      : link(std::move(socket)), address(address), deadline(deadline) {}
+  SwitchLink(Word address, TimePoint deadline) : address(address), deadline(deadline) {}
 
-  Link link;
+  Link link{FileDescriptor()};
   const Word address;
   // The peer gets no byte before it has proved to be a switch.
   bool has_greeting = false;
   // For the greeting, and afterwards for the next stream.
   TimePoint deadline;
+  // Of the present attempt to connect.
+  TimePoint connect_deadline;
+  Duration connect_timeout = kFirstConnectTimeout / 2;
   uint32_t last_stream_id = 0;
   absl::flat_hash_map<uint32_t, Stream*> streams;
 };
@@ -76,14 +78,28 @@ bool Relay::Watch(int descriptor, uint32_t events) const {
 Relay::SwitchLink& Relay::GetLink(Word switch_address, TimePoint now) {
   const auto found = std::ranges::find(links_, switch_address, &SwitchLink::address);
   if (found != links_.end()) return **found;
-  SwitchLink& link = *links_.emplace_back(
-      std::make_unique<SwitchLink>(OpenLinkSocket(), switch_address, now + kLinkTimeout));
+  SwitchLink& link =
+      *links_.emplace_back(std::make_unique<SwitchLink>(switch_address, now + kLinkTimeout));
+  Connect(link, now);
+  return link;
+}
+
+void Relay::Connect(SwitchLink& link, TimePoint now) {
+  UnwatchLink(link);
+  link.link.ReplaceSocket(OpenLinkSocket());
+  link.connect_deadline = now + (link.connect_timeout *= 2);
+  next_check_time_ = std::min(next_check_time_, link.connect_deadline);
   const int descriptor = link.link.descriptor();
-  const sockaddr_in address = wire::UnpackAddress(switch_address).ToSockaddr();
+  const sockaddr_in address = wire::UnpackAddress(link.address).ToSockaddr();
   // A failure makes the socket readable, or else the deadline passes.
   std::ignore = connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
-  return link;
+}
+
+// A forked process may hold the descriptor open, so closing it would not end its events.
+void Relay::UnwatchLink(const SwitchLink& link) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link.link.descriptor(), nullptr);
+  links_by_descriptor_.erase(link.link.descriptor());
 }
 
 void Relay::AddClient(LaneClient client, TimePoint now) {
@@ -128,7 +144,7 @@ size_t Relay::ReadEvents(TimePoint now) {
         return HandleRecord(link, header, body);
       });
       if (!link.link.has_failed()) continue;
-      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+      UnwatchLink(link);
       next_check_time_ = now;
     } else if ((event.events & EPOLLHUP) != 0) {
       const auto stream = streams_.find(descriptor);
@@ -234,11 +250,14 @@ void Relay::CheckLinks(TimePoint now) {
     const bool may_fail_early = link->has_greeting || kind_ == Kind::kInProcess;
     if (now < link->deadline && !(link->link.has_failed() && may_fail_early)) return false;
     while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
-    // A forked process may hold the descriptor open, so closing it would not end its events.
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link->link.descriptor(), nullptr);
-    links_by_descriptor_.erase(link->link.descriptor());
+    UnwatchLink(*link);
     return true;
   });
+  for (const auto& link : links_) {
+    if (link->has_greeting || link->link.has_failed()) continue;
+    if (now >= link->connect_deadline) Connect(*link, now);
+    next_check_time_ = std::min(next_check_time_, link->connect_deadline);
+  }
 }
 
 TimePoint Relay::PrepareToSleep() {

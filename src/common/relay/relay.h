@@ -46,6 +46,8 @@ class Relay {
   struct Stream;
 
   SwitchLink& GetLink(Word switch_address, TimePoint now);
+  void Connect(SwitchLink& link, TimePoint now);
+  void UnwatchLink(const SwitchLink& link);
   bool Watch(int descriptor, uint32_t events) const;
   size_t ReadEvents(TimePoint now);
   bool HandleRecord(SwitchLink& link, RecordHeader header, std::span<const Word> body);
