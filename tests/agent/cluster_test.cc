@@ -4,7 +4,6 @@
 
 #include <csignal>
 #include <deque>
-#include <future>
 #include <set>
 
 #include "capsule/channel.h"
@@ -53,6 +52,12 @@ class AgentClusterTest : public testing::Test {
     network_ = loadgen::HostNetwork::Create(2, HasContainers(), {}, CAPSULE_BINARY_DIRECTORY,
                                             directory_.path())
                    .value();
+    {
+      // First, because an endpoint refuses a forward that it cannot prove to be younger than
+      // itself.
+      const HostScope scope(GetHost(kEndpointHost));
+      endpoint_ = Endpoint::Open({GetHost(kEndpointHost).local_ip, kEndpointPort}).value();
+    }
     ASSERT_OK(WriteFileAtomically(fleet_path_, kFleet));
     ASSERT_EQ(RunCliWithProfile(profile_path_, {"fleet", "init", fleet_path_}).exit_code, 0);
     for (const NodeId node : ListFleetNodes(LoadFleet(fleet_path_).value())) {
@@ -61,10 +66,8 @@ class AgentClusterTest : public testing::Test {
       ASSERT_OK(nodes_.back().Start());
     }
     ASSERT_TRUE(WaitUntil([&] { return CreateAllocation().ok(); }, std::chrono::seconds(60)));
-    std::promise<void> is_open;
-    endpoint_thread_ =
-        std::jthread([&](const std::stop_token& token) { RunEndpoint(token, is_open); });
-    is_open.get_future().wait();
+    ASSERT_OK(endpoint_->Accept(allocation_));
+    endpoint_thread_ = std::jthread([&](const std::stop_token& token) { RunEndpoint(token); });
     const HostScope scope(GetHost(kClientHost));
     channel_ = Channel::Open({.max_batch = 1, .timeout = std::chrono::seconds(15)}).value();
   }
@@ -103,16 +106,13 @@ class AgentClusterTest : public testing::Test {
   }
 
   // Replies with the counter, the client's IP address and the payload.
-  void RunEndpoint(const std::stop_token& token, std::promise<void>& is_open) {
+  void RunEndpoint(const std::stop_token& token) {
     const HostScope scope(GetHost(kEndpointHost));
-    const auto endpoint = Endpoint::Open({GetHost(kEndpointHost).local_ip, kEndpointPort}).value();
-    EXPECT_TRUE(endpoint->Accept(allocation_).ok());
-    is_open.set_value();
     while (!token.stop_requested()) {
-      for (const Forward& forward : endpoint->Poll(std::chrono::milliseconds(200))) {
+      for (const Forward& forward : endpoint_->Poll(std::chrono::milliseconds(200))) {
         ++forward_count_;
-        endpoint->Reply(forward.target, {{forward.words[0], forward.target.client.ip}},
-                        forward.payload);
+        endpoint_->Reply(forward.target, {{forward.words[0], forward.target.client.ip}},
+                         forward.payload);
       }
     }
   }
@@ -183,6 +183,7 @@ class AgentClusterTest : public testing::Test {
   const Program increment_ =
       Program::Assemble(".array a\n.result x\nadd_fetch x, a[0], 1\nforward 0").value();
   std::unique_ptr<Channel> channel_;
+  std::unique_ptr<Endpoint> endpoint_;
   Word total_ = 0;
   std::atomic<Word> forward_count_ = 0;
   std::jthread endpoint_thread_;

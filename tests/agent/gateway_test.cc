@@ -68,10 +68,27 @@ class TestRelay {
 class GatewayTest : public PacketThreadTest {
  protected:
   GatewayTest() {
-    thread_->SetLeaseDeadline(TimePoint::max());
+    RestartSwitch();
     mirror_.SetMemory(lane::Mapping(lane::CreateLaneFile(), 0), lane::CreateDoorbell(), 0);
     writer_ = lane::RingWriter(mirror_.mapping().to_switch());
     reader_ = lane::RingReader(mirror_.mapping().to_tenant());
+  }
+
+  // On a port that is free for both UDP and TCP.
+  void RestartSwitch() {
+    for (thread_.reset(); thread_ == nullptr;) {
+      const FileDescriptor reservation = relay::OpenLinkSocket();
+      sockaddr_in address = kLoopback.ToSockaddr();
+      socklen_t size = sizeof(address);
+      ASSERT_EQ(bind(reservation.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+      getsockname(reservation.get(), reinterpret_cast<sockaddr*>(&address), &size);
+      thread_ = PacketThread::Start({.address = Address::FromSockaddr(address)}).value_or(nullptr);
+    }
+    thread_->SetLeaseDeadline(TimePoint::max());
+    RunOnPacketThread([&](Pipeline& pipeline) {
+      pipeline.Publish(bounds_);
+      numbering_.sender_id = pipeline.OpenSender(bounds_.tenant_id);
+    });
   }
 
   lane::Offer RequestOffer() {
@@ -165,10 +182,8 @@ TEST_F(GatewayTest, StoppingSwitchSendsACloseFrame) {
 
 TEST_F(GatewayTest, ContainerFindsTheSwitchInTheSocketDirectory) {
   const TemporaryDirectory directory;
-  thread_.reset();
   setenv("CAPSULE_SOCKET_DIRECTORY", directory.path().c_str(), /*replace=*/1);
-  thread_ = *PacketThread::Start({.address = kLoopback});
-  RunOnPacketThread([&](Pipeline& pipeline) { pipeline.Publish(bounds_); });
+  RestartSwitch();
   lane::Offer offer = RequestOffer();
   // As in another network namespace, the abstract name does not exist.
   ++offer.socket_name;
