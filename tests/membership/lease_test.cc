@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <initializer_list>
+#include <map>
 #include <numeric>
 
 #include "membership/lease_grantor.h"
@@ -84,6 +85,53 @@ TEST_F(LeaseHolderTest, AsksNoGrantorThenAFewAndThenAll) {
   EXPECT_EQ(holder_.TakeDueGrantors(kStart + kHeartbeatInterval).size(), 0);
   EXPECT_EQ(holder_.TakeDueGrantors(kStart + control::kMaxProbeAge).size(), 4);
   EXPECT_EQ(holder_.TakeDueGrantors(kStart + control::kLeaseRenewalAge).size(), 64);
+}
+
+// Returns the requests of 10 s without a leader. Each is granted after `round_trip_time`.
+size_t CountRequests(LeaseHolder& holder, TimePoint start_time, Duration round_trip_time) {
+  std::multimap<TimePoint, proto::LeaseGrant> grants;
+  size_t request_count = 0;
+  for (TimePoint now = start_time; now < start_time + 10s; now += 1ms) {
+    while (!grants.empty() && grants.begin()->first <= now) {
+      holder.HandleGrant(now, grants.extract(grants.begin()).mapped());
+    }
+    for (const proto::Peer* grantor : holder.TakeDueGrantors(now)) {
+      ++request_count;
+      grants.emplace(now + round_trip_time,
+                     MakeGrant(grantor->switch_id(), holder.MakeRequest(now)));
+    }
+  }
+  return request_count;
+}
+
+proto::Membership MakeLargeMembership() {
+  std::vector<SwitchId> grantor_ids(64);
+  std::iota(grantor_ids.begin(), grantor_ids.end(), 1);
+  return MakeMembership(grantor_ids);
+}
+
+TEST(LeaseBackoffTest, SlowGrantorsGetNoMoreRequestsThanFastOnes) {
+  const auto count_requests = [](Duration round_trip_time) {
+    LeaseHolder holder(kHolderId, kIncarnation);
+    holder.SetGrantors(kStart, MakeLargeMembership());
+    return CountRequests(holder, kStart, round_trip_time);
+  };
+  const size_t fast_count = count_requests(1ms);
+  for (const Duration round_trip_time : {200ms, 500ms, 1000ms, 60'000ms}) {
+    EXPECT_LE(count_requests(round_trip_time), fast_count * 11 / 10) << round_trip_time / 1ms;
+  }
+}
+
+TEST_F(LeaseHolderTest, OnePromptGrantEndsTheBackoffOfAllGrantors) {
+  holder_.SetGrantors(kStart, MakeLargeMembership());
+  CountRequests(holder_, kStart, 1h);
+  const TimePoint start_time = holder_.GetRequestTime();
+  for (const TimePoint now : {start_time, start_time + control::kLeaseRequestInterval}) {
+    for (const proto::Peer* grantor : holder_.TakeDueGrantors(now)) {
+      GrantAt(now, {grantor->switch_id()});
+    }
+  }
+  EXPECT_TRUE(holder_.HoldsLease(start_time + control::kLeaseRequestInterval));
 }
 
 TEST_F(LeaseHolderTest, MeasuresADelayedGrantFromItsRequest) {

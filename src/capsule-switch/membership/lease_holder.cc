@@ -8,6 +8,17 @@
 #include "switch_limits/limits.h"
 
 namespace capsule {
+namespace {
+
+// So many requests to a grantor follow each other without a backoff, which covers a lost datagram.
+constexpr uint32_t kMaxPromptAttemptCount = 2;
+
+Duration GetRetryDelay(uint32_t attempt_count) {
+  if (attempt_count < kMaxPromptAttemptCount) return Duration::zero();
+  return control::kLeaseRequestInterval * (1 << std::min(attempt_count - 1, 3U));
+}
+
+}  // namespace
 
 void LeaseHolder::SetGrantors(TimePoint now, const proto::Membership& membership) {
   std::vector<Grant> old_grants = std::exchange(grants_, {});
@@ -43,7 +54,15 @@ void LeaseHolder::HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
   } else if (Grant* newest = FindGrant(grant.grantor_id())) {
     newest->expiry = std::max(newest->expiry, expiry);
     ExtendExpiry(now);
+    if (expiry > now + kLeaseDuration - control::kLeaseRequestInterval) EndBackoff(*newest);
   }
+}
+
+void LeaseHolder::EndBackoff(Grant& grant) {
+  grant.retry_time = TimePoint::min();
+  if (std::exchange(grant.attempt_count, 0) <= kMaxPromptAttemptCount) return;
+  // The fault that has ended may have affected the other grantors too. They keep their counts.
+  for (Grant& other : grants_) other.retry_time = std::min(other.retry_time, request_time_);
 }
 
 void LeaseHolder::HandleProbe(TimePoint now, const proto::Probe& probe) {
@@ -71,9 +90,12 @@ std::vector<const proto::Peer*> LeaseHolder::TakeDueGrantors(TimePoint now) {
   const size_t stride = (grants_.size() - 1) / control::kSampledGrantorCount + 1;
   ++rotation_index_;
   for (size_t index = 0; index < grants_.size(); ++index) {
-    const bool is_recent = grants_[index].expiry > full_expiry - control::kLeaseRenewalAge / 2;
-    if (index % stride == rotation_index_ % stride || (is_renewal_due && !is_recent)) {
-      grantors.push_back(&grants_[index].grantor);
+    Grant& grant = grants_[index];
+    const bool is_recent = grant.expiry > full_expiry - control::kLeaseRenewalAge / 2;
+    if (index % stride == rotation_index_ % stride ||
+        (is_renewal_due && !is_recent && now >= grant.retry_time)) {
+      grantors.push_back(&grant.grantor);
+      grant.retry_time = now + GetRetryDelay(++grant.attempt_count);
     }
   }
   return grantors;

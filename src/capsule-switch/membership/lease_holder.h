@@ -35,7 +35,8 @@ class LeaseHolder {
   TimePoint GetRequestTime() const;
   // The grantors to send a request to now: a few in rotation, so that the next leader can tell a
   // running switch from a silent one, and all that are needed once the lease is kLeaseRenewalAge
-  // old.
+  // old. Of the latter, one that does not answer is asked at doubling intervals, so that a slow
+  // network or host gets fewer requests instead of more.
   std::vector<const proto::Peer*> TakeDueGrantors(TimePoint now);
 
   // TimePoint::min() before the first lease.
@@ -47,12 +48,18 @@ class LeaseHolder {
   struct Grant {
     proto::Peer grantor;
     TimePoint expiry = TimePoint::min();
+    // A renewal omits the grantor until then.
+    TimePoint retry_time = TimePoint::min();
+    // The requests since the last grant that arrived within kLeaseRequestInterval.
+    uint32_t attempt_count = 0;
   };
 
   Grant* FindGrant(SwitchId grantor_id);
   // TimePoint::min() unless this incarnation can have sent `request`.
   TimePoint GetGrantExpiry(TimePoint now, const proto::LeaseRequest& request) const;
   void ExtendExpiry(TimePoint now);
+  // `grant` has answered within kLeaseRequestInterval.
+  void EndBackoff(Grant& grant);
 
   const SwitchId switch_id_;
   const uint64_t incarnation_;
