@@ -153,6 +153,34 @@ TEST(DetectionTimeTest, TheRecordsOfAnotherTenantDoNotDelayTheNotice) {
   EXPECT_LE((fleet.now() - start_time) / milliseconds(1), 1500);
 }
 
+// The parameter is whether the leader dies between the first notice and the last record's commit.
+class ManyLostRecordsTest : public testing::TestWithParam<bool> {};
+
+TEST_P(ManyLostRecordsTest, NoNoticeWaitsForTheRewriteOfTheRecords) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  std::vector<proto::Allocation> allocations;
+  for (int index = 0; index < 2500; ++index) allocations.push_back(fleet.CreateInRack(0, 1));
+  const auto is_lost = [&](const auto& entry) { return GetWatchedEpoch(fleet, entry) == 2; };
+  fleet.draw_store_delay = [] { return milliseconds(80); };
+  fleet.KillSupervisedSwitch(1);
+  ASSERT_TRUE(fleet.RunUntil([&] { return is_lost(allocations.front()); }));
+  EXPECT_TRUE(std::ranges::all_of(allocations, is_lost));
+  const uint32_t leader_id = *fleet.FindLeader();
+  EXPECT_TRUE(fleet.GetReplica(leader_id).authority->IsSaturated());
+
+  // The fleet checks that the next leader gives each revision the same contents.
+  if (GetParam()) fleet.KillReplica(leader_id);
+  fleet.RestartSwitch(1);
+  ASSERT_TRUE(fleet.RunUntil([&] {
+    return fleet.watched_allocations.at(allocations.back().id()).state() ==
+           proto::ALLOCATION_STATE_SERVING;
+  }));
+  EXPECT_TRUE(std::ranges::all_of(allocations, is_lost));
+  EXPECT_EQ(fleet.watched_allocations.at(allocations.back().id()).loss_reason(), "switch 1 exited");
+}
+
+INSTANTIATE_TEST_SUITE_P(Failover, ManyLostRecordsTest, testing::Bool());
+
 // The parameters are the switch count and the duration of the pause, in milliseconds.
 class PauseWithoutAllocatorTest : public testing::TestWithParam<std::tuple<uint32_t, int>> {};
 

@@ -22,7 +22,13 @@ void Ledger::BeginTerm(proto::LedgerHead head) {
 
 void Ledger::Append(Mutation mutation) {
   if (!mutation.is_deferrable) ++urgent_count_;
+  queued_key_count_ += mutation.writes.size();
+  for (const auto& [key, value] : mutation.writes) queued_byte_count_ += value ? value->size() : 0;
   mutations_.push_back(std::move(mutation));
+}
+
+bool Ledger::IsSaturated() const {
+  return queued_key_count_ >= kMaxTransactionKeys || queued_byte_count_ >= kMaxTransactionBytes;
 }
 
 void Ledger::RunAfterCommit(std::function<void()> callback) {
@@ -50,13 +56,13 @@ Duration Ledger::GetBillingTime() const {
 
 bool Ledger::IsTransactionDue() const {
   return !transaction_ && (urgent_count_ > 0 || mutations_.size() >= kMaxDeferredMutations ||
-                           successor_id_ || context_.now >= renewal_time_);
+                           IsSaturated() || successor_id_ || context_.now >= renewal_time_);
 }
 
 void Ledger::Flush() {
   if (!IsTransactionDue()) return;
   renewal_time_ = context_.now + kRenewalInterval;
-  // Idle cells renew at the same instants, so that the store client can merge the transactions.
+  // At the ticks, which fall on multiples of kTickInterval.
   if (mutations_.empty()) renewal_time_ -= context_.now.time_since_epoch() % kRenewalInterval;
   transaction_ = BuildTransaction();
   transaction_->call_id = context_.StartWrite(transaction_->write);
@@ -101,8 +107,10 @@ Ledger::Transaction Ledger::BuildTransaction() {
     }
     std::ranges::move(mutation.commit_callbacks, std::back_inserter(transaction.commit_callbacks));
     if (!mutation.is_deferrable) --urgent_count_;
+    queued_key_count_ -= mutation.writes.size();
     mutations_.pop_front();
   }
+  queued_byte_count_ -= byte_count;
 
   proto::LedgerHead& head = transaction.head = head_;
   head.set_term(std::max(head.term(), min_position_.term));

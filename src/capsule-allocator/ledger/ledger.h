@@ -54,6 +54,8 @@ class Ledger {
   void RunAfterCommit(std::function<void()> callback);
   void RespondAfterCommit(RequestHandle handle, proto::LedgerResponse response);
 
+  // The mutations that wait fill a transaction.
+  bool IsSaturated() const;
   // A mutation or a renewal is due, and no transaction is in flight.
   bool IsTransactionDue() const;
   // Starts a transaction if one is due.
@@ -125,6 +127,9 @@ class Ledger {
   std::deque<Mutation> mutations_;
   // Of `mutations_`, those that are not deferrable.
   size_t urgent_count_ = 0;
+  // Of the writes of `mutations_`.
+  size_t queued_key_count_ = 0;
+  size_t queued_byte_count_ = 0;
   // In flight.
   std::optional<Transaction> transaction_;
   TimePoint renewal_time_;

@@ -30,6 +30,16 @@ void CheckTransition(const Record& before, const Record& after) {
                 after.epoch(), after.version());
 }
 
+std::string DescribeLoss(const proto::SwitchRecord& before, const proto::SwitchRecord& after) {
+  const char* cause = "stopped answering";
+  if (after.incarnation() != before.incarnation()) {
+    cause = "restarted";
+  } else if (!after.is_excluded() && after.unfenced_generation() != before.generation()) {
+    cause = "exited";
+  }
+  return fmt::format("switch {} {}", after.spec().id(), cause);
+}
+
 }  // namespace
 
 LedgerState::LedgerState(Context& context, Ledger& ledger, Publisher& publisher)
@@ -117,7 +127,17 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
                                 Mutation mutation) {
   const proto::SwitchRecord* previous = FindSwitch(switch_id);
   if (!record || previous == nullptr || previous->generation() != record->generation()) {
-    if (const placement::SwitchMemory* memory = memory_.switches().Find(switch_id)) {
+    if (const placement::SwitchMemory* memory = memory_.switches().Find(switch_id);
+        previous != nullptr && memory != nullptr && !memory->residents.empty()) {
+      if (record) {
+        record->set_loss_reason(DescribeLoss(*previous, *record));
+        record->set_loss_unix_ms(context_.options.get_unix_time_ms());
+      }
+      mutation.commit_callbacks.emplace_back([this, generation = previous->generation()] {
+        const auto notices = pending_notices_.extract(generation);
+        if (!notices) return;
+        for (const RecordPointer& lost : notices.mapped()) publisher_.Announce(*lost);
+      });
       for (const auto& [id, resident] : memory->residents) {
         interrupted_tenant_ids_.insert(allocations_.Find(id)->tenant().id());
       }
@@ -165,11 +185,20 @@ void LedgerState::StoreRevision(Record record, Mutation mutation) {
   ledger_.Append(std::move(mutation));
 }
 
-void LedgerState::AddRevision(Record record, Mutation& mutation) {
+void LedgerState::StoreLoss(Record record, const proto::Residency& residency) {
+  Mutation mutation;
+  RecordPointer lost = AddRevision(std::move(record), mutation, /*announces=*/false);
+  ledger_.Append(std::move(mutation));
+  if (publisher_.FindSession(residency) == nullptr) return publisher_.Announce(*lost);
+  pending_notices_[residency.generation()].push_back(std::move(lost));
+}
+
+RecordPointer LedgerState::AddRevision(Record record, Mutation& mutation, bool announces) {
   CheckRecord(record);
   ApplyNewestPolicy(record);
-  const AllocationId id = record.id();
-  ReplaceAllocation(id, std::make_shared<const Record>(std::move(record)), mutation);
+  RecordPointer stored = std::make_shared<const Record>(std::move(record));
+  ReplaceAllocation(stored->id(), stored, mutation, announces);
+  return stored;
 }
 
 void LedgerState::StoreAllocation(Record record, Mutation mutation) {
@@ -192,7 +221,7 @@ void LedgerState::EraseAllocation(AllocationId id, Mutation mutation) {
 }
 
 void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record,
-                                    Mutation& mutation) {
+                                    Mutation& mutation, bool announces) {
   const RecordPointer previous = allocations_.Replace(id, record);
   if (previous && record) CheckTransition(*previous, *record);
   const size_t released_count = previous ? ReleaseBlocks(*previous) : 0;
@@ -212,11 +241,11 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
   }
   Wake(id);
   ++uncommitted_counts_[id];
-  mutation.commit_callbacks.emplace_back([this, id, previous, record] {
+  mutation.commit_callbacks.emplace_back([this, id, previous, record, announces] {
     const auto uncommitted = uncommitted_counts_.find(id);
     if (--uncommitted->second == 0) uncommitted_counts_.erase(uncommitted);
     publisher_.UpdatePlacements(previous.get(), record.get());
-    if (record) publisher_.Announce(*record);
+    if (record && announces) publisher_.Announce(*record);
     Wake(id);
   });
 }

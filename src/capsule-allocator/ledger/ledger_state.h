@@ -47,6 +47,10 @@ class LedgerState {
   void StoreAllocation(Record record, Mutation mutation = {});
   // StoreAllocation for each, in one transaction.
   void StoreAllocations(std::vector<Record> records);
+  // StoreRevision for the loss of the idle allocation on `residency`. That follows from the
+  // switch's record alone, so the watchers learn of it at that record's commit, however many
+  // precede this one.
+  void StoreLoss(Record record, const proto::Residency& residency);
   void EraseAllocation(AllocationId id, Mutation mutation = {});
 
   // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
@@ -164,8 +168,9 @@ class LedgerState {
   // Replaces the record in the indexes. Null: erases it.
   void IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record);
   // These two add to `mutation`, which the caller appends to the ledger.
-  void AddRevision(Record record, Mutation& mutation);
-  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation);
+  RecordPointer AddRevision(Record record, Mutation& mutation, bool announces = true);
+  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation,
+                         bool announces = true);
   // Wakes the allocations of a failed switch in an order that gives each tenant an equal share of
   // the transactions, so that no tenant's loss notice waits for all the records of another.
   void WakeLostAllocations(const AllocationIdSet& ids);
@@ -189,6 +194,8 @@ class LedgerState {
   placement::FleetMemory memory_;
   // One element for each uncommitted mutation.
   std::multiset<SwitchId> uncommitted_switch_ids_;
+  // By generation: the loss notices that wait for the commit of its replacement.
+  std::map<uint64_t, std::vector<RecordPointer>> pending_notices_;
   // How many such mutations each allocation has, if any.
   absl::flat_hash_map<AllocationId, uint32_t> uncommitted_counts_;
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;

@@ -37,10 +37,10 @@ class Publisher {
 
   // Null until the switch's registration is committed.
   SwitchSession* FindSession(SwitchId switch_id);
+  // Null once the replacement of the generation of `residency` is committed.
+  SwitchSession* FindSession(const proto::Residency& residency);
 
  private:
-  // Null when the switch of `residency` has lost its contents since.
-  SwitchSession* FindSession(const proto::Residency& residency);
   void UpdateMemberships();
 
   Context& context_;

@@ -18,25 +18,40 @@ class ChangeBuffer {
   void Add(const proto::ChangeBatch& batch) {
     if (batches_.empty() || batches_.back().term() != batch.term() ||
         batches_.back().sequence() != batch.base_sequence()) {
-      indexes_.clear();
-      proto::EncodedChangeBatch& first = batches_.emplace_back();
-      first.set_term(batch.term());
-      first.set_base_sequence(batch.base_sequence());
+      StartBatch(batch);
     }
-    proto::EncodedChangeBatch& merged = batches_.back();
-    merged.set_sequence(batch.sequence());
     for (const proto::Allocation& allocation : batch.allocations()) {
+      if (byte_count_ >= kMaxBatchBytes) {
+        // The full batch is complete only up to the base of `batch`.
+        batches_.back().set_sequence(batch.base_sequence());
+        StartBatch(batch);
+      }
+      proto::EncodedChangeBatch& merged = batches_.back();
       const auto [entry, is_new] = indexes_.try_emplace(allocation.id(), merged.allocations_size());
       if (is_new) merged.add_allocations();
       allocation.SerializeToString(merged.mutable_allocations(entry->second));
+      byte_count_ += merged.allocations(entry->second).size();
     }
+    batches_.back().set_sequence(batch.sequence());
   }
 
   // In order.
   std::vector<proto::EncodedChangeBatch> TakeBatches() { return std::exchange(batches_, {}); }
 
  private:
+  // The loss notices of one transaction can exceed a bus message.
+  static constexpr size_t kMaxBatchBytes = size_t{4} << 20;
+
+  void StartBatch(const proto::ChangeBatch& first) {
+    indexes_.clear();
+    byte_count_ = 0;
+    batches_.emplace_back().set_term(first.term());
+    batches_.back().set_base_sequence(first.base_sequence());
+  }
+
   std::vector<proto::EncodedChangeBatch> batches_;
+  // Added to the last batch.
+  size_t byte_count_ = 0;
   // By allocation ID, into the allocations of the last batch.
   absl::flat_hash_map<uint64_t, int> indexes_;
 };

@@ -175,6 +175,8 @@ void LedgerRunner::AdmitRequests() {
       waiting.callback(MakeUnavailableResponse("the request expired in the leader's queue"));
       continue;
     }
+    // The next store result continues this loop.
+    if (authority_->IsSaturated() && !waiting.request.has_status()) return;
     callbacks_[++last_handle_] = std::move(waiting.callback);
     authority_->HandleRequest(now, last_handle_, std::move(waiting.request));
   }

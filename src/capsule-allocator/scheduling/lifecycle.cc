@@ -16,6 +16,19 @@ bool IsCommittedMove(const proto::Operation& operation) {
   return operation.result().moved() && operation.row_counts().empty();
 }
 
+void MarkLost(Record& record, std::string reason, int64_t unix_time_ms) {
+  if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
+  RevokePrimary(record, true);
+  RevokeDestination(record, true);
+  record.clear_move();
+  record.set_state(proto::ALLOCATION_STATE_LOST);
+  record.set_skipped_epoch_count(CountSkippedEpochs(record));
+  record.set_epoch(record.epoch() + 1);
+  record.set_loss_reason(std::move(reason));
+  record.set_loss_unix_ms(unix_time_ms);
+  record.set_revision(LedgerState::GetNextRevision(record));
+}
+
 }  // namespace
 
 void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requests,
@@ -119,17 +132,8 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
   }
-  if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
-  RevokePrimary(record, true);
-  RevokeDestination(record, true);
-  record.clear_move();
-  record.set_state(proto::ALLOCATION_STATE_LOST);
-  record.set_skipped_epoch_count(CountSkippedEpochs(record));
-  record.set_epoch(record.epoch() + 1);
-  record.set_loss_reason(std::move(reason));
-  record.set_loss_unix_ms(context_.options.get_unix_time_ms());
+  MarkLost(record, std::move(reason), context_.options.get_unix_time_ms());
   AnnounceToken(record, context_.GetSteadyTimeMs());
-  record.set_revision(LedgerState::GetNextRevision(record));
 
   Mutation mutation;
   if (const proto::Operation& operation = record.operation();
@@ -149,21 +153,25 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
 std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const {
   const SwitchId switch_id = residency.host().switch_id();
   const proto::SwitchRecord* host = state_.FindSwitch(switch_id);
-  const char* cause = "stopped answering";
-  if (host != nullptr && host->incarnation() != residency.host().incarnation()) {
-    cause = "restarted";
-  } else if (host != nullptr && !host->is_excluded() && state_.IsFenced(residency)) {
-    cause = "exited";
+  if (host != nullptr && !host->loss_reason().empty()) return host->loss_reason();
+  return fmt::format("switch {} stopped answering", switch_id);
+}
+
+void Lifecycle::DeclarePrimaryLost(const Record& record) {
+  const proto::Residency& primary = record.primary();
+  const proto::SwitchRecord* host = state_.FindSwitch(primary.host().switch_id());
+  if (host == nullptr || host->loss_reason().empty() || IsBusy(record) ||
+      !state_.IsCommitted(record.id())) {
+    return DeclareLost(record, DescribeFailure(primary));
   }
-  return fmt::format("switch {} {}", switch_id, cause);
+  Record lost = record;
+  MarkLost(lost, host->loss_reason(), host->loss_unix_ms());
+  state_.StoreLoss(std::move(lost), primary);
 }
 
 void Lifecycle::AdvancePrimary(const Record& record) {
   const proto::Residency& primary = record.primary();
-  if (!state_.IsLive(primary)) {
-    DeclareLost(record, DescribeFailure(primary));
-    return;
-  }
+  if (!state_.IsLive(primary)) return DeclarePrimaryLost(record);
   const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
   if (!IsBusy(record) || status == nullptr) return;
   if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {

@@ -47,6 +47,8 @@ class Lifecycle {
   // Returns true until `delay` after the first call for `id`. Tick then wakes the allocation.
   bool WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const;
   void ClearDeadlines(AllocationId id);
+  // The primary is not live.
+  void DeclarePrimaryLost(const Record& record);
   void AdvancePrimary(const Record& record);
   void HandleRejection(Record record, const std::string& error);
   void Complete(Record record, const proto::PlacementStatus& status);
