@@ -6,6 +6,14 @@
 #include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A mismatch between two builds costs a complete Configure, so this need not be portable.
+uint64_t HashBytes(std::string_view bytes) {
+  return bytes.empty() ? 0 : std::hash<std::string_view>()(bytes);
+}
+
+}  // namespace
 
 void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
   if (record.generation() != record_.generation()) {
@@ -23,6 +31,7 @@ void SwitchSession::BeginTerm(uint64_t sequence) {
 void SwitchSession::SetMembership(std::string membership, uint64_t sequence) {
   if (membership == membership_) return;
   membership_ = std::move(membership);
+  membership_digest_ = HashBytes(membership_);
   membership_sequence_ = progress_.last_change_sequence = sequence;
   ScheduleFlush();
 }
@@ -30,19 +39,22 @@ void SwitchSession::SetMembership(std::string membership, uint64_t sequence) {
 void SwitchSession::SetPlacement(AllocationId id, std::string placement, uint64_t sequence) {
   std::string& current = progress_.placements[id];
   if (placement == current) return;
+  progress_.placement_digest += HashBytes(placement) - HashBytes(current);
   current = std::move(placement);
   RecordChange(id, sequence);
 }
 
 void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
-  progress_.placements.erase(id);
+  if (const auto removed = progress_.placements.extract(id)) {
+    progress_.placement_digest -= HashBytes(removed.mapped());
+  }
   progress_.sealed_move_versions.erase(id);
   RecordChange(id, sequence);
 }
 
 void SwitchSession::RecordChange(AllocationId id, uint64_t sequence) {
   progress_.last_change_sequence = sequence;
-  // Otherwise the first Configure, which is complete, has the change.
+  // Otherwise the first Configure covers the change.
   if (progress_.sent_sequence != 0) progress_.unconfirmed_changes[id] = sequence;
   ScheduleFlush();
 }
@@ -51,6 +63,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat, bool coun
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
   progress_.holds_lease = heartbeat.holds_lease();
+  progress_.reported_digest = heartbeat.configure_digest();
   for (const proto::Heartbeat::SealedMove& move : heartbeat.sealed_moves()) {
     if (progress_.placements.contains(move.allocation_id()))
       progress_.sealed_move_versions[move.allocation_id()] = move.move_version();
@@ -90,7 +103,10 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
 void SwitchSession::Flush(const proto::LedgerHead& head) {
   is_flush_scheduled_ = false;
   if (!IsSendDue()) return;
-  const bool is_complete = progress_.confirmed_sequence == 0;
+  const bool is_first = progress_.confirmed_sequence == 0;
+  // Never 0, which a switch without a Configure reports.
+  const uint64_t digest = (progress_.placement_digest + membership_digest_) | 1;
+  const bool is_complete = is_first && progress_.reported_digest != digest;
   is_resend_due_ = false;
   send_time_ = context_->now;
   progress_.sent_sequence = head.sequence();
@@ -102,10 +118,11 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_sequence(head.sequence());
   configure.set_unix_time_ms(context_->GetSteadyTimeMs());
   configure.set_complete(is_complete);
+  configure.set_digest(digest);
   configure.set_base_sequence(progress_.confirmed_sequence);
   // An unknown field is serialized as it is, so the receiver finds it in the field of that number.
   auto& fields = *configure.GetReflection()->MutableUnknownFields(&configure);
-  if (!HasConfirmedMembership()) {
+  if (is_first ? is_complete : !HasConfirmedMembership()) {
     fields.AddLengthDelimited(proto::Configure::kMembershipFieldNumber, membership_);
   }
   const auto add_placement = [&fields](const std::string& placement) {
@@ -113,7 +130,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   };
   if (is_complete) {
     for (const AllocationId id : ListPlacedIds()) add_placement(progress_.placements.at(id));
-  } else {
+  } else if (!is_first) {
     for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
       if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
         add_placement(entry->second);
@@ -170,7 +187,7 @@ bool SwitchSession::IsQuiescent() const {
 }
 
 bool SwitchSession::IsSendDue() const {
-  // Changes made while a complete Configure is in flight wait for its confirmation.
+  // Changes made while the first Configure is in flight wait for its confirmation.
   const bool has_unsent_changes = progress_.confirmed_sequence == 0
                                       ? progress_.sent_sequence == 0
                                       : progress_.sent_sequence < progress_.last_change_sequence;

@@ -1,6 +1,6 @@
 // The committed state that one switch must reach, and how far it has got. The session sends a
-// complete Configure first and deltas after the switch has confirmed that. Heartbeats drive
-// resends.
+// complete Configure first, or an empty one if the switch's digest shows that it is current, and
+// deltas after the switch has confirmed that. Heartbeats drive resends.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -66,13 +66,17 @@ class SwitchSession {
   struct Progress {
     // Serialized, as they are sent.
     absl::flat_hash_map<AllocationId, std::string> placements;
+    // The sum of the hashes of `placements`.
+    uint64_t placement_digest = 0;
+    // Heartbeat.configure_digest.
+    uint64_t reported_digest = 0;
     // The sequence of each change that the switch has not confirmed.
     absl::btree_map<AllocationId, uint64_t> unconfirmed_changes;
     absl::flat_hash_map<AllocationId, proto::PlacementStatus> statuses;
     absl::flat_hash_map<AllocationId, uint32_t> sealed_move_versions;
     uint64_t start_sequence = 0;
     uint64_t last_change_sequence = 0;
-    // 0 until the switch has confirmed a complete Configure.
+    // 0 until the switch has confirmed the first Configure.
     uint64_t confirmed_sequence = 0;
     uint64_t sent_sequence = 0;
     uint64_t report_number = 0;
@@ -91,6 +95,7 @@ class SwitchSession {
   std::vector<SwitchId>* due_switch_ids_;
   proto::SwitchRecord record_;
   std::string membership_;
+  uint64_t membership_digest_ = 0;
   uint64_t membership_sequence_ = 0;
   Progress progress_;
   // Nothing is sent before a heartbeat has shown that the switch is not ahead of the store.

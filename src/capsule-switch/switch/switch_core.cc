@@ -102,9 +102,10 @@ Effects SwitchCore::Poll(TimePoint now) {
 
 void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configure) {
   report_recipients_.insert(sender);
+  const bool has_base = configure.base_sequence() == 0 ? configure.digest() == digest_
+                                                       : configure.base_sequence() <= sequence_;
   if (configure.incarnation() != context_.incarnation || configure.term() < term_ ||
-      configure.sequence() < sequence_ ||
-      (!configure.complete() && configure.base_sequence() > sequence_)) {
+      configure.sequence() < sequence_ || (!configure.complete() && !has_base)) {
     return;
   }
   if (!leader_) next_traffic_time_ = context_.now + kTrafficInterval;
@@ -113,6 +114,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   leader_ = sender;
   term_ = configure.term();
   sequence_ = configure.sequence();
+  digest_ = configure.digest();
   if (configure.complete() || configure.has_membership()) {
     liveness_.SetMembership(context_.now, configure.membership());
     DetectPeerFailures(configure.membership());
@@ -333,6 +335,7 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   heartbeat.set_incarnation(context_.incarnation);
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
+  heartbeat.set_configure_digest(digest_);
   heartbeat.set_report_number(report_number_);
   for (const auto& [allocation_id, cancellation] : move_cancellations_) {
     const auto driver = drivers_.find(allocation_id);

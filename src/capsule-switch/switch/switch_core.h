@@ -78,6 +78,7 @@ class SwitchCore {
   // Of the newest accepted Configure.
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
+  uint64_t digest_ = 0;
   std::optional<Address> leader_;
   // Each is kept until a Configure includes it, because a delayed one could start its move.
   std::map<AllocationId, proto::MoveCancellation> move_cancellations_;
