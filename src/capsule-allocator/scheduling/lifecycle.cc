@@ -244,7 +244,10 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.set_revision(record.revision() + 1);
   Mutation mutation;
   // The answer waits for the commit, because a later leader may never hear the switch.
-  requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
+  // This commit publishes a new token, so a rotation does not follow from the previous one.
+  requests_.FinishDerived(
+      operation.request_key(), DescribeResult(operation, record), mutation,
+      has_new_token ? std::nullopt : std::optional(state_.GetCommitSequence(record.id())));
   record.clear_operation();
   state_.StoreRevision(std::move(record), std::move(mutation));
 }
