@@ -13,7 +13,7 @@
 
 namespace capsule::replica {
 
-// Thread of the bus only, so that a busy front end delays no heartbeat.
+// Liveness thread only, so that a busy front end delays no heartbeat.
 class LeaderBalancer {
  public:
   // `make_heartbeat` fills in what depends on the replica's etcd member.

@@ -49,10 +49,10 @@ uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id) {
          fleet.allocators.begin();
 }
 
-LedgerHost::LedgerHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
-                       asio::io_context& ledger_context, LedgerStore& store,
+LedgerHost::LedgerHost(const Fleet& fleet, asio::io_context& datagram_context,
+                       const ReplicaBus& bus, asio::io_context& ledger_context, LedgerStore& store,
                        ChangeCallback on_changes, const allocator::LedgerOptions& base_options)
-    : bus_context_(bus_context),
+    : datagram_context_(datagram_context),
       bus_(bus),
       on_changes_(std::move(on_changes)),
       runner_(ledger_context, MakeLedgerOptions(fleet, bus.own_id(), base_options), store, *this) {}
@@ -80,7 +80,8 @@ void LedgerHost::HandleForwardedRequest(proto::ReplicaMessage message) {
 }
 
 void LedgerHost::SendToSwitches(std::vector<allocator::OutgoingMessage> messages) {
-  asio::dispatch(bus_context_, [this, messages = std::move(messages)]() mutable {
+  // Most are probes. That thread serializes the others, and passes them to the bus in order.
+  asio::dispatch(datagram_context_, [this, messages = std::move(messages)]() mutable {
     for (auto& [node_address, message] : messages)
       bus_.SendToNode(node_address, std::move(message));
   });

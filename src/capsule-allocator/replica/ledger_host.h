@@ -21,7 +21,7 @@ class LedgerHost final : private LedgerRunner::Output {
 
   // `on_changes` receives, on the thread of `ledger_context`, the changes that this replica commits
   // as the leader. `base_options` supplies the options that do not follow from `fleet`.
-  LedgerHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
+  LedgerHost(const Fleet& fleet, asio::io_context& datagram_context, const ReplicaBus& bus,
              asio::io_context& ledger_context, LedgerStore& store, ChangeCallback on_changes,
              const allocator::LedgerOptions& base_options = {});
 
@@ -44,7 +44,7 @@ class LedgerHost final : private LedgerRunner::Output {
   void PublishChanges(proto::EncodedChangeBatch batch) override;
   void PublishEvents(const std::vector<proto::FleetEvent>& events) override;
 
-  asio::io_context& bus_context_;
+  asio::io_context& datagram_context_;
   const ReplicaBus& bus_;
   const ChangeCallback on_changes_;
   LedgerRunner runner_;

@@ -63,11 +63,13 @@ absl::Status Replica::Start() {
   spdlog::info("allocator starting: ID {}, control API {}", options_.id,
                config.api_address.ToString());
   CAPSULE_ASSIGN_OR_RETURN(audit_log_, AuditLog::Open(options_.data_directory / "audit.jsonl"));
-  CAPSULE_ASSIGN_OR_RETURN(
-      message_bus_, MessageBus::Create(bus_loop_.io_context(), config.node_address, node_secrets,
-                                       [this](Address sender, proto::NodeMessage message) {
-                                         HandleNodeMessage(sender, std::move(message));
-                                       }));
+  CAPSULE_ASSIGN_OR_RETURN(message_bus_,
+                           MessageBus::Create(
+                               bus_loop_.io_context(), config.node_address, node_secrets,
+                               [this](Address sender, proto::NodeMessage message) {
+                                 HandleNodeMessage(sender, std::move(message));
+                               },
+                               {}, &liveness_loop_.io_context()));
   CAPSULE_ASSIGN_OR_RETURN(const auto store,
                            ConnectToStore(store_loop_.io_context(), fleet, secrets_, options_.id,
                                           options_.data_directory));
@@ -116,9 +118,9 @@ void Replica::CreateComponents() {
   ledger_options.steady_clock = clock_->steady_clock();
   ledger_options.estimate_steady_time_ms = [this] { return clock_->EstimateSteadyTimeMs(); };
   ledger_store_.emplace(ledger_loop_.io_context(), *store_);
-  host_.emplace(fleet, bus_loop_.io_context(), *bus_, ledger_loop_.io_context(), *ledger_store_,
-                std::bind_front(&Replica::PostChanges, this), ledger_options);
-  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
+  host_.emplace(fleet, liveness_loop_.io_context(), *bus_, ledger_loop_.io_context(),
+                *ledger_store_, std::bind_front(&Replica::PostChanges, this), ledger_options);
+  balancer_.emplace(liveness_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
@@ -205,7 +207,7 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   SpawnTask(bus_loop_.io_context(), MaintainStandbyConnections(options_.fleet, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
     if (other.id == options_.id) continue;
-    SpawnTask(bus_loop_.io_context(), DetectCrashes(other.api_address, [this, id = other.id] {
+    SpawnTask(liveness_loop_.io_context(), DetectCrashes(other.api_address, [this, id = other.id] {
                 if (supervisor_) supervisor_->HandlePeerCrash(id);
                 balancer_->HandleCrash(id);
               }));
@@ -236,7 +238,7 @@ Task<void> Replica::StopOnSignal() {
   asio::signal_set signals(io_context_, SIGINT, SIGTERM);
   co_await signals.async_wait(asio::use_awaitable);
   spdlog::info("allocator stopping");
-  co_await asio::co_spawn(bus_loop_.io_context(), balancer_->HandOverLeadership(),
+  co_await asio::co_spawn(liveness_loop_.io_context(), balancer_->HandOverLeadership(),
                           asio::use_awaitable);
   start_server_shutdown_();
   // The event loop finishes the calls in progress while etcd hands over its own leadership.
@@ -251,6 +253,7 @@ Task<void> Replica::StopOnSignal() {
 absl::Status Replica::Run() {
   SpawnTask(io_context_, StopOnSignal());
   bus_loop_.Start();
+  liveness_loop_.Start();
   event_file_loop_.Start();
   store_loop_.Start();
   ledger_loop_.Start();
@@ -259,6 +262,7 @@ absl::Status Replica::Run() {
   for (EventLoop& loop : front_end_loops_) loop.Stop();
   store_loop_.Stop();
   ledger_loop_.Stop();
+  liveness_loop_.Stop();
   bus_loop_.Stop();
   event_file_loop_.Stop();
   StoreEvents();
@@ -344,7 +348,9 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       if (message.heartbeat().has_event_digest()) {
         host_->HandleEventDigest(message.sender_id(), message.heartbeat().event_digest());
       }
-      return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
+      return asio::post(liveness_loop_.io_context(), [this, message = std::move(message)] {
+        balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
+      });
     case proto::ReplicaMessage::kHeadAnnouncement:
       return host_->runner().HandleHeadAnnouncement(message.head_announcement());
     case proto::ReplicaMessage::kEvents:

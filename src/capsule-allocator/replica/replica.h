@@ -1,9 +1,10 @@
 // One allocator replica: its etcd member, its copy of the ledger and the control API.
 //
-// Five kinds of event loop share the work, and exchange messages:
+// Six kinds of event loop share the work, and exchange messages:
 // - front-end threads: the clients' connections and watches;
 // - the main thread: the handlers of other calls, tenants, routing and the mirror;
-// - the bus: TLS and datagrams to switches and replicas, and the replicas' heartbeats;
+// - the bus: TLS to switches and replicas;
+// - liveness: datagrams to switches, and the replica's own heartbeats;
 // - the ledger's thread;
 // - the store: the connections to etcd, and the merging of transactions.
 //
@@ -73,8 +74,9 @@ class Replica {
   // These two are thread-safe.
   bool IsStoreMemberServing() const { return !supervisor_ || supervisor_->is_serving(); }
   void PostChanges(proto::EncodedChangeBatch batch);
-  // These run on the thread of the bus.
+  // On `liveness_loop_`.
   proto::ReplicaHeartbeat MakeHeartbeat();
+  // On `liveness_loop_` for a datagram, and otherwise on `bus_loop_`.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
@@ -83,6 +85,8 @@ class Replica {
   asio::io_context io_context_{1};
   std::deque<EventLoop> front_end_loops_;
   EventLoop bus_loop_{"bus"};
+  // No probe or heartbeat waits behind a handshake, a report or a batch of changes.
+  EventLoop liveness_loop_{"liveness"};
   // Waits for the disk, so it runs nothing else.
   EventLoop event_file_loop_{"events"};
   EventLoop ledger_loop_{"ledger"};
