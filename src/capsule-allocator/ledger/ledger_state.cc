@@ -8,7 +8,7 @@
 namespace capsule::allocator {
 namespace {
 
-// A write of the cell record reserves this many allocation IDs.
+// A write of the fleet's record reserves this many allocation IDs.
 constexpr uint64_t kAllocationNumberBatchSize = 256;
 
 // Where the planner may move an allocation by itself. A member of a group stays in its rack, which
@@ -164,12 +164,15 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
 
 void LedgerState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
   ++switch_change_count_;
-  if (record != nullptr) ++switch_counts_by_cell_[record->spec().cell()];
-  if (const proto::SwitchRecord* previous = FindSwitch(switch_id);
-      previous != nullptr && --switch_counts_by_cell_[previous->spec().cell()] == 0) {
-    switch_counts_by_cell_.erase(previous->spec().cell());
+  if (const proto::SwitchRecord* previous = FindSwitch(switch_id)) {
+    const proto::SwitchSpec& spec = previous->spec();
+    if (--switch_counts_by_cell_[spec.cell()] == 0) switch_counts_by_cell_.erase(spec.cell());
+    switch_addresses_.extract(spec.data_address());
+    switch_addresses_.extract(spec.node_address());
   }
   if (record != nullptr) {
+    ++switch_counts_by_cell_[record->spec().cell()];
+    switch_addresses_.insert({record->spec().data_address(), record->spec().node_address()});
     switches_.FindOrInsert(switch_id) = *record;
     UpdateAdmission(switch_id);
   } else {
@@ -339,9 +342,9 @@ bool LedgerState::AreRevocationsComplete(const Record& record) {
 
 AllocationId LedgerState::IssueAllocationId() {
   if (reserved_number_count_ == 0) {
-    proto::FleetRecord cell = fleet_;
-    cell.set_last_allocation_number(cell.last_allocation_number() + kAllocationNumberBatchSize);
-    StoreFleet(std::move(cell));
+    proto::FleetRecord next = fleet_;
+    next.set_last_allocation_number(next.last_allocation_number() + kAllocationNumberBatchSize);
+    StoreFleet(std::move(next));
     reserved_number_count_ = kAllocationNumberBatchSize;
   }
   --reserved_number_count_;

@@ -67,6 +67,10 @@ class LedgerState {
   const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const {
     return switches_.Find(switch_id);
   }
+  // The data or node address of a registered switch.
+  bool IsSwitchAddress(const std::string& address) const {
+    return switch_addresses_.contains(address);
+  }
   // Without the cells that have no registered switch.
   const std::map<uint32_t, size_t>& switch_counts_by_cell() const { return switch_counts_by_cell_; }
   // The cells that have a registered switch, and at least 1.
@@ -193,6 +197,7 @@ class LedgerState {
   placement::SwitchTable<proto::SwitchRecord> switches_;
   uint64_t switch_change_count_ = 0;
   std::map<uint32_t, size_t> switch_counts_by_cell_;
+  std::multiset<std::string> switch_addresses_;
   AllocationIndex allocations_;
   // The blocks of exactly the live residencies.
   placement::FleetMemory memory_;

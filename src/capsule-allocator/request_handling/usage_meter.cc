@@ -110,6 +110,7 @@ void UsageMeter::RecordElectionGaps() {
 }
 
 void UsageMeter::HandleReport(const proto::Report& report) {
+  for (const auto& traffic : report.tenant_traffic()) totals_.prefetch(traffic.tenant_id());
   for (const proto::TenantTraffic& traffic : report.tenant_traffic()) {
     AddCount(traffic.tenant_id(), report.switch_id(), report.incarnation(),
              traffic.executed_count());
@@ -137,7 +138,7 @@ void UsageMeter::AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incar
       urgent_page_numbers_.insert(entry.first / kTenantsPerPage);
     record.tenants.clear();
   }
-  if (was_in_page) record.tenants[tenant_id] = &totals;
+  record.tenants[tenant_id] = {executed_count, totals.stored.capsule_count()};
 }
 
 void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
@@ -146,17 +147,10 @@ void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
     proto::UsagePage::SwitchCounts& counts = *page.add_switch_counts();
     counts.set_switch_id(switch_id);
     counts.set_incarnation(record.incarnation);
-    for (auto entry = record.tenants.begin(); entry != record.tenants.end();) {
-      const auto [tenant_id, totals] = *entry;
-      const SwitchCount& count = totals->switches.at(switch_id);
-      if (count.is_in_page) {
-        entry = record.tenants.erase(entry);
-        continue;
-      }
+    for (const auto& [tenant_id, count] : record.tenants) {
       counts.add_tenant_ids(tenant_id);
       counts.add_executed_counts(count.executed_count);
-      counts.add_base_capsule_counts(totals->stored.capsule_count());
-      ++entry;
+      counts.add_base_capsule_counts(count.base_capsule_count);
     }
   }
   group.is_changed = false;
@@ -284,7 +278,8 @@ void UsageMeter::WritePage(uint32_t page_number) {
       count.set_switch_id(switch_id);
       count.set_incarnation(included.incarnation);
       count.set_executed_count(included.executed_count);
-      included.is_in_page = true;
+      if (std::exchange(included.is_in_page, true)) continue;
+      switch_groups_[switch_id / kSwitchesPerGroup].switches[switch_id].tenants.erase(tenant_id);
     }
   }
   const int64_t unix_time_ms = AppendPage(GetUsagePageKey(page_number), std::move(page));

@@ -1,4 +1,4 @@
-// Each tenant's totals of executed capsules and of memory held over time in this cell.
+// Each tenant's totals of executed capsules and of memory held over time in the fleet.
 //
 // A switch reports a tenant's capsules since its own start. The ledger stores each total together
 // with the counts that it includes, so a new leader adds exactly the capsules that are missing.
@@ -27,12 +27,12 @@ class UsageMeter {
   UsageMeter(Context& context, Ledger& ledger, LedgerState& state)
       : context_(context), ledger_(ledger), state_(state) {}
 
-  // Call it after LedgerState::Load.
+  // Call it after LedgerState::BeginTerm.
   void Load(const LedgerSnapshot& snapshot);
   void HandleReport(const proto::Report& report);
   // Call it before each transaction, so that a change of memory is stored with its time.
   void StoreChanges();
-  // Stores the pages and switch groups  that are due.
+  // Stores the pages and switch groups that are due.
   void Tick();
 
   // Answers with stored totals only, so that no later answer has lower ones. Those of one tenant
@@ -62,13 +62,18 @@ class UsageMeter {
     bool is_scheduled = false;
   };
 
+  struct UnpagedCount {
+    uint64_t executed_count = 0;
+    // The tenant's total in its page.
+    uint64_t base_capsule_count = 0;
+  };
   struct SwitchRecord {
     uint64_t incarnation = 0;
-    // Includes every tenant whose count of this switch is not in its page.
-    absl::btree_map<uint32_t, const Totals*> tenants;
+    // The tenants whose count of this switch is not in their page.
+    absl::btree_map<uint32_t, UnpagedCount> tenants;
   };
   struct SwitchGroup {
-    std::map<SwitchId, SwitchRecord> switches;
+    absl::btree_map<SwitchId, SwitchRecord> switches;
     bool is_changed = false;
     TimePoint write_time;
   };

@@ -315,13 +315,7 @@ absl::Status ChangeHandler::CheckNotRecovering() const {
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
   return ValidateEndpoints(record.spec().endpoints(), record.tenant(), [&](Address address) {
-    const std::string text = address.ToString();
-    const auto has_address = [&text](const proto::SwitchSpec& spec) {
-      return spec.data_address() == text || spec.node_address() == text;
-    };
-    return std::ranges::count(context_.options.fleet_addresses, address) > 0 ||
-           std::ranges::any_of(state_.switches(),
-                               [&](const auto& entry) { return has_address(entry.second.spec()); });
+    return fleet_addresses_.contains(address) || state_.IsSwitchAddress(address.ToString());
   });
 }
 

@@ -91,6 +91,8 @@ class ChangeHandler {
   Context& context_;
   LedgerState& state_;
   RequestLog& requests_;
+  const absl::flat_hash_set<Address> fleet_addresses_{context_.options.fleet_addresses.begin(),
+                                                      context_.options.fleet_addresses.end()};
 };
 
 }  // namespace capsule::allocator

@@ -51,15 +51,15 @@ class AllocationDriver {
   bool IsListed() const;
   // Whether the phase, is_access_pending or IsListed() has changed since the last call.
   bool TakeStatusChange();
-  // Whether Poll must follow every event of the switch, and not only the calls above.
-  bool IsActive() const {
-    return IsListed() || is_job_running_ || redirect_expiry_.has_value() ||
-           former_switches_.IsActive();
-  }
+  // Whether Poll must follow every event of the switch, and not only the calls above and the time
+  // that it has returned.
+  bool IsActive() const { return IsListed() || is_job_running_; }
   // It is installed, but must be removed.
   bool is_revoked() const { return is_revoked_; }
   // Nothing of the allocation remains, and this object may be destroyed.
-  bool IsGone() const { return !is_desired_ && !IsActive(); }
+  bool IsGone() const {
+    return !is_desired_ && !IsActive() && !redirect_expiry_ && !former_switches_.IsActive();
+  }
 
   // Present while this switch is the sealed source of a move.
   std::optional<uint32_t> GetSealedMoveVersion() const {

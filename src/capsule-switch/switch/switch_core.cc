@@ -161,6 +161,7 @@ void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
     grantors_.emplace(peer.switch_id(), peer.incarnation());
   for (const auto& peer : previous_peers) {
     if (grantors_.contains(peer)) continue;
+    for (const auto& [poll_time, id] : poll_times_) ActivateDriver(id);
     for (const AllocationId id : active_ids_) drivers_.at(id).HandlePeerFailure(peer.first);
   }
 }
@@ -213,19 +214,28 @@ AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {
 }
 
 TimePoint SwitchCore::PollDrivers() {
+  while (!poll_times_.empty() && poll_times_.begin()->first <= context_.now) {
+    ActivateDriver(poll_times_.extract(poll_times_.begin()).value().second);
+  }
   TimePoint next_poll_time = TimePoint::max();
   for (auto id = active_ids_.begin(); id != active_ids_.end();) {
     AllocationDriver& driver = drivers_.at(*id);
-    next_poll_time = std::min(next_poll_time, driver.Poll());
+    const TimePoint poll_time = driver.Poll();
     if (driver.TakeStatusChange()) report_recipients_.insert(*leader_);
     if (driver.IsActive()) {
+      next_poll_time = std::min(next_poll_time, poll_time);
       ++id;
       continue;
     }
-    if (driver.IsGone()) drivers_.erase(*id);
+    if (driver.IsGone()) {
+      drivers_.erase(*id);
+    } else if (poll_time != TimePoint::max()) {
+      poll_times_.emplace(poll_time, *id);
+    }
     id = active_ids_.erase(id);
   }
-  return next_poll_time;
+  return poll_times_.empty() ? next_poll_time
+                             : std::min(next_poll_time, poll_times_.begin()->first);
 }
 
 TimePoint SwitchCore::PollTraffic() {

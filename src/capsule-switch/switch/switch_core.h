@@ -86,8 +86,10 @@ class SwitchCore {
   std::set<std::pair<SwitchId, uint64_t>> grantors_;
 
   std::map<AllocationId, AllocationDriver> drivers_;
-  // The drivers to poll. The others serve and wait for nothing.
+  // The drivers to poll at each event.
   std::set<AllocationId> active_ids_;
+  // When others must be polled. An entry may be outdated.
+  std::set<std::pair<TimePoint, AllocationId>> poll_times_;
 
   TenantLog tenant_log_;
 
