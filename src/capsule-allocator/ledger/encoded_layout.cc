@@ -45,8 +45,8 @@ std::string EncodeLayout(const Tables& tables, const placement::BlockLayout& blo
 }
 
 placement::BlockLayout DecodeBlocks(const std::string& layout) {
-  google::protobuf::Arena arena;
-  proto::Layout& decoded = *google::protobuf::Arena::CreateMessage<proto::Layout>(&arena);
+  // Parsing clears the message and keeps its buffers, so later calls allocate nothing for it.
+  thread_local proto::Layout decoded;
   ParseLayout(layout, decoded);
   BlockCounts block_counts;
   for (const proto::Table& table : decoded.tables()) {

@@ -227,9 +227,13 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
                                     Mutation& mutation, bool announces) {
   const RecordPointer previous = allocations_.Replace(id, record);
   if (previous && record) CheckTransition(*previous, *record);
-  const size_t released_count = previous ? ReleaseBlocks(*previous) : 0;
-  const size_t granted_count = record ? GrantBlocks(*record) : 0;
-  if (!record || released_count > granted_count) ++release_count_;
+  if (previous && record && KeepsLayouts(*previous, *record)) {
+    if (UpdateResidents(*record) > 0) ++release_count_;
+  } else {
+    const size_t released_count = previous ? ReleaseBlocks(*previous) : 0;
+    const size_t granted_count = record ? GrantBlocks(*record) : 0;
+    if (!record || released_count > granted_count) ++release_count_;
+  }
 
   Mutation::Write& write = mutation.writes.emplace_back();
   write.key = GetAllocationKey(id);
@@ -289,22 +293,50 @@ size_t LedgerState::GrantBlocks(const Record& record) {
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
-    // The rate counts where the allocation is heading.
-    const proto::Residency& target =
-        record.move().has_destination() ? record.move().destination() : record.primary();
-    const auto& retired = residency->retired_blocks();
-    placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
-                                 .retired_blocks = {retired.begin(), retired.end()},
-                                 .movable = residency == &record.primary() && !IsBusy(record),
-                                 .is_leaving = residency != &target,
-                                 .racks = GetAutomaticMoveRacks(record, residency->rack()),
-                                 .packets_per_s = residency == &target ? GetPacketRate(record) : 0};
-    if (residency == &target)
-      resident.core_share = GetAllocationTraffic(record.id()).core_share.value_or(0);
+    placement::Resident resident = MakeResident(record, *residency);
+    resident.layout = DecodeBlocks(residency->layout());
     block_count += resident.CountBlocks();
     memory_.SetResident(residency->host().switch_id(), record.id(), std::move(resident));
   }
   return block_count;
+}
+
+bool LedgerState::KeepsLayouts(const Record& previous, const Record& record) const {
+  if (!previous.has_primary() || !record.has_primary()) return false;
+  const auto keeps_layout = [&](const proto::Residency* before, const proto::Residency* after) {
+    const SwitchId switch_id = after->host().switch_id();
+    return before->host().switch_id() == switch_id && before->generation() == after->generation() &&
+           before->layout() == after->layout() &&
+           (after->retired_blocks().empty() ||
+            std::ranges::equal(before->retired_blocks(), after->retired_blocks())) &&
+           IsLive(*after) && memory_.HasResident(switch_id, record.id());
+  };
+  return std::ranges::equal(ListResidencies(previous), ListResidencies(record), keeps_layout);
+}
+
+size_t LedgerState::UpdateResidents(const Record& record) {
+  size_t block_count = 0;
+  for (const proto::Residency* residency : ListResidencies(record)) {
+    block_count += memory_.UpdateResident(residency->host().switch_id(), record.id(),
+                                          MakeResident(record, *residency));
+  }
+  return block_count;
+}
+
+placement::Resident LedgerState::MakeResident(const Record& record,
+                                              const proto::Residency& residency) {
+  // The rate counts where the allocation is heading.
+  const proto::Residency& target =
+      record.move().has_destination() ? record.move().destination() : record.primary();
+  const bool is_target = &residency == &target;
+  const auto& retired = residency.retired_blocks();
+  return {.layout = {},
+          .retired_blocks = {retired.begin(), retired.end()},
+          .movable = &residency == &record.primary() && !IsBusy(record),
+          .is_leaving = !is_target,
+          .racks = GetAutomaticMoveRacks(record, residency.rack()),
+          .packets_per_s = is_target ? GetPacketRate(record) : 0,
+          .core_share = is_target ? GetAllocationTraffic(record.id()).core_share.value_or(0) : 0};
 }
 
 bool LedgerState::IsLive(const proto::Residency& residency) const {

@@ -186,6 +186,12 @@ class LedgerState {
   // Return the number of blocks released or granted.
   size_t ReleaseBlocks(const Record& record);
   size_t GrantBlocks(const Record& record);
+  // Whether `record` has the layouts of `previous` on the same switches, and retires no new block.
+  bool KeepsLayouts(const Record& previous, const Record& record) const;
+  // Requires KeepsLayouts. Returns the number of blocks released.
+  size_t UpdateResidents(const Record& record);
+  // Leaves `layout` empty.
+  placement::Resident MakeResident(const Record& record, const proto::Residency& residency);
   void UpdateAdmission(SwitchId switch_id);
 
   Context& context_;

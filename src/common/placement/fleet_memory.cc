@@ -73,6 +73,30 @@ void FleetMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Re
   ApplyReservations(switch_id);
 }
 
+bool FleetMemory::HasResident(SwitchId switch_id, AllocationId allocation_id) const {
+  const SwitchMemory* memory = switches_.Find(switch_id);
+  return memory != nullptr && memory->residents.contains(allocation_id);
+}
+
+uint32_t FleetMemory::UpdateResident(SwitchId switch_id, AllocationId allocation_id,
+                                     Resident resident) {
+  SwitchMemory& memory = switches_.at(switch_id);
+  Resident& current = memory.residents.at(allocation_id);
+  AddLoad(memory, current, -1);
+  AddLoad(memory, resident, 1);
+  memory.unsettled_count -= current.IsSettled() ? 0 : 1;
+  memory.unsettled_count += resident.IsSettled() ? 0 : 1;
+  const uint32_t released_count = current.retired_blocks.size() - resident.retired_blocks.size();
+  if (released_count > 0) {
+    for (const BlockId block : current.retired_blocks) memory.free_blocks.Release(block);
+    ApplyReservations(switch_id);
+  }
+  resident.layout = std::move(current.layout);
+  resident.stage_counts = current.stage_counts;
+  current = std::move(resident);
+  return released_count;
+}
+
 uint32_t FleetMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_id) {
   SwitchMemory* memory = switches_.Find(switch_id);
   if (memory == nullptr) return 0;

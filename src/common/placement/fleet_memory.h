@@ -100,6 +100,10 @@ class FleetMemory {
 
   // Adds or replaces a resident. Aborts if one of its blocks is granted to another.
   void SetResident(SwitchId switch_id, AllocationId allocation_id, Resident resident);
+  bool HasResident(SwitchId switch_id, AllocationId allocation_id) const;
+  // Replaces a resident but keeps its layout, so `resident.layout` is ignored. Its retired blocks
+  // must be unchanged or empty. Returns the number of blocks released.
+  uint32_t UpdateResident(SwitchId switch_id, AllocationId allocation_id, Resident resident);
   // The next two do nothing for an unknown resident. This one returns the blocks released.
   uint32_t RemoveResident(SwitchId switch_id, AllocationId allocation_id);
   void SetLoad(SwitchId switch_id, AllocationId allocation_id, double packets_per_s,
