@@ -57,6 +57,29 @@ TEST_F(FollowerTest, ATakeoverReadsNothing) {
   EXPECT_EQ(FailOver(), 0);
 }
 
+TEST_F(FollowerTest, OnlyASwitchThatIsBehindGetsACompleteConfigure) {
+  RunChanges();
+  const proto::Allocation allocation = fleet_.Create(1000);
+  const uint64_t term = fleet_.GetCellStatus().term();
+  // By incarnation.
+  std::set<uint64_t> configured;
+  std::set<uint64_t> completely_configured;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    const proto::Configure& configure = message.configure();
+    if (configure.term() <= term) return !message.has_configure();
+    configured.insert(configure.incarnation());
+    if (configure.complete()) completely_configured.insert(configure.incarnation());
+    return true;
+  };
+  const auto resize = fleet_.Submit(MakeResize(allocation, {1001}));
+  fleet_.RunFor(milliseconds(20));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_OK(GetStatus(fleet_.Wait(resize)));
+  EXPECT_EQ(configured.size(), fleet_.switch_count());
+  EXPECT_EQ(completely_configured.size(), 1);
+  fleet_.ExpectConsistent();
+}
+
 TEST_F(FollowerTest, AFormerLeaderFollowsAgain) {
   const uint32_t first_id = *fleet_.FindLeader();
   TestFleet::Replica& first = fleet_.GetReplica(first_id);

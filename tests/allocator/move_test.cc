@@ -184,18 +184,22 @@ TEST(MoveTest, AGrowthMovesToAnotherCellUnlessThatIsFull) {
 }
 
 TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
-  for (int index = 0; index < 60 && !HasFailure(); ++index) {
+  for (int index = 0; index < 90 && !HasFailure(); ++index) {
     SCOPED_TRACE(index);
     RunningFleet fleet(kTwoCellFleet);
     const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
     fleet.Increment(allocation);
+    const std::array requests = {MakeMove(allocation, 2), MakeMove(allocation, 6),
+                                 MakeResize(allocation, {kStageWords})};
+    // Leaves no stage of the source empty, so that the growth moves.
+    if (index % 3 == 2) fleet.CreateInRack(0, kStageWords / 2, kStageCount);
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
       return !has_transfer || message.report().statuses().empty();
     };
-    const auto call = fleet.Submit(MakeMove(allocation, index % 2 == 0 ? 2 : 6));
-    fleet.RunFor(index / 2 * kStepDuration);
+    const auto call = fleet.Submit(requests.at(index % 3));
+    fleet.RunFor(index / 3 * kStepDuration);
     fleet.KillSwitch(kSourceId);
     has_transfer = true;
     fleet.RunFor(milliseconds(1900));
@@ -207,9 +211,12 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     EXPECT_TRUE(is_lost || has_moved);
     EXPECT_TRUE(sum == 0 || (sum == 2 && !is_lost)) << sum;
     fleet.node_message_filter = nullptr;
-    fleet.Wait(call);
+    const proto::LedgerResponse response = fleet.Wait(call);
+    const bool has_grown = GetStatus(response).ok() && call->request.has_resize();
+    EXPECT_TRUE(!has_grown || response.change().moved());
     const uint32_t expected_epoch = sum == 0 ? 2 : 1;
     const proto::Allocation current = fleet.WaitUntilServing(allocation, expected_epoch);
+    EXPECT_EQ(current.spec().tables(0).row_count(), has_grown ? kStageWords : 100);
     EXPECT_EQ(current.epoch(), expected_epoch);
     EXPECT_EQ(fleet.Increment(current), sum + 1);
     fleet.ExpectConsistent();

@@ -362,6 +362,31 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   EXPECT_THAT(fleet_.Wait(unforced_removal), FailsWith(StatusCode::kNotFound, "not registered"));
 }
 
+TEST_F(RollbackTest, AResizeWaitsForOneRoundTripToTheSwitches) {
+  fleet_.draw_link_delays = [](const auto&, const auto&) {
+    return std::vector<Duration>{milliseconds(10)};
+  };
+  fleet_.RunFor(milliseconds(200));
+  const TimePoint start_time = fleet_.now();
+  fleet_.RunChange(MakeResize(allocation_, {200}));
+  EXPECT_LT((fleet_.now() - start_time) / milliseconds(1), 40);
+}
+
+TEST_F(RollbackTest, AResizeWhoseCompletionIsLostKeepsItsResult) {
+  const auto call = fleet_.Submit(MakeResize(allocation_, {200}));
+  ASSERT_TRUE(fleet_.RunUntil([&] {
+    return fleet_.watched_allocations.at(allocation_.id()).version() > allocation_.version();
+  }));
+  const MemoryStore saved = fleet_.store;
+  const proto::LedgerResponse response = fleet_.Wait(call);
+  ASSERT_OK(GetStatus(response));
+  ASSERT_NE(fleet_.store.values, saved.values);
+  fleet_.store = saved;
+  RestartReplicas();
+  EXPECT_EQ(fleet_.Run(call->request).DebugString(), response.DebugString());
+  fleet_.ExpectConsistent();
+}
+
 TEST_F(RollbackTest, ACellWithoutAQuorumSaysSoAndBeginsNoChange) {
   IsolateSwitches({3, 4, 5, 6});
   fleet_.RunFor(seconds(8));

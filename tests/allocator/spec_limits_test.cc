@@ -25,15 +25,20 @@ TEST(SpecLimitsTest, TheSpecsOfAllTenantsAreLimitedAndALedgerAboveTheLimitOpens)
     last = fleet.RunChange(MakeLongCreate(1 + index % 4)).allocation();
   const auto is_refused = FailsWith(StatusCode::kResourceExhausted, "specs of all tenants");
   EXPECT_THAT(fleet.Run(MakeLongCreate(1)), is_refused);
-  fleet.RunChange(MakeLongCreate(5));
+  // Small tenants fill the reserve.
+  const int reserved_count =
+      (22 << 20) / static_cast<int>(MakeLongCreate(1).create().spec().ByteSizeLong()) - max_count;
+  for (int index = 0; index < reserved_count; ++index) fleet.RunChange(MakeLongCreate(6 + index));
+  EXPECT_THAT(fleet.Run(MakeLongCreate(5)), is_refused);
 
   // The removal of a cell lowers the limit.
   fleet.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 2));
   fleet.RestartReplica(fleet.FindLeader().value());
   fleet.RunFor(seconds(3));
 
-  EXPECT_EQ(fleet.List().allocations_size(), max_count + 1);
+  EXPECT_EQ(fleet.List().allocations_size(), max_count + reserved_count);
   EXPECT_THAT(fleet.Run(MakeLongCreate(1)), is_refused);
+  EXPECT_THAT(fleet.Run(MakeLongCreate(5)), is_refused);
   proto::LedgerRequest update = MakeUpdate(last);
   update.mutable_update()->set_metadata("longer");
   EXPECT_THAT(fleet.Run(update), is_refused);

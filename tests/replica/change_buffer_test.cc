@@ -32,6 +32,22 @@ TEST(ChangeBufferTest, MergesConsecutiveBatchesAndKeepsTheLastRevisions) {
   EXPECT_TRUE(buffer.TakeBatches().empty());
 }
 
+TEST(ChangeBufferTest, OnlyTheLastPartOfALargeBatchHasItsSequence) {
+  proto::ChangeBatch batch = MakeBatch(1, 4, 5, {{10, 1}, {11, 1}, {12, 1}});
+  for (auto& allocation : *batch.mutable_allocations()) {
+    allocation.set_tenant(std::string(3 << 20, 'x'));
+  }
+  ChangeBuffer buffer;
+  buffer.Add(batch);
+  const auto parts = buffer.TakeBatches();
+  ASSERT_EQ(parts.size(), 2);
+  const auto describe = [](const proto::EncodedChangeBatch& part) {
+    return std::tuple(part.base_sequence(), part.sequence(), part.allocations_size());
+  };
+  EXPECT_EQ(describe(parts[0]), std::tuple(4U, 4U, 2));
+  EXPECT_EQ(describe(parts[1]), std::tuple(4U, 5U, 1));
+}
+
 TEST(ChangeBufferTest, HidesNoGapAndNoChangeOfTerm) {
   const std::vector<proto::ChangeBatch> inputs = {
       MakeBatch(1, 4, 5, {{10, 1}}), MakeBatch(1, 6, 7, {{10, 3}}), MakeBatch(2, 7, 8, {{10, 4}})};

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <map>
 
+#include "allocator_limits/limits.h"
 #include "store/store_fixture.h"
 
 namespace capsule::store {
@@ -42,6 +43,37 @@ TEST_F(StoreClientTest, ReadsThroughTheLogAddRaftEntries) {
     EXPECT_EQ(RunCall<absl::StatusOr<KeyRange>>(read_prefix).value().entries.size(), 1);
   }
   EXPECT_TRUE(WaitUntil([&] { return get_last_index() >= start_index + 2 * kRoundCount; }));
+}
+
+TEST_F(StoreClientTest, CompactsTheHistoryBySize) {
+  // The time stands still, so that only the size makes a compaction due.
+  const TimePoint now = Clock::now();
+  std::optional<std::string> head;
+  const auto write_mebibytes = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      const std::string next_head = head.value_or("") + "+";
+      CommitOrFail({"head", head, {{"head", next_head}, {"a", std::string(1 << 20, 'x')}}, {}});
+      head = next_head;
+    }
+  };
+  const auto is_first_write_compacted = [&] {
+    const auto results = std::make_shared<std::vector<absl::Status>>();
+    client_->StartWatch("head", 1,
+                        [results](const auto& puts) { results->push_back(puts.status()); });
+    while (results->empty()) io_context_.run_one();
+    client_->StopWatch();
+    return absl::IsOutOfRange(results->front());
+  };
+  write_mebibytes(2);
+  // The first call notes the revision that the next one compacts to.
+  client_->CompactHistoryIfDue(now);
+  write_mebibytes(1);
+  client_->CompactHistoryIfDue(now);
+  write_mebibytes(1);
+  EXPECT_FALSE(is_first_write_compacted());
+  write_mebibytes((kCompactionBytes >> 20) - 2);
+  client_->CompactHistoryIfDue(now);
+  EXPECT_TRUE(WaitUntil(is_first_write_compacted));
 }
 
 // The batches reach etcd's limit on operations.

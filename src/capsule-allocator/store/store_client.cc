@@ -387,12 +387,12 @@ void StoreClient::MoveLeaderToLocalMember() {
                  [&client = session_->client] { client.MoveLeaderToLocalMember(); });
 }
 
-void StoreClient::CompactHistoryIfDue() {
-  if (Clock::now() < session_->compaction_time.load() + replica::kCompactionInterval &&
+void StoreClient::CompactHistoryIfDue(TimePoint now) {
+  if (now < session_->compaction_time.load() + replica::kCompactionInterval &&
       session_->written_byte_count < kCompactionBytes) {
     return;
   }
-  session_->compaction_time = Clock::now();
+  session_->compaction_time = now;
   session_->written_byte_count = 0;
   CompactHistory();
 }

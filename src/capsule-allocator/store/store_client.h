@@ -121,7 +121,7 @@ class StoreClient {
   void CompactHistory();
   // Calls CompactHistory() if kCompactionInterval has passed, or the clients that share the
   // connections have written kCompactionBytes, since the last time.
-  void CompactHistoryIfDue();
+  void CompactHistoryIfDue(TimePoint now = Clock::now());
 
  private:
   struct Session;
