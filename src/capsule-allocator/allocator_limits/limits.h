@@ -13,7 +13,7 @@ namespace capsule::allocator {
 
 // ---- Elections ----
 
-// The longest that the caller should leave between calls of Cell::Tick.
+// The longest that the caller should leave between calls of Authority::Tick.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kElectionPollInterval = std::chrono::milliseconds(60);
 // Four renewal intervals.
@@ -26,13 +26,13 @@ inline constexpr Duration kRenewalGrace = std::chrono::milliseconds(60);
 inline constexpr Duration kElectionPostponement = std::chrono::milliseconds(300);
 // A little more than the interval of a leader's claims.
 inline constexpr Duration kClaimDuration = kHeartbeatInterval + std::chrono::milliseconds(30);
-// A replica that has not heard most replicas for this long claims no cell, and ends its watches
-// if it does not hear a cell's leader either.
+// A replica that has not heard most replicas for this long claims no leadership, and ends its
+// watches if it does not hear the leader either.
 inline constexpr Duration kReplicaIsolationTimeout = std::chrono::milliseconds(250);
 inline constexpr Duration kRankOneDelay = std::chrono::milliseconds(25);
-// Longer than a campaign under load, so that the survivors share a failed replica's cells.
+// Longer than a campaign under load, so that two followers rarely collide.
 inline constexpr Duration kDelayPerLaterRank = std::chrono::milliseconds(100);
-// How long the preferred leader has to start before another replica takes a new cell.
+// How long the preferred leader has to start before another replica takes a new ledger.
 inline constexpr Duration kBootstrapTimeout = std::chrono::milliseconds(1000);
 // After this long without a commit, waiting clients are better off trying another replica.
 inline constexpr Duration kCommitTimeout = std::chrono::seconds(2);
@@ -87,7 +87,7 @@ inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(5
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 // After this many more, the leader steps down as an isolated one does.
 inline constexpr uint32_t kMaxStalledHeartbeats = 45;
-// For this long it then does not get the cell back as its preferred leader.
+// For this long it then hands the leadership over whenever it is elected.
 inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
 // Of one cell. See journal/one-lease.md.
 inline constexpr size_t kMaxGrantorCount = 64;
@@ -103,9 +103,6 @@ inline constexpr size_t kMaxWaitersPerAllocation = 1024;
 inline constexpr size_t kMaxQueueAttemptsPerTick = 32;
 // How long a request waits for the memory that changes in progress free.
 inline constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
-// A growth or update of a lost allocation waits for the fencing of its switch until this long after
-// the loss.
-inline constexpr std::chrono::milliseconds kFencingTimeout{5000};
 // Bounds the planning for one merge.
 inline constexpr size_t kMaxMergedChangeCount = 128;
 // How far the blocks of a tenant may exceed its quota, which counts requested words.
@@ -131,7 +128,6 @@ inline constexpr std::chrono::milliseconds kRetryWindow{12'000};
 inline constexpr size_t kMinResultPageCount = 4096;
 inline constexpr size_t kMaxResultPageCount = 16384;
 inline constexpr size_t kMaxPagesDroppedPerTick = 32;
-inline constexpr size_t kMaxExportedResults = 256;
 // A list of evicted keys that fits half a page is stored. This bounds the memory for longer ones.
 inline constexpr int kMaxStoredEvictedKeys = 128;
 inline constexpr size_t kMaxCachedEvictedKeys = size_t{4} << 20;
@@ -318,7 +314,7 @@ inline constexpr Duration kListWaitTimeout = std::chrono::milliseconds(1500);
 // The interval between background reads grows with their cost.
 inline constexpr Duration kMinRefreshInterval = std::chrono::seconds(3);
 inline constexpr Duration kRefreshIntervalPerRecord = std::chrono::milliseconds(2);
-// These bound the load that any number of viewers put on the cell leaders and on the store.
+// These bound the load that any number of viewers put on the leader and on the store.
 inline constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
 inline constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
 // By kind, so that events that tenants can cause do not displace those of an incident.

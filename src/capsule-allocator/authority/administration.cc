@@ -56,9 +56,9 @@ void Administration::Bootstrap() {
     }
   }
   if (state_.fleet().bootstrapped()) return;
-  proto::FleetRecord cell = state_.fleet();
-  cell.set_bootstrapped(true);
-  state_.StoreFleet(std::move(cell));
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.set_bootstrapped(true);
+  state_.StoreFleet(std::move(fleet));
 }
 
 void Administration::ChangeSwitch(const std::string& key, const SwitchRequest& request) {
@@ -120,9 +120,9 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   requests_.Finish(key, std::move(response), mutation);
   if (request.action() == SwitchRequest::ACTION_REMOVE) {
     context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
-    proto::FleetRecord cell = state_.fleet();
-    cell.set_known_cell_count(std::max(cell.known_cell_count(), record->spec().cell() + 1));
-    state_.StoreFleet(std::move(cell));
+    proto::FleetRecord fleet = state_.fleet();
+    fleet.set_known_cell_count(std::max(fleet.known_cell_count(), record->spec().cell() + 1));
+    state_.StoreFleet(std::move(fleet));
     state_.EraseSwitch(switch_id, std::move(mutation));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
@@ -143,14 +143,14 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs();
   if (!time_us.ok()) return requests_.Fail(key, time_us.status());
   // The steps take several transactions. A leader that finds only some of them stays halted.
-  proto::FleetRecord cell = state_.fleet();
-  cell.set_halt_reason(kRecoveryHaltReason);
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.set_halt_reason(kRecoveryHaltReason);
   const uint64_t unix_us = *time_us;
   const uint64_t unix_s = unix_us / 1'000'000;
   detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
-  cell.set_last_allocation_number(
-      std::max(cell.last_allocation_number(), unix_s << kAllocationsPerSecondBits));
-  state_.StoreFleet(std::move(cell));
+  fleet.set_last_allocation_number(
+      std::max(fleet.last_allocation_number(), unix_s << kAllocationsPerSecondBits));
+  state_.StoreFleet(std::move(fleet));
   RecoverSwitches(request);
   for (const RecordPointer& record : state_.allocations().ListRecords()) {
     RecoverAllocation(*record, unix_us);
@@ -158,14 +158,14 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
 
   context_.RecordEvent("recovery_started", "every allocation has a new epoch");
   recovery_ = {context_.now};
-  cell = state_.fleet();
-  cell.clear_halt_reason();
-  cell.set_recovering(true);
-  cell.set_recovery_sequence(ledger_.head().sequence() + 1);
+  fleet = state_.fleet();
+  fleet.clear_halt_reason();
+  fleet.set_recovering(true);
+  fleet.set_recovery_sequence(ledger_.head().sequence() + 1);
   Mutation mutation;
   requests_.RecordLostResults(mutation);
   requests_.Finish(key, {}, mutation);
-  state_.StoreFleet(std::move(cell), std::move(mutation));
+  state_.StoreFleet(std::move(fleet), std::move(mutation));
 }
 
 absl::StatusOr<uint64_t> Administration::GetRecoveryTimeUs() const {
@@ -245,9 +245,9 @@ void Administration::AdvanceRecovery() {
   }
   if (!IsFenced()) return;
   context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
-  proto::FleetRecord cell = state_.fleet();
-  cell.clear_recovering();
-  state_.StoreFleet(std::move(cell));
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.clear_recovering();
+  state_.StoreFleet(std::move(fleet));
 }
 
 std::vector<SwitchId> Administration::ListUnclearedSwitches() const {

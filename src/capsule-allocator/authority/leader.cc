@@ -99,7 +99,7 @@ void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   const bool was_waiting = detector_.IsWaiting();
   detector_.HandleHeartbeat(heartbeat);
-  // Switches keep serving while the cell waits or is halted, and its status must say so.
+  // Switches keep serving while the leader waits or is halted, and its status must say so.
   if (SwitchSession* session = publisher_.FindSession(heartbeat.switch_id());
       session != nullptr && !IsActive()) {
     session->set_holds_lease(heartbeat.holds_lease());

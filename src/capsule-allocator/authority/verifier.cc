@@ -117,7 +117,7 @@ void Verifier::ContinueVerification() {
 void Verifier::SendInspect(SwitchId switch_id, uint32_t retry_count) {
   const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
   if (record == nullptr || record->state() != proto::SWITCH_STATE_UP) return;
-  // Random, because every cell on this replica may be offered the answer.
+  // Random, because an earlier leader on this replica may get an answer too.
   const uint64_t call_id = context_.options.generate_random();
   check_->inspections[call_id] = {MakeExpectation(*record), retry_count,
                                   context_.now + kInspectionTimeout * (retry_count + 1)};

@@ -16,7 +16,7 @@ Duration GetRankDelay(uint32_t rank) {
   return rank == 0 ? Duration::zero() : kRankOneDelay + (rank - 1) * kDelayPerLaterRank;
 }
 
-// Loading a large cell on a busy machine can stall a new leader for longer than the timeout. The
+// Loading a large ledger on a busy machine can stall a new leader for longer than the timeout. The
 // timeout then doubles with each election, up to four times its length, so that one of them ends.
 Duration GetElectionTimeout(const Head& head) {
   return kElectionTimeout * (1 << (std::clamp(head.loading_term_count(), 1U, 3U) - 1));
@@ -44,7 +44,7 @@ void Election::Tick() {
   if (IsCampaignDue()) {
     StartCampaign();
   } else if (context_.now >= poll_time_) {
-    // Every cell polls at the same instants, so that the store client can merge the reads.
+    // At the ticks, which fall on multiples of kTickInterval.
     poll_time_ = context_.now + kElectionPollInterval -
                  context_.now.time_since_epoch() % kElectionPollInterval;
     const bool allows_stale = context_.now < claim_end_;

@@ -92,7 +92,7 @@ class Election {
   TimePoint head_change_time_;
 
   TimePoint poll_time_;
-  // When the store last returned the current head, or its leader last claimed the cell.
+  // When the store last returned the current head, or its leader last claimed the leadership.
   TimePoint observation_time_;
   // Until then the leader is known to be alive, and a poll may read a stale head.
   TimePoint claim_end_;

@@ -5,7 +5,7 @@
 
 namespace capsule::allocator {
 
-// RESOURCE_EXHAUSTED if storing `record` would lengthen the specs of its tenant or of the cell
+// RESOURCE_EXHAUSTED if storing `record` would lengthen the specs of its tenant or of the fleet
 // beyond their limit. A drain or a stored ledger can exceed the limits.
 absl::Status CheckSpecBytes(const LedgerState& state, const Record& record);
 

@@ -15,7 +15,7 @@
 
 namespace capsule::allocator {
 
-// Thread-safe. The cells of a replica share one.
+// Thread-safe.
 class SteadyClock {
  public:
   // Absent until a time has been observed or the clock has been started.

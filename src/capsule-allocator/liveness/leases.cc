@@ -29,7 +29,7 @@ void SwitchMonitor::HandleLeaseRequest(SwitchId switch_id) {
 }
 
 bool SwitchMonitor::MayGrantLease(const proto::SwitchRecord& record) {
-  // A halted cell's ledger may lack the loss of the switch's contents, so an expired lease stays
+  // A halted ledger may lack the loss of the switch's contents, so an expired lease stays
   // so.
   return record.state() == proto::SWITCH_STATE_UP &&
          (!state_.IsHalted() || GetContact(record.spec().id()).heartbeat.holds_lease());

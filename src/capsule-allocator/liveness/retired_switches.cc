@@ -16,15 +16,15 @@ bool HasNodeAddress(const RetiredSwitches::Specs& specs, const std::string& node
 void RetiredSwitches::RetireUnlisted(const Specs& fleet_switches) {
   Specs candidates = specs();
   for (const auto& [switch_id, record] : state_.switches()) *candidates.Add() = record.spec();
-  proto::FleetRecord cell = state_.fleet();
-  cell.clear_retired_switches();
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.clear_retired_switches();
   for (const proto::SwitchSpec& spec : candidates) {
     if (!HasNodeAddress(fleet_switches, spec.node_address()) &&
-        !HasNodeAddress(cell.retired_switches(), spec.node_address())) {
-      *cell.add_retired_switches() = spec;
+        !HasNodeAddress(fleet.retired_switches(), spec.node_address())) {
+      *fleet.add_retired_switches() = spec;
     }
   }
-  state_.StoreFleet(std::move(cell));
+  state_.StoreFleet(std::move(fleet));
 }
 
 std::optional<proto::SwitchSpec> RetiredSwitches::Find(SwitchId switch_id) const {
@@ -33,17 +33,17 @@ std::optional<proto::SwitchSpec> RetiredSwitches::Find(SwitchId switch_id) const
 }
 
 void RetiredSwitches::Erase(const std::string& node_address, Mutation mutation) {
-  proto::FleetRecord cell = state_.fleet();
-  cell.clear_retired_switches();
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.clear_retired_switches();
   for (const proto::SwitchSpec& spec : specs()) {
     if (spec.node_address() != node_address) {
-      *cell.add_retired_switches() = spec;
+      *fleet.add_retired_switches() = spec;
     } else {
       context_.RecordEvent("switch_removed", "the former switch {} at {} was removed", spec.id(),
                            node_address);
     }
   }
-  state_.StoreFleet(std::move(cell), std::move(mutation));
+  state_.StoreFleet(std::move(fleet), std::move(mutation));
 }
 
 void RetiredSwitches::Tick() {

@@ -169,8 +169,8 @@ void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen,
       seen.term > head.term() || seen.sequence > max_sequence || seen.renewal > max_renewal;
   if (!is_ahead || state_.IsHalted() || head.term() < recovery_term_) return;
   // If the explanation is a newer leader, this write fails and nothing is halted.
-  proto::FleetRecord cell = state_.fleet();
-  cell.set_halt_reason(fmt::format(
+  proto::FleetRecord fleet = state_.fleet();
+  fleet.set_halt_reason(fmt::format(
       "the store has lost writes: switch {} is at term {}, sequence {}, renewal {}, ahead of the "
       "store at term {}, "
       "sequence {}, renewal {}. Bring back its newest data, or run `capsule recover`, which "
@@ -178,8 +178,8 @@ void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen,
       switch_id, seen.term, seen.sequence, seen.renewal, head.term(), max_sequence, max_renewal));
   Mutation mutation;
   mutation.commit_callbacks.emplace_back(
-      [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });
-  state_.StoreFleet(std::move(cell), std::move(mutation));
+      [this, reason = fleet.halt_reason()] { context_.AppendEvent("halted", reason); });
+  state_.StoreFleet(std::move(fleet), std::move(mutation));
 }
 
 }  // namespace capsule::allocator

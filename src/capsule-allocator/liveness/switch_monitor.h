@@ -1,4 +1,4 @@
-// Probes the switches of a cell and moves them between JOINING, UP and DOWN.
+// Probes the switches and moves them between JOINING, UP and DOWN.
 //
 // An exit report or a new incarnation proves that a process has ended, and needs no timeout. A
 // silent switch passes through these stages, of which an answer reverses all but the last:

@@ -74,9 +74,9 @@ void VoterSet::BeginChangeIfDue(VoterConfig config) {
 }
 
 void VoterSet::StoreVoters(const VoterConfig& config, Mutation mutation) {
-  proto::FleetRecord cell = state_.fleet();
-  *cell.mutable_voters() = config.ToProto();
-  state_.StoreFleet(std::move(cell), std::move(mutation));
+  proto::FleetRecord fleet = state_.fleet();
+  *fleet.mutable_voters() = config.ToProto();
+  state_.StoreFleet(std::move(fleet), std::move(mutation));
 }
 
 }  // namespace capsule::allocator

@@ -125,7 +125,7 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   record.set_revision(record.revision() + change.merged_resize_count);
   if (record.has_primary()) return ResizeOnSwitch(change, std::move(record), std::move(tables));
   const bool grows = HasMoreRows(tables, current);
-  if (grows && !AwaitsPlacement(record)) return WaitForFencing(record);
+  if (grows && !AwaitsPlacement(record)) return WaitFor(record.id());
   *record.mutable_spec()->mutable_tables() = std::move(tables);
   return grows ? Place(change, std::move(record)) : FinishInLedger(std::move(record));
 }
@@ -220,7 +220,7 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
         RotateToken(record, context_.GenerateToken(), update.previous_token_ttl_ms()));
   }
   // A switch that was declared down may accept the old token until it is fenced.
-  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
+  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitFor(record.id());
   if (record.has_primary()) {
     state_.StoreAllocation(std::move(record));
     return {};
@@ -287,19 +287,6 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
     change.release_deadline = context_.now + kPendingMoveTimeout;
   }
   result.retry_time = std::min(*change.release_deadline, context_.now + kPendingMoveCheckInterval);
-  return result;
-}
-
-AttemptResult ChangeHandler::WaitForFencing(const Record& record) const {
-  const Duration remaining_time = GetRemainingFencingTime(context_, record);
-  if (remaining_time <= Duration::zero()) {
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "allocation {:016x} is lost, and its switch cannot be fenced until it "
-                     "returns or the operator removes it",
-                     record.id());
-  }
-  AttemptResult result = WaitFor(record.id());
-  result.retry_time = context_.now + remaining_time;
   return result;
 }
 

@@ -77,8 +77,6 @@ class ChangeHandler {
   // move in the anti-affinity group of `record` is about to free a rack.
   std::optional<AttemptResult> WaitForRelease(PendingChange& change, const Record& record,
                                               Planner planner) const;
-  // For a lost allocation whose former switch may still serve.
-  AttemptResult WaitForFencing(const Record& record) const;
   // For a change that involves no switch.
   AttemptResult FinishInLedger(Record record);
 

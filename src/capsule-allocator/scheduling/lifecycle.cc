@@ -43,28 +43,22 @@ void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requ
   state.StoreRevision(std::move(record), std::move(mutation));
 }
 
-Duration GetRemainingFencingTime(const Context& context, const Record& record) {
-  const std::chrono::milliseconds age(
-      std::abs(context.options.get_unix_time_ms() - record.loss_unix_ms()));
-  return kFencingTimeout - age;
-}
-
 void Lifecycle::AdvanceAllocation(const Record& record) {
   if (record.has_primary()) {
     AdvancePrimary(record);
     return;
   }
-  if (!state_.IsCommitted(record.id())) return;
-  if (IsVisible(record) && record.has_operation() && !IsCreate(record.operation()))
-    return AdvanceInterruptedUpdate(record);
-  if (!state_.AreRevocationsComplete(record)) return;
-  if (!IsVisible(record)) {
+  if (!state_.IsCommitted(record.id()) || !state_.AreRevocationsComplete(record)) return;
+  if (IsVisible(record) && record.has_operation() && !IsCreate(record.operation())) {
+    // The loss has interrupted an update, and a former switch may follow the earlier access.
+    if (!WaitForForwardingLeases(record.id())) FinishInLedger(context_, state_, requests_, record);
+  } else if (!IsVisible(record)) {
     Mutation mutation;
     const bool is_reported =
         std::ranges::any_of(record.revoked(), std::bind_front(&LedgerState::IsLive, &state_));
     // Without a switch that confirms the deletion, a former switch may still repeat forwards.
     if (!is_reported && !record.spec().endpoints().empty() &&
-        WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)) {
+        WaitForForwardingLeases(record.id())) {
       return;
     }
     std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
@@ -80,45 +74,21 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
   }
 }
 
-void Lifecycle::AdvanceInterruptedUpdate(const Record& record) {
-  const bool is_fenced = state_.AreRevocationsComplete(record);
-  if (is_fenced ? WaitForDelay(forwarding_deadlines_, record.id(), kForwardingFenceDelay)
-                : WaitForDelay(fencing_deadlines_, record.id(),
-                               GetRemainingFencingTime(context_, record))) {
-    return;
-  }
-  Record next = record;
-  if (!is_fenced) {
-    FailOperation(next, MakeError(absl::StatusCode::kUnknown,
-                                  "the update is stored, but allocation {:016x} is lost, and its "
-                                  "switch cannot be fenced and may still follow the earlier access",
-                                  record.id()));
-  }
-  ClearDeadlines(record.id());
-  FinishInLedger(context_, state_, requests_, std::move(next));
-}
-
-bool Lifecycle::WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const {
-  const auto deadline = deadlines.try_emplace(id, context_.now + delay).first;
+bool Lifecycle::WaitForForwardingLeases(AllocationId id) {
+  const auto deadline =
+      forwarding_deadlines_.try_emplace(id, context_.now + kForwardingFenceDelay).first;
   if (context_.now < deadline->second) return true;
-  deadlines.erase(deadline);
+  forwarding_deadlines_.erase(deadline);
   return false;
 }
 
-void Lifecycle::ClearDeadlines(AllocationId id) {
-  fencing_deadlines_.erase(id);
-  forwarding_deadlines_.erase(id);
-}
-
 void Lifecycle::Tick() {
-  for (Deadlines* deadlines : {&fencing_deadlines_, &forwarding_deadlines_}) {
-    std::erase_if(*deadlines, [this](const auto& entry) {
-      const RecordPointer record = state_.allocations().Find(entry.first);
-      return !record || !IsBusy(*record) || record->has_primary();
-    });
-    for (const auto& [id, deadline] : *deadlines) {
-      if (context_.now >= deadline) state_.Wake(id);
-    }
+  std::erase_if(forwarding_deadlines_, [this](const auto& entry) {
+    const RecordPointer record = state_.allocations().Find(entry.first);
+    return !record || !IsBusy(*record) || record->has_primary();
+  });
+  for (const auto& [id, deadline] : forwarding_deadlines_) {
+    if (context_.now >= deadline) state_.Wake(id);
   }
 }
 
@@ -126,7 +96,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
   // An update of the access is the only request that leaves the state as it is.
   const bool is_updating = record.state() == proto::ALLOCATION_STATE_SERVING &&
                            !record.operation().request_key().empty() && !record.has_move();
-  ClearDeadlines(record.id());
+  forwarding_deadlines_.erase(record.id());
   ClearPendingGrowth(record);
   if (record.has_move() || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,

@@ -15,9 +15,6 @@ namespace capsule::allocator {
 void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requests,
                     Record record);
 
-// How much longer a change of the lost `record` waits for the fencing. 0 or less: not at all.
-Duration GetRemainingFencingTime(const Context& context, const Record& record);
-
 class Lifecycle {
  public:
   Lifecycle(Context& context, LedgerState& state, RequestLog& requests)
@@ -40,13 +37,8 @@ class Lifecycle {
   void Tick();
 
  private:
-  using Deadlines = std::map<AllocationId, TimePoint>;
-
-  // Answers the update that a loss has interrupted, once no switch can follow the earlier access.
-  void AdvanceInterruptedUpdate(const Record& record);
-  // Returns true until `delay` after the first call for `id`. Tick then wakes the allocation.
-  bool WaitForDelay(Deadlines& deadlines, AllocationId id, Duration delay) const;
-  void ClearDeadlines(AllocationId id);
+  // Returns true until kForwardingFenceDelay after the first call for `id`. Tick then wakes it.
+  bool WaitForForwardingLeases(AllocationId id);
   // The primary is not live.
   void DeclarePrimaryLost(const Record& record);
   void AdvancePrimary(const Record& record);
@@ -56,10 +48,8 @@ class Lifecycle {
   Context& context_;
   LedgerState& state_;
   RequestLog& requests_;
-  // When an interrupted update stops waiting for the fencing.
-  Deadlines fencing_deadlines_;
   // When the forwarding leases of a fenced allocation's former switches have ended.
-  Deadlines forwarding_deadlines_;
+  std::map<AllocationId, TimePoint> forwarding_deadlines_;
 };
 
 }  // namespace capsule::allocator

@@ -1,7 +1,7 @@
-// Gives a switch that was added its share of the cell's allocations.
+// Gives a switch that was added its share of the fleet's allocations.
 //
 // The ledger marks such a switch as `filling`, so a new leader continues. Allocations move to it
-// from the fullest switches, one at a time in the cell, until it holds the mean or no move evens
+// from the fullest switches, one at a time, until it holds the mean or no move evens
 // out the memory. A switch that returns after a failure is not marked, since it may fail again.
 #pragma once
 
@@ -22,7 +22,7 @@ class SwitchFiller {
   void Resume(AllocationId id);
 
  private:
-  // Marks the switches of the fleet file that have not started although the cell has allocations.
+  // Marks the switches of the fleet file that have not started although the fleet has allocations.
   void MarkLateSwitches();
   bool IsDrainMoving() const;
   // Whether a fuller switch than `destination` neither answers nor has been declared down.

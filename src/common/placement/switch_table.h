@@ -1,4 +1,4 @@
-// A map from switch ID to `Value` in two sorted arrays. A cell has few switches and they seldom
+// A map from switch ID to `Value` in two sorted arrays. The switches seldom
 // change, while every request looks some up and a placement reads them all: in a tree, each step of
 // either is a dependent cache miss. An insertion or erasure invalidates iterators and references.
 #pragma once
