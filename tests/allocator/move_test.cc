@@ -184,6 +184,7 @@ TEST(MoveTest, AGrowthMovesToAnotherCellUnlessThatIsFull) {
 }
 
 TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
+  int growth_count = 0;
   for (int index = 0; index < 90 && !HasFailure(); ++index) {
     SCOPED_TRACE(index);
     RunningFleet fleet(kTwoCellFleet);
@@ -192,7 +193,8 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     const std::array requests = {MakeMove(allocation, 2), MakeMove(allocation, 6),
                                  MakeResize(allocation, {kStageWords})};
     // Leaves no stage of the source empty, so that the growth moves.
-    if (index % 3 == 2) fleet.CreateInRack(0, kStageWords / 2, kStageCount);
+    std::optional<proto::Allocation> neighbor;
+    if (index % 3 == 2) neighbor = fleet.CreateInRack(0, kStageWords / 2, kStageCount);
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
@@ -212,8 +214,10 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     EXPECT_TRUE(sum == 0 || (sum == 2 && !is_lost)) << sum;
     fleet.node_message_filter = nullptr;
     const proto::LedgerResponse response = fleet.Wait(call);
+    if (neighbor) fleet.RunChange(MakeDelete(*neighbor));
     const bool has_grown = GetStatus(response).ok() && call->request.has_resize();
     EXPECT_TRUE(!has_grown || response.change().moved());
+    growth_count += has_grown ? 1 : 0;
     const uint32_t expected_epoch = sum == 0 ? 2 : 1;
     const proto::Allocation current = fleet.WaitUntilServing(allocation, expected_epoch);
     EXPECT_EQ(current.spec().tables(0).row_count(), has_grown ? kStageWords : 100);
@@ -221,6 +225,7 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     EXPECT_EQ(fleet.Increment(current), sum + 1);
     fleet.ExpectConsistent();
   }
+  EXPECT_GT(growth_count, 0);
 }
 
 TEST(MoveTest, ASourceThatCrashesDuringAMoveToAFailedCellGetsANewEpoch) {

@@ -108,7 +108,6 @@ def test_records_of_other_tenants_do_not_delay_the_notice():
     check_notice_deadline(fleet, ["s1"])
 
 
-@known_bug("B84", is_deterministic=False)
 @pytest.mark.long
 def test_records_of_the_same_tenant_do_not_delay_the_notice():
     fleet = start_fleet()
