@@ -192,9 +192,9 @@ TEST(MoveTest, ADestinationThatSendsNoReportServesNoLostEpoch) {
     fleet.Increment(allocation);
     const std::array requests = {MakeMove(allocation, 2), MakeMove(allocation, 6),
                                  MakeResize(allocation, {kStageWords})};
-    // Leaves no stage of the source empty, so that the growth moves.
+    // Fills the source, so that the growth moves.
     std::optional<proto::Allocation> neighbor;
-    if (index % 3 == 2) neighbor = fleet.CreateInRack(0, kStageWords / 2, kStageCount);
+    if (index % 3 == 2) neighbor = fleet.CreateInRack(0, kStageWords - 1024, kStageCount);
     bool has_transfer = false;
     fleet.node_message_filter = [&](const auto& message) {
       has_transfer |= message.has_transfer();
