@@ -37,7 +37,6 @@ each kill. It had 48 switches on eight pinned cores of a machine with 32 virtual
 So the gate of 1 s holds at a load average of 75, and not from 112 on. The cold takeover was not timed alternately with these, nor a fleet of 2,048 switches.
 
 **Not done.** `AllocationMirror` is still fed by the leader, not by its replica's follower: that needs a rule for what a follower may show before the store is confirmed.
-A new leader still sends each switch a complete `Configure`, from placements that are already encoded.
 
 ## A key for each record, or a log
 
@@ -55,6 +54,16 @@ a usage record and an eighth of a page of results. The log has one value for eac
 The log is faster and larger. The allocator still uses keys, because they carry the target of 2,000 changes/s and its bursts of 5,000, and the log is a
 new stored format: backups, the merge, and the members' comparison of single records all depend on keys. Change to it when etcd is the limit.
 
+The comparison was repeated three times, alternately, for 4 s at 2,000 changes/s and 3 s at saturation:
+
+| | Keys | Log |
+|---|---|---|
+| p99 at 2,000 changes/s, ms | 16.7, 16.4, 18.5 | 24.8, 13.2, 15.1 |
+| Changes/s at saturation | 12,200, 14,500, 10,200 | 18,200, 15,000, 15,300 |
+| etcd's CPU for a change at saturation, us | 188, 159, 225 | 81, 98, 92 |
+
+**Keys stay.** At the target rate the two do not differ, and the worst run of keys carries twice the burst target.
+
 A transaction takes 1,000 keys instead of 120, which had limited one ledger to 5,000 changes/s.
 
 ## The size of the database
@@ -62,4 +71,4 @@ A transaction takes 1,000 keys instead of 120, which had limited one ledger to 5
 History was compacted every 10 s, whatever its size, and heavy churn took the database to its quota of 2 GiB. It is now also compacted after each 128 MiB.
 A smaller limit would compact a revision while a follower still reads it.
 
-No run was long enough to show that etcd's compaction keeps up at saturation.
+`StoreClientTest.CompactsTheHistoryBySize` checks that on three members. No run was long enough to show that etcd's compaction keeps up at saturation.
