@@ -171,6 +171,7 @@ class LedgerState {
     Traffic traffic;
   };
 
+  // These two are in switch_records.cc.
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
                      Mutation mutation);
   // Replaces the record in the indexes. Null: erases it.
