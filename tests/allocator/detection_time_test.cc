@@ -54,6 +54,40 @@ TEST(DetectionTimeTest, AnExitReportFencesASwitchWhoseGrantorsAreSilent) {
   EXPECT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 3);
 }
 
+TEST(DetectionTimeTest, ALateStarvationReportDoesNotDelayTheNotice) {
+  RunningFleet fleet(kRackShape);
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  proto::NodeMessage message;
+  proto::StarvationReport& report = *message.mutable_probe_request()->mutable_starvation();
+  fleet.node_message_filter = [&](const proto::NodeMessage& sent) {
+    if (sent.has_heartbeat() && sent.heartbeat().switch_id() == 1) {
+      message.set_sender(sent.sender());
+      message.set_protocol_version(sent.protocol_version());
+      message.mutable_probe_request()->set_switch_id(1);
+      report.set_incarnation(sent.heartbeat().incarnation());
+    }
+    return true;
+  };
+  fleet.RunFor(milliseconds(500));
+  fleet.KillSwitch(1);
+  TestFleet::Replica& leader = fleet.GetReplica(*fleet.FindLeader());
+  const auto report_starvation = [&](Duration delay) {
+    fleet.RunFor(milliseconds(200));
+    report.set_number(report.number() + 1);
+    report.set_check_time_ns(leader.now.time_since_epoch().count());
+    fleet.RunFor(delay);
+    leader.authority->HandleNodeMessage(leader.now, message);
+  };
+  for (int index = 0; index < 15; ++index)
+    report_starvation(milliseconds(index % 5 == 3 ? 800 : 0));
+
+  // The switch stops right after this check.
+  report_starvation(milliseconds(900));
+  ASSERT_EQ(GetWatchedEpoch(fleet, allocation), 1);
+  fleet.RunFor(milliseconds(600));
+  EXPECT_EQ(GetWatchedEpoch(fleet, allocation), 2);
+}
+
 TEST(DetectionTimeTest, ReplayedMessagesOfAnEndedProcessDoNotAffectItsSuccessor) {
   for (const milliseconds outage : {milliseconds(10), milliseconds(250)}) {
     RunningFleet fleet({.switches_per_cell = 1});

@@ -120,16 +120,22 @@ void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
   const proto::StarvationReport& report = request.starvation();
   if (record == nullptr || record->incarnation() != report.incarnation()) return;
   Contact& contact = GetContact(request.switch_id());
-  if (report.incarnation() == contact.starvation.incarnation() &&
-      report.number() <= contact.starvation.number()) {
-    return;
+  Duration delay{};
+  if (report.incarnation() == contact.starvation.incarnation()) {
+    if (report.number() <= contact.starvation.number()) return;
+    // A report counts from its check, not from its arrival. Clock rates can differ by a tenth.
+    const Duration interval(report.check_time_ns() - contact.starvation.check_time_ns());
+    delay = std::max(context_.now - contact.starvation_time - interval - interval / 8, delay);
   }
   if (!IsStarved(contact)) {
     context_.RecordEvent("switch_starved", "switch {} waits for a core", request.switch_id());
   }
   contact.starvation = report;
-  contact.starvation_time = context_.now;
-  contact.starvation_probe_counter = probe_counter_;
+  contact.starvation_time = context_.now - delay;
+  // If this leader was paused, it has sent no probes during the delay.
+  contact.starvation_probe_counter =
+      probe_counter_ - std::min<uint64_t>(delay / kHeartbeatInterval,
+                                          probe_counter_ - contact.starvation_probe_counter);
 }
 
 void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {

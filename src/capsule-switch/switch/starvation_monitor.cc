@@ -188,11 +188,13 @@ void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSend
   sender.WarmUp(request);
   while (WaitForNextCheck(switch_pid)) {
     const TimePoint poll_time = record.poll_time;
-    if (Clock::now() - poll_time < kLeaseRequestInterval ||
+    const TimePoint check_time = Clock::now();
+    if (check_time - poll_time < kLeaseRequestInterval ||
         record.failed_check_count > kMaxFailedProgressChecks || !check.IsStarved(poll_time)) {
       continue;
     }
     report.set_number(++record.report_count);
+    report.set_check_time_ns(check_time.time_since_epoch().count());
     sender.SendRequest(request);
   }
 }
