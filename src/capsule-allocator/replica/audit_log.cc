@@ -98,7 +98,7 @@ void AuditLog::Append(AuditRecord record) {
     return;
   }
   lock.unlock();
-  Enqueue(std::move(record), nullptr);
+  Enqueue(std::move(record), Clock::now() + kAuditStallTimeout, nullptr);
 }
 
 absl::Status AuditLog::CheckWritable() const {
@@ -113,7 +113,7 @@ absl::Status AuditLog::CheckWritable() const {
 Task<absl::Status> AuditLog::Commit(AuditRecord record) {
   const auto executor = co_await asio::this_coro::executor;
   const auto timer = std::make_shared<asio::steady_timer>(executor, kAuditStallTimeout);
-  Enqueue(std::move(record), [executor, weak_timer = std::weak_ptr(timer)] {
+  Enqueue(std::move(record), timer->expiry(), [executor, weak_timer = std::weak_ptr(timer)] {
     asio::post(executor, [weak_timer] {
       if (const auto waiting_timer = weak_timer.lock()) waiting_timer->expires_at(TimePoint());
     });
@@ -126,11 +126,12 @@ Task<absl::Status> AuditLog::Commit(AuditRecord record) {
       "the allocator cannot write its audit log; repeat the call with the same request_id");
 }
 
-void AuditLog::Enqueue(AuditRecord record, std::function<void()> on_synced) {
+void AuditLog::Enqueue(AuditRecord record, TimePoint deadline, std::function<void()> on_synced) {
   {
     const std::scoped_lock lock(mutex_);
-    queued_lines_.push_back(
-        {std::move(record), absl::Now(), std::exchange(omitted_count_, 0), std::move(on_synced)});
+    queued_lines_.push_back({std::move(record), absl::Now(), deadline,
+                             std::exchange(omitted_count_, 0), std::move(on_synced)});
+    stall_time_ = std::min(stall_time_, deadline);
   }
   state_changed_.notify_one();
 }
@@ -147,7 +148,6 @@ void AuditLog::WriteQueuedLines() {
     state_changed_.wait(lock, [this] { return is_stopping_ || !queued_lines_.empty(); });
     if (queued_lines_.empty()) return;
     const std::vector<QueuedLine> lines = std::exchange(queued_lines_, {});
-    stall_time_ = Clock::now() + kAuditStallTimeout;
     lock.unlock();
     for (std::span<const QueuedLine> remaining = lines; !remaining.empty();) {
       if (!WriteWithRetries(remaining)) return;
@@ -177,7 +177,11 @@ bool AuditLog::WriteWithRetries(std::span<const QueuedLine>& lines) {
       spdlog::error("cannot write the audit log: {}", GetMessage(line_count.status()));
     }
     if (line_count.ok()) {
-      if (*line_count == lines.size()) stall_time_ = TimePoint::max();
+      if (*line_count == lines.size()) {
+        stall_time_ = TimePoint::max();
+        for (const QueuedLine& line : queued_lines_)
+          stall_time_ = std::min(stall_time_, line.deadline);
+      }
       lock.unlock();
       for (const QueuedLine& line : lines.first(*line_count)) {
         if (line.on_synced) line.on_synced();

@@ -60,13 +60,15 @@ class AuditLog {
   struct QueuedLine {
     AuditRecord record;
     absl::Time time;
+    // From then on, the disk counts as stalled unless it has the line.
+    TimePoint deadline;
     uint64_t omitted_count = 0;
     // Runs on the writing thread. May be null.
     std::function<void()> on_synced;
   };
 
   explicit AuditLog(std::filesystem::path path) : path_(std::move(path)) {}
-  void Enqueue(AuditRecord record, std::function<void()> on_synced);
+  void Enqueue(AuditRecord record, TimePoint deadline, std::function<void()> on_synced);
   bool IsQueueFull() const;
   void WriteQueuedLines();
   // Writes as many of `lines` as fit one file, and returns their number.
@@ -81,7 +83,7 @@ class AuditLog {
   // The rest is guarded by mutex_.
   std::vector<QueuedLine> queued_lines_;
   absl::Status write_status_;
-  // When the write in progress counts as stalled.
+  // The earliest deadline of the lines that the disk lacks.
   TimePoint stall_time_ = TimePoint::max();
   bool is_stopping_ = false;
   // Denials are rate limited, so that a flood of them cannot rotate the other lines away.

@@ -77,9 +77,10 @@ Task<void> FleetObserver::ListTenants() {
 Task<FleetObserver::ViewPointer> FleetObserver::RefreshView() {
   proto::FleetStatus status = co_await ReadStatus(kStatusTimeout, /*include_events=*/true);
   const TimePoint status_time = Clock::now();
-  if (std::ranges::all_of(status.cells(), &proto::CellStatus::has_leader_id)) {
+  if (const proto::CellStatus& ledger = status.cells(0); ledger.has_leader_id()) {
     if (!std::exchange(is_listing_, true)) SpawnTask(dependencies_.io_context, ListAllocations());
-    list_timer_.expires_after(kListWaitTimeout);
+    // A leader that waits for switches may answer no list, and the operator needs its reason.
+    list_timer_.expires_after(kListWaitTimeout / (ledger.wait_reason().empty() ? 1 : 8));
     asio::error_code cancellation;
     co_await list_timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
   }

@@ -13,16 +13,18 @@ from harness import (
     try_call,
     wait_until,
 )
+from harness.store import wait_for_etcd_leader
 
 import capsule
 
 
 def start_two_cells():
-    """Returns the fleet, a tenant's profile, the leader and a follower."""
+    """Returns the fleet, a tenant's profile, the leader, and a follower of it and of etcd."""
     fleet = start_fleet(6, 2)
     profile = fleet.create_tenant("acme")
     leader = fleet.wait_for_leader()
-    return fleet, profile, leader, min(set(fleet.allocators) - {leader})
+    followers = set(fleet.allocators) - {leader, wait_for_etcd_leader(fleet)}
+    return fleet, profile, leader, min(followers)
 
 
 def list_watched_ids(api):

@@ -98,6 +98,16 @@ def run_etcdctl(fleet, node, *arguments, input=None):
     return None if result.returncode else json.loads(result.stdout)
 
 
+def wait_for_etcd_leader(fleet):
+    """Returns the allocator whose member leads. It need not be the leader of the ledger."""
+
+    def is_etcd_leader(node):
+        status = run_etcdctl(fleet, node, "endpoint", "status")[0]["Status"]
+        return status.get("leader") == status["header"]["member_id"]
+
+    return wait_until(lambda: next(filter(is_etcd_leader, fleet.allocators), None))
+
+
 def call_member(fleet, node, method, request, call_count=1):
     """Sends the encoded `request` concurrently. Returns the number of calls that succeeded."""
     target = f"unix:{fleet.directory / node / MEMBER_SOCKET_NAME}"

@@ -13,7 +13,7 @@ from harness import (
     wait_until,
 )
 from harness.network import add_nft_rules, clear_filter_rules
-from harness.store import run_etcdctl
+from harness.store import wait_for_etcd_leader
 
 import capsule
 
@@ -66,12 +66,7 @@ def test_stopped_proxy_and_rejecting_firewall_cost_no_state(first_fault):
 def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
     fleet = start_fleet(3)
     fleet.create_tenant("acme")
-
-    def is_etcd_leader(node):
-        status = run_etcdctl(fleet, node, "endpoint", "status")[0]["Status"]
-        return status.get("leader") == status["header"]["member_id"]
-
-    leader = wait_until(lambda: next(filter(is_etcd_leader, fleet.allocators), None))
+    leader = wait_for_etcd_leader(fleet)
     follower = next(node for node in fleet.allocators if node != leader)
     fleet.partition([follower], [leader])
     time.sleep(3)

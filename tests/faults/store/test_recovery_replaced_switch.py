@@ -215,7 +215,9 @@ def test_no_epoch_serves_until_the_switches_that_the_fleet_file_lacks_are_empty(
     api, channel = fleet.connect_api(), capsule.Channel()
     result = api.try_call("GetAllocation", allocation_id=earlier.id, timeout_s=4)
     check_promise(not result.ok, "a new epoch is shown while the earlier one answers")
-    assert "former switch 2 at 127.77.2.2:7411" in fleet.list_cells()[0]["wait_reason"]
+    # The status does not wait for the list of allocations, which the recovery holds back.
+    status = fleet.run_cli("status", timeout_s=1.4)
+    assert "former switch 2 at 127.77.2.2:7411" in status["cells"][0]["wait_reason"]
     channel.call(earlier, INCREMENT)
     fleet.heal_partitions()
     wait_until(lambda: api.get_state(earlier.id) == "SERVING")
