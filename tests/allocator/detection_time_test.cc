@@ -192,8 +192,8 @@ class ManyLostRecordsTest : public testing::TestWithParam<bool> {};
 
 TEST_P(ManyLostRecordsTest, NoNoticeWaitsForTheRewriteOfTheRecords) {
   RunningFleet fleet({.switches_per_cell = 3});
-  std::vector<proto::Allocation> allocations;
-  for (int index = 0; index < 2500; ++index) allocations.push_back(fleet.CreateInRack(0, 1));
+  std::vector<proto::Allocation> allocations(2500);
+  for (proto::Allocation& allocation : allocations) allocation = fleet.CreateInRack(0, 1);
   const auto is_lost = [&](const auto& entry) { return GetWatchedEpoch(fleet, entry) == 2; };
   fleet.draw_store_delay = [] { return milliseconds(80); };
   fleet.KillSupervisedSwitch(1);

@@ -259,13 +259,12 @@ proto::LedgerResponse RequestLog::RestoreResponse(const proto::RequestResult& re
 
 std::function<void()> RequestLog::MakeResponder(Handles handles, proto::LedgerResponse response,
                                                 std::optional<uint64_t> sequence) {
-  return [this, handles = std::move(handles), response = std::move(response), sequence]() mutable {
-    for (const RequestHandle& handle : handles) {
-      proto::LedgerResponse copy = &handle == &handles.back() ? std::move(response) : response;
-      if (copy.status_code() == 0) {
-        barrier_.Respond(handle, std::move(copy), sequence);
+  return [this, handles = std::move(handles), response = std::move(response), sequence] {
+    for (const RequestHandle handle : handles) {
+      if (response.status_code() == 0) {
+        barrier_.Respond(handle, response, sequence);
       } else {
-        context_.Respond(handle, std::move(copy));
+        context_.Respond(handle, response);
       }
     }
   };
