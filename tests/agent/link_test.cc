@@ -162,6 +162,21 @@ TEST_F(LinkTest, CopiesAProgramBeforeItsFirstFrame) {
       std::ranges::equal(std::span(lane.switch_end.mapping().memory().programs).first(3), program));
 }
 
+TEST_F(LinkTest, LaneContinuesInACopyOfItsMemory) {
+  const FileDescriptor file = lane::CreateLaneFile();
+  lane::Mapping tenant(file, 0);
+  const lane::Mapping stalled_relay(file, 0);
+  lane::RingWriter writer(tenant.to_switch());
+  for (uint64_t id = 0; writer.HasRoom(); ++id) lane::WriteCapsule(writer, 0, id, {}, 0, {}, {});
+  ASSERT_TRUE(tenant.MoveContents(lane::Mapping(lane::CreateLaneFile(), 0)));
+  stalled_relay.DiscardPages();
+  lane::RingReader reader(tenant.to_switch());
+  for (; reader.HasFrame(); reader.Consume(reader.LoadHeader()))
+    ASSERT_EQ(reader.frame()[1], reader.read_count());
+  EXPECT_EQ(reader.read_count(), writer.write_count());
+  EXPECT_LT(tenant.CountResidentBytes(), sizeof(lane::LaneMemory) * 2 / 3);
+}
+
 TEST_F(LinkTest, SleepsWithoutFramesOnceTheReaderHasReleasedThem) {
   TestLane& lane = AddLane(1);
   lane.Write(1);

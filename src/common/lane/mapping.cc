@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/file_size_limit.h"
 
@@ -15,6 +16,17 @@ constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kFileBytes = (sizeof(LaneMemory) / kPageBytes + 2) * kPageBytes;
 static_assert(Mapping::kOffsetCount * alignof(LaneMemory) <= kPageBytes);
+
+// A writer takes the lowest free chunk, so all those after an empty one are empty too. Reading them
+// would allocate their pages.
+void CopyUsedChunks(std::span<const Word> words, Word* destination) {
+  while (!words.empty()) {
+    const std::span chunk = words.first(std::min<size_t>(words.size(), kChunkLines * kLineWords));
+    if (std::ranges::none_of(chunk, std::identity())) return;
+    destination = std::ranges::copy(chunk, destination).out;
+    words = words.subspan(chunk.size());
+  }
+}
 
 }  // namespace
 
@@ -56,13 +68,11 @@ size_t Mapping::CountResidentBytes() const {
 
 void Mapping::DiscardPages() const { madvise(start_.get(), kFileBytes, MADV_REMOVE); }
 
-bool Mapping::MoveContents(const FileDescriptor& file, Mapping destination) {
-  // A read of a hole would allocate its page.
-  for (off_t start = 0, end = 0; (start = lseek(file.get(), end, SEEK_DATA)) >= 0;) {
-    end = lseek(file.get(), start, SEEK_HOLE);
-    if (pread(file.get(), destination.start_.get() + start, end - start, start) != end - start)
-      return false;
-  }
+bool Mapping::MoveContents(Mapping destination) {
+  std::memcpy(static_cast<void*>(destination.memory_), memory_, offsetof(LaneMemory, programs));
+  CopyUsedChunks(memory_->programs, destination.memory_->programs.data());
+  CopyUsedChunks(memory_->to_switch, destination.memory_->to_switch.data());
+  CopyUsedChunks(memory_->to_tenant, destination.memory_->to_tenant.data());
   if (mremap(destination.start_.get(), kFileBytes, kFileBytes, MREMAP_MAYMOVE | MREMAP_FIXED,
              start_.get()) == MAP_FAILED) {
     return false;

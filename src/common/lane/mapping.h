@@ -34,9 +34,9 @@ class Mapping {
   size_t CountResidentBytes() const;
   // Frees the file's pages, even if the peer keeps its mapping. They then read as zeros.
   void DiscardPages() const;
-  // Copies the contents to `destination`, and maps that at this address. `file` is the present one.
+  // Copies the contents to `destination`, and maps that at this address.
   // Returns false, and keeps the present mapping, if the kernel refuses.
-  bool MoveContents(const FileDescriptor& file, Mapping destination);
+  bool MoveContents(Mapping destination);
 
  private:
   struct Unmapper {

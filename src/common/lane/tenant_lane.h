@@ -37,6 +37,8 @@ class TenantLane {
   }
   // Returns false if the lane has ended. No frame from `read_position` on may be in use.
   virtual bool HandleControlEvent(RingPosition /*read_position*/) { return false; }
+  // A watchdog of the agent has expired. Returns false if the lane has ended.
+  virtual bool HandleAgentStall() { return true; }
   // Asks the kernel whether the lane has ended, or may have.
   virtual bool IsInterrupted() const;
   // Whether the switch is on another host. The lane then needs its events even to send.

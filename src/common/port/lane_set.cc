@@ -58,7 +58,18 @@ void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint no
   set_ups_.push_back({{key, std::move(tenant_lane)}, now + kLaneSetUpTimeout});
 }
 
+void LaneSet::HandleAgentStall() {
+  for (Lane* lane : lanes_) {
+    if (!lane->tenant_lane->HandleAgentStall()) MarkDisconnected(*lane);
+  }
+  for (SetUp& set_up : set_ups_) {
+    lane::TenantLane& tenant_lane = *set_up.connection.tenant_lane;
+    if (set_up.is_attached && !tenant_lane.HandleAgentStall()) tenant_lane.Disconnect();
+  }
+}
+
 void LaneSet::HandleEvent(int descriptor) {
+  if (descriptor == relay::RelayedLane::kAgentStallEvent) return HandleAgentStall();
   for (Lane* lane : lanes_) {
     if (lane->tenant_lane->doorbell_descriptor() == descriptor) return;
     if (!lane->tenant_lane->HasControlDescriptor(descriptor)) continue;

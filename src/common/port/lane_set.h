@@ -109,6 +109,7 @@ class LaneSet {
   };
 
   bool Control(int operation, int descriptor, uint32_t events) const;
+  void HandleAgentStall();
   void MarkDisconnected(Lane& lane);
 
   absl::InlinedVector<Lane*, 2> lanes_;

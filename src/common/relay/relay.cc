@@ -194,6 +194,7 @@ void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
     return EndStream(stream);
   }
   stream.state = Stream::State::kGranted;
+  if (kind_ == Kind::kInProcess) stream.watchdog.reset();
   granted_streams_[doorbell] = &stream;
 }
 

@@ -82,20 +82,29 @@ RelayedLane::AttachResult RelayedLane::AdoptGrant(const FileDescriptor& connecti
   if (!mapping_.is_mapped()) {
     mapping_ = std::move(mapping);
     doorbell_ = std::move(doorbell);
-  } else if (mapping_.MoveContents(file_, std::move(mapping))) {
+  } else if (mapping_.MoveContents(std::move(mapping))) {
     // The earlier relay may have been writing the unread frames. The switch sends them again.
     lane::StoreHeader(mapping_.to_tenant().words + read_position.line * lane::kLineWords, 0);
     ReplaceDescriptor(doorbell_, std::move(doorbell), lane::kTenantDoorbellEvents);
   } else {
     return AttachResult::kFailed;
   }
-  file_ = std::move(file);
-  ReplaceDescriptor(watchdog_, std::move(watchdog), EPOLLIN);
+  AdoptWatchdog(std::move(watchdog));
   mapping_.memory().to_tenant_control.relay_start =
       std::bit_cast<uint64_t>(RelayStart{read_position.frame_number, read_position.line,
                                          request_.generation & RelayStart::kGenerationMask});
   WakeSwitch();
   return AttachResult::kAttached;
+}
+
+void RelayedLane::AdoptWatchdog(FileDescriptor watchdog) {
+  if (state_ == State::kAwaitingThread)
+    return ReplaceDescriptor(watchdog_, std::move(watchdog), EPOLLIN);
+  ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
+  // The registration outlives the descriptor, so an earlier lane may have left the same one.
+  epoll_event event{EPOLLIN | EPOLLONESHOT, {.fd = kAgentStallEvent}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, watchdog.get(), &event) != 0)
+    epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, watchdog.get(), &event);
 }
 
 bool RelayedLane::HasControlDescriptor(int descriptor) const {
@@ -127,7 +136,7 @@ bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
   const bool has_expired = IsReadable(watchdog_);
   switch (state_) {
     case State::kOnAgent:
-      return (!has_expired && !IsReadable(connection_)) || AskThread();
+      return !IsReadable(connection_) || AskThread();
     case State::kInProcess:
       if (IsReadable(connection_)) return AskThread();
       if (has_expired) AskAgent();
@@ -158,12 +167,12 @@ void RelayedLane::AskAgent() {
 }
 
 bool RelayedLane::AskThread() {
-  state_ = State::kAwaitingThread;
-  Unwatch(connection_);
-  Unwatch(watchdog_);
   std::array<int, 2> pair = {};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()) != 0)
     return false;
+  state_ = State::kAwaitingThread;
+  Unwatch(connection_);
+  Unwatch(watchdog_);
   ++request_.generation;
   ReplaceDescriptor(pending_connection_, FileDescriptor(pair[0]), EPOLLIN);
   if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread();

@@ -16,6 +16,10 @@ namespace capsule::relay {
 // No method blocks, except that the destructor may join the relay thread. Not thread-safe.
 class RelayedLane final : public lane::TenantLane {
  public:
+  // In place of a descriptor, as the event data of the agent's watchdogs. The agent keeps those
+  // open, so a lane needs no more descriptors than a local one.
+  static constexpr int kAgentStallEvent = -2;
+
   // Returns null if this host has no agent. The lane keeps `epoll`, which must outlive it, up to
   // date with its descriptors, except for the first connection and the first doorbell.
   static std::unique_ptr<RelayedLane> Connect(Word switch_address, const lane::Ticket& ticket,
@@ -25,6 +29,7 @@ class RelayedLane final : public lane::TenantLane {
   AttachResult Attach() override;
   bool HasControlDescriptor(int descriptor) const override;
   bool HandleControlEvent(lane::RingPosition read_position) override;
+  bool HandleAgentStall() override { return state_ != State::kOnAgent || AskThread(); }
   bool IsInterrupted() const override;
   bool is_relayed() const override { return true; }
 
@@ -45,6 +50,7 @@ class RelayedLane final : public lane::TenantLane {
 
   // Receives the grant of the latest request from `connection`, and starts to use its memory.
   AttachResult AdoptGrant(const FileDescriptor& connection, lane::RingPosition read_position);
+  void AdoptWatchdog(FileDescriptor watchdog);
   void AskAgent();
   // Returns false if a resource is lacking.
   bool AskThread();
@@ -56,7 +62,7 @@ class RelayedLane final : public lane::TenantLane {
   // The latest.
   LaneRequest request_;
   State state_ = State::kOnAgent;
-  FileDescriptor file_;
+  // That of the relay thread. Closed in State::kOnAgent.
   FileDescriptor watchdog_;
   FileDescriptor pending_connection_;
   // Shared by the lanes that have moved on one thread. Null in State::kOnAgent.

@@ -8,9 +8,10 @@ namespace capsule::relay {
 namespace {
 
 // The kernel limits the paths from one file through nested epoll instances, to as few as 50.
-constexpr int64_t kMaxLanesPerWatchdog = 16;
+constexpr int kMaxLanesPerWatchdog = 16;
 // Each takes about 2 us.
 constexpr int kMaxRestartsPerCall = 8;
+constexpr Duration kMaxRestartDelay = kWatchdogInterval / 4;
 
 }  // namespace
 
@@ -29,15 +30,18 @@ void RestartWatchdog(const FileDescriptor& watchdog, Duration timeout) {
 
 Watchdog WatchdogSet::GetWatchdog(const void* owner, uint32_t tenant_id, TimePoint now) {
   const Key key(owner, tenant_id);
-  std::weak_ptr<FileDescriptor>& newest = newest_watchdogs_[key];
-  if (!newest.expired() && newest.use_count() <= kMaxLanesPerWatchdog) return newest.lock();
+  auto& [newest, lane_count] = newest_watchdogs_[key];
+  if (!newest.expired() && ++lane_count <= kMaxLanesPerWatchdog) return newest.lock();
+  lane_count = 1;
   entries_.push_back({key, StartWatchdog(kWatchdogTimeout), now + kWatchdogInterval});
   newest = entries_.back().watchdog;
   return entries_.back().watchdog;
 }
 
 void WatchdogSet::RestartDueWatchdogs(TimePoint now) {
-  for (int count = 0; count < kMaxRestartsPerCall && now >= GetNextRestartTime(); ++count) {
+  for (int count = 0;
+       (count < kMaxRestartsPerCall ? now : now - kMaxRestartDelay) >= GetNextRestartTime();
+       ++count) {
     Entry entry = std::move(entries_.front());
     entries_.pop_front();
     if (entry.watchdog.use_count() == 1) {

@@ -27,7 +27,8 @@ class WatchdogSet {
   // Lanes with the same `owner` and tenant share a watchdog, because any holder can change it.
   Watchdog GetWatchdog(const void* owner, uint32_t tenant_id, TimePoint now);
 
-  // Restarts a few of those that are due, so that no frame waits for all of them.
+  // Restarts a few of those that are due, so that no frame waits for all of them, and any that
+  // could not wait for the next call.
   void RestartDueWatchdogs(TimePoint now);
   TimePoint GetNextRestartTime() const {
     return entries_.empty() ? TimePoint::max() : entries_.front().restart_time;
@@ -45,7 +46,8 @@ class WatchdogSet {
   ReleaseQueue& release_queue_;
   // In the order of their times.
   std::deque<Entry> entries_;
-  absl::flat_hash_map<Key, std::weak_ptr<FileDescriptor>> newest_watchdogs_;
+  // With the number of lanes that have got it.
+  absl::flat_hash_map<Key, std::pair<std::weak_ptr<FileDescriptor>, int>> newest_watchdogs_;
 };
 
 }  // namespace capsule::relay
