@@ -30,3 +30,57 @@ Bundles were compressed, and frames are not. A capsule of the main job takes abo
 - **One watchdog for each lane, all restarted at once.** With 500 lanes that took 6.7% of the agent, in one stall of over 1 ms every 20 ms. A tenant's lanes now share one, and a turn restarts at most eight.
 - **A lost handshake.** With 4% loss and a faulty agent, a history run had one timeout. A lost SYN costs TCP 1 s, which is the likely cause. A relay now connects again after 25 ms, and three seeds passed.
 - **`is_closing` cannot hold across a network.** An endpoint that saw it would reply by UDP. It is not passed to endpoints, and the switch waits 100 ms before the close frame instead.
+- **Four descriptors for each lane.** The generator has all 700 tenants in one process, with a limit of 20,000. Lanes were refused from 15,000, the rest of the sockets stayed on UDP, and the only runs
+  on the whole machine collapsed (below). A tenant now closes the memory file and the agent's watchdog, whose epoll registration survives. That still reached 15,000 at 3,600 lanes, so lanes now leave at most 2,048 descriptors spare.
+- **At most eight restarts in a turn.** At 14.4 M/s the generator ran out of descriptors, probably because long turns let the watchdogs expire and every lane moved. Late ones are now restarted at once.
+
+## Roofline
+
+A send over veth costs about 10 us with the receiver's softirq, and a receive with its acknowledgement about 4 us. The kernel is 80% of a switch's packet thread at 100,000/s.
+With `hosts = 4` an agent thread has 48 links, so a round takes about 670 us at any rate, and a core with five switches takes 280 us. A miss waits for each twice.
+So the p99 should be near 2 ms with one thread for each agent, and 1 ms needs three. Frames add about 150 ns for each capsule to the agents, and 100 ns to a switch. These are estimates from profiles.
+
+## Measurements
+
+All but the whole-machine runs had 8 cores of a machine whose other cores were overloaded, so their tails are noisy. No answer was wrong.
+
+| A quarter of `tenants.toml`, `hosts = 2` | Before | After |
+|---|---|---|
+| Saturated, one run each | 1.27 M/s | 2.48 M/s, limited by two generator threads |
+| p99 at 1.2 M/s | 2.3 ms, one run | 1.2 to 1.9 ms in seven runs, and 18 ms in two |
+| The same with `containers` | Plain UDP | 1.7 ms, against 1.9 ms without in the same series |
+| An agent is killed, at 0.6 M/s | | No capsule lost. The generator lagged by 0.23 s while 500 lanes moved |
+| An agent is paused for 1 s | | No timeout. 1,240 of 5.4 million capsules bypassed their switch |
+
+| `tenants.toml`, `hosts = 4`, 32 cores, three runs | Before | After, with four descriptors for each lane |
+|---|---|---|
+| 4.8 M/s offered | 3.5 to 3.9 M/s, p99 3.3 to 3.7 s | 3.4 M/s, p99 1.5 to 2.8 s. With `containers` 2.5 to 2.9 M/s |
+| 14.4 M/s offered | 4.0 to 5.9 M/s | 5.4 to 5.5 M/s, until the generator ran out of descriptors |
+
+**The whole machine has not been measured since the descriptors were fixed, so neither target is shown.**
+
+| 64 unpipelined connections over loopback, two runs: requests for each CPU second of switch, agent and origin | Agent | Without polling | memcached |
+|---|---|---|---|
+| Counter | 407,000 | 255,000 | 111,000 |
+| Cache reads | 191,000 | 158,000 | 109,000 |
+
+The target of three times is met for counters only. The client had no container.
+
+**Batching policies**, on bursty arrivals with a tenant skew of 1.0, at 0.9 M/s. Three alternating runs.
+
+| Mean interval between a link's sends, after a burst of four | p50, us | p99, ms |
+|---|---|---|
+| None: send whenever the loop comes by | 424, 497, 557 | 1.2, 2.6, 33 |
+| 50 us | 558, 562, 571 | 2.5, 22, 24 |
+| 250 us | 498, 544, 672 | 1.9, 3.0, 28 |
+
+The runs cannot tell them apart: with many links a round is longer than the interval anyway. 50 us was kept because it bounds the sends of a single busy link, whose gain was not measured by itself.
+The tails of 20 to 30 ms came with every policy and are unexplained. They are as long as TCP's minimum timeout, so count retransmissions first.
+Reno (p99 1.2, 1.4, 1.8, 18 ms) and BBR (1.6, 1.9, 9.8, 320 ms) are within that noise too. Reno was kept because it neither paces nor pauses to probe.
+
+## Not done
+
+- Plain UDP is unchanged: sleeping tenants, and floods that displace other plain UDP tenants (K25).
+- Separate machines. Start an agent on each load host, open TCP to the data ports, and run the command in [performance.md](../docs/performance.md#the-whole-fleet) with 12 shards.
+- The old agent left a host under 40,000 datagrams/s on plain UDP. Lanes have no such rule, so a quiet tenant pays for two more wake-ups.
+- With 4% loss and a faulty agent, on overloaded cores, a later history run had four timeouts. Their cause is not established.

@@ -12,11 +12,13 @@ namespace capsule::port {
 namespace {
 
 // The kernel assigns the lowest free number, so that tells how many descriptors are open. Lanes
-// leave the last quarter to the program.
+// leave the last quarter to the program, or this many.
 bool IsDescriptorScarce(int descriptor) {
+  constexpr rlim_t kMaxSpareCount = 2048;
   rlimit limit = {};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<rlim_t>(descriptor) >= limit.rlim_cur / 4 * 3;
+  return static_cast<rlim_t>(descriptor) >=
+         limit.rlim_cur - std::min(limit.rlim_cur / 4, kMaxSpareCount);
 }
 
 }  // namespace
