@@ -21,11 +21,13 @@
 namespace capsule::dpdk {
 namespace {
 
+// With arp_announce, every ARP request names the gateway, as a router's does, and not the client.
 constexpr const char* kNetworkScript = R"(
     ip link add capsule-node up address 02:00:00:00:00:01 type bridge
     ip link add capsule-data up address 02:00:00:00:00:02 type bridge
     ip address add 198.51.100.1/24 dev capsule-node
     ip address add 192.0.2.1/24 dev capsule-data
+    echo 2 >/proc/sys/net/ipv4/conf/capsule-data/arp_announce
     ip address replace 203.0.113.1/32 dev lo
     ip route replace 192.0.2.0/24 dev capsule-data src 203.0.113.1)";
 
