@@ -1,18 +1,39 @@
 """Changes that need no answer of a switch end while that switch is silent."""
 
+import base64
+import re
+import subprocess
 import time
 
 from harness import add_filter_rules, check_promise, start_fleet, wait_until
+from harness.control_api import PROTO_DIRECTORY
+from harness.store import run_etcdctl
 
 
-def test_deletion_is_answered_after_a_third_of_the_switches_have_died():
+def list_voter_ids(fleet):
+    (entry,) = wait_until(lambda: run_etcdctl(fleet, "a1", "get", "capsule/cells/0/cell"))["kvs"]
+    text = subprocess.check_output(
+        ["protoc", "--decode=capsule.proto.FleetRecord", "capsule/ledger.proto"],
+        input=base64.b64decode(entry["value"]),
+        cwd=PROTO_DIRECTORY,
+    )
+    voters = re.search(rb"(?ms)^voters \{(.*?)^\}", text)[1]
+    return [int(number) for number in re.findall(rb" switch_ids: (\d+)", voters)]
+
+
+def test_deletion_is_answered_after_half_of_the_switches_have_died():
     fleet = start_fleet(12)
     api = fleet.connect_api()
-    allocations = [api.create_allocation(rack=rack) for rack in range(4)]
+    allocations = [api.create_allocation(rack=rack) for rack in range(12)]
     # The grantor sets settle.
     time.sleep(2)
-    fleet.kill(*(f"s{allocation.switch_id}" for allocation in allocations))
-    wait_until(lambda: all(allocation.epoch > 1 for allocation in api.list_allocations()))
+    # The join order decides which 9 switches vote. A bare majority of those survives.
+    voter_ids = list_voter_ids(fleet)
+    assert len(voter_ids) == 9
+    dead_ids = [*voter_ids[:4], *sorted(set(range(1, 13)) - set(voter_ids))[:2]]
+    allocations = [allocation for allocation in allocations if allocation.switch_id in dead_ids]
+    fleet.kill(*(f"s{switch_id}" for switch_id in dead_ids))
+    wait_until(lambda: all(api.get_allocation(entry.id).epoch > 1 for entry in allocations))
     calls = [
         api.start_call("DeleteAllocation", timeout_s=8, allocation_id=allocation.id)
         for allocation in allocations
