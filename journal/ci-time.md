@@ -45,3 +45,17 @@ Under a load average of 140, 631 of 632 shared cases behaved as on cores of thei
 
 **What failed.** The cases that starve a switch lose it when several run at once, although each has its own four cores. The first guess was that the version check
 refused the monitor's reports, and was wrong. They run in turn again, as they did within their file. Why they disturb each other is unknown.
+
+## One start state for the fault tests
+
+Several runs each failed on another of the 661 cases, so the state of 389 fleets with three allocators was recorded when `start_fleet` returned, at load averages of 100 to 340.
+
+| What could vary | Found | Choice |
+|---|---|---|
+| The ledger's leader | Always allocator 1, in term 1 | No change |
+| etcd's leader | Another member in 20-23% of the starts. The leadership then moved during the test, which pauses writes | Wait for the move: 0.4 s at the median |
+| Leases, and the followers' `/readyz` | Not counted | Wait for both |
+| The voters among more than 9 switches | They depend on the join order | The one test that needs them reads them |
+
+A kill of the ledger's leader now always takes etcd's leader too, which is the slower failover and a running fleet's normal state.
+Two runs of all cases then had no failure. That is weak evidence, since four of seven had none before. No successful poll or plain gRPC call took over 68% of its timeout.

@@ -13,6 +13,7 @@ import capsule
 from harness.control_api import ControlApi
 from harness.network import add_filter_rules, add_nft_rules, clear_filter_rules
 from harness.processes import BINARY_DIRECTORY, signal_processes, start_process, wait_until
+from harness.store import is_ready, wait_for_etcd_leader
 
 STAGE_COUNT = 20
 STAGE_WORDS = 65536
@@ -216,13 +217,24 @@ class Fleet:
     def wait_until_ready(self, timeout_s=60):
         """Waits until every cell has a leader and switches, and every registered switch is up."""
 
-        def is_ready(cell):
+        def is_cell_ready(cell):
             return cell["leader_id"] and {switch["state"] for switch in cell["switches"]} == {"up"}
 
-        wait_until(lambda: (cells := self.list_cells()) and all(map(is_ready, cells)), timeout_s)
+        wait_until(
+            lambda: (cells := self.list_cells()) and all(map(is_cell_ready, cells)), timeout_s
+        )
+
+    def wait_until_steady(self):
+        """Waits for the steps of a start that can follow `wait_until_ready`, in any order."""
+        wait_until(lambda: all("lease acquired" in self.read_log(node) for node in self.switches))
+        if len(self.allocators) > 1:
+            wait_until(lambda: all(is_ready(self, node) for node in self.allocators))
+            # etcd elects any member, and the ledger's leader takes over within a second.
+            wait_until(lambda: wait_for_etcd_leader(self) == self.wait_for_leader(), interval_s=0.2)
 
 
 def start_fleet(switch_count=4, cell_count=1, **options):
     fleet = Fleet(switch_count, cell_count, **options)
     fleet.start_all()
+    fleet.wait_until_steady()
     return fleet
