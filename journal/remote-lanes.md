@@ -42,7 +42,7 @@ So the p99 should be near 2 ms with one thread for each agent, and 1 ms needs th
 
 ## Measurements
 
-All but the whole-machine runs had 8 cores of a machine whose other cores were overloaded, so their tails are noisy. No answer was wrong.
+All but the whole-machine runs had 8 or 16 cores of a machine whose other cores were overloaded, so their tails are noisy. No answer was wrong.
 
 | A quarter of `tenants.toml`, `hosts = 2` | Before | After |
 |---|---|---|
@@ -57,7 +57,12 @@ All but the whole-machine runs had 8 cores of a machine whose other cores were o
 | 4.8 M/s offered | 3.5 to 3.9 M/s, p99 3.3 to 3.7 s | 3.4 M/s, p99 1.5 to 2.8 s. With `containers` 2.5 to 2.9 M/s |
 | 14.4 M/s offered | 4.0 to 5.9 M/s | 5.4 to 5.5 M/s, until the generator ran out of descriptors |
 
-**The whole machine has not been measured since the descriptors were fixed, so neither target is shown.**
+**The whole machine has not been measured since the descriptors were fixed, so neither target is shown.** The whole fleet with `hosts = 4` on 16 cores, with four generator threads, one run each:
+
+| Offered | Before | After |
+|---|---|---|
+| 2.4 M/s | 0.88 M/s | 2.4 M/s without loss, with all 3,850 lanes. The p50 was 2.4 ms. The p99 was 110 ms, of which the generator's lag 108 |
+| 4.8 M/s | | 3.7 M/s, limited by the generator |
 
 | 64 unpipelined connections over loopback, two runs: requests for each CPU second of switch, agent and origin | Agent | Without polling | memcached |
 |---|---|---|---|
@@ -83,4 +88,4 @@ Reno (p99 1.2, 1.4, 1.8, 18 ms) and BBR (1.6, 1.9, 9.8, 320 ms) are within that 
 - Plain UDP is unchanged: sleeping tenants, and floods that displace other plain UDP tenants (K25).
 - Separate machines. Start an agent on each load host, open TCP to the data ports, and run the command in [performance.md](../docs/performance.md#the-whole-fleet) with 12 shards.
 - The old agent left a host under 40,000 datagrams/s on plain UDP. Lanes have no such rule, so a quiet tenant pays for two more wake-ups.
-- With 4% loss and a faulty agent, on overloaded cores, a later history run had four timeouts. Their cause is not established.
+- With 4% loss and a faulty agent, on overloaded cores, a later history run had four timeouts. Their cause is not established. Three seeds passed on cores of their own.
