@@ -7,23 +7,20 @@ namespace {
 
 constexpr TimePoint kNow{std::chrono::hours(1)};
 
-TEST(ReplicaChooserTest, FindsTheLastReportedLeaderOfEachCell) {
+TEST(ReplicaChooserTest, FindsTheLastReportedLeader) {
   ReplicaChooser chooser(3);
-  EXPECT_EQ(chooser.FindLeader(std::nullopt, kNow), std::nullopt);
-  chooser.RecordLeader(4, 0);
-  chooser.RecordLeader(4, 1);
-  chooser.RecordLeader(5, 2);
-  EXPECT_EQ(chooser.FindLeader(4, kNow), 1);
-  EXPECT_EQ(chooser.FindLeader(6, kNow), std::nullopt);
-  EXPECT_EQ(chooser.FindLeader(std::nullopt, kNow), 2);
+  EXPECT_EQ(chooser.FindLeader(kNow), std::nullopt);
+  chooser.RecordLeader(0);
+  chooser.RecordLeader(1);
+  EXPECT_EQ(chooser.FindLeader(kNow), 1);
 }
 
 TEST(ReplicaChooserTest, AvoidsASilentLeaderThoughOtherReplicasStillReportIt) {
   ReplicaChooser chooser(3);
   chooser.RecordFailure(1, kNow);
-  chooser.RecordLeader(4, 1);
-  EXPECT_EQ(chooser.FindLeader(4, kNow), std::nullopt);
-  EXPECT_EQ(chooser.FindLeader(4, kNow + kLeaderAvoidanceTime), 1);
+  chooser.RecordLeader(1);
+  EXPECT_EQ(chooser.FindLeader(kNow), std::nullopt);
+  EXPECT_EQ(chooser.FindLeader(kNow + kLeaderAvoidanceTime), 1);
 }
 
 TEST(ReplicaChooserTest, DoesNotTakeASilentReplicaForTheLeastBusy) {

@@ -1,8 +1,6 @@
 // Chooses the allocator replica that a call goes to first. This file does no I/O.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,7 +11,7 @@
 
 namespace capsule::client {
 
-// Any replica answers any call, but the leader of the call's cell does so without forwarding it.
+// Any replica answers any call, but the leader does so without forwarding it.
 // Replicas are indexes into the client's addresses.
 class ReplicaChooser {
  public:
@@ -21,10 +19,7 @@ class ReplicaChooser {
 
   void SetReplicaCount(size_t replica_count) { avoidance_ends_.resize(replica_count); }
 
-  void RecordLeader(uint32_t cell, size_t replica) {
-    leaders_[cell] = replica;
-    last_cell_ = cell;
-  }
+  void RecordLeader(size_t replica) { leader_ = replica; }
 
   // Another replica answered a call that `replica` got first.
   void RecordFailure(size_t replica, TimePoint now) {
@@ -45,16 +40,12 @@ class ReplicaChooser {
     return current;
   }
 
-  // Without `cell`, as for a create, it assumes the cell of the last answer.
-  std::optional<size_t> FindLeader(std::optional<uint32_t> cell, TimePoint now) const {
-    const auto leader = leaders_.find(cell.value_or(last_cell_));
-    if (leader == leaders_.end() || now < avoidance_ends_[leader->second]) return std::nullopt;
-    return leader->second;
+  std::optional<size_t> FindLeader(TimePoint now) const {
+    return leader_ && now >= avoidance_ends_[*leader_] ? leader_ : std::nullopt;
   }
 
  private:
-  absl::flat_hash_map<uint32_t, size_t> leaders_;
-  uint32_t last_cell_ = 0;
+  std::optional<size_t> leader_;
   std::vector<TimePoint> avoidance_ends_;
 };
 

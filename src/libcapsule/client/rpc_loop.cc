@@ -218,7 +218,7 @@ std::optional<size_t> RpcLoop::FindLeader(size_t replica, const rpc::Metadata& t
 
 size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
   const std::optional<size_t> leader =
-      call.prefers_leader ? chooser_.FindLeader(call.cell, Clock::now()) : std::nullopt;
+      call.prefers_leader ? chooser_.FindLeader(Clock::now()) : std::nullopt;
   if (leader && !replicas_[*leader].is_removed) {
     if (replicas_[*leader].channel.IsConnected()) return *leader;
     // Forwarding is quicker than a handshake, which runs meanwhile.

@@ -13,7 +13,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/allocation_id.h"
 #include "base/fork.h"
 #include "base/timing.h"
 #include "capsule/client.h"
@@ -120,8 +119,6 @@ class RpcLoop {
     bool is_periodic = false;
     bool reports_slowness = true;
     bool prefers_leader = false;
-    // Of the allocation that the call names.
-    std::optional<uint32_t> cell;
   };
   using CallPointer = std::shared_ptr<RetriedCall>;
 
@@ -132,21 +129,13 @@ class RpcLoop {
     constexpr bool kReturnsChange = std::is_same_v<ResponseProto, proto::ChangeResult>;
     auto call = std::make_shared<RetriedCall>();
     call->path = method.path;
-    if constexpr (requires { request.allocation_id(); }) {
-      call->cell = GetCreatingCell(request.allocation_id());
-    }
-    call->prefers_leader = call->cell || kReturnsChange;
+    call->prefers_leader = kReturnsChange || requires { request.allocation_id(); };
     call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus> &&
                          !std::is_same_v<ResponseProto, proto::AllocatorList>;
     call->finish = [this, callback = std::move(callback)](const Answer& answer) {
       if (!answer.status.ok()) return callback(answer.status);
-      absl::StatusOr<ResponseProto> response = rpc::DecodeMessage<ResponseProto>(answer.message);
-      if constexpr (kReturnsChange) {
-        if (response.ok() && answer.leader) {
-          chooser_.RecordLeader(GetCreatingCell(response->allocation().id()), *answer.leader);
-        }
-      }
-      callback(std::move(response));
+      if (kReturnsChange && answer.leader) chooser_.RecordLeader(*answer.leader);
+      callback(rpc::DecodeMessage<ResponseProto>(answer.message));
     };
     if constexpr (requires { request.request_id(); }) {
       call->is_change = true;
