@@ -80,35 +80,35 @@ ResultTask<proto::ChangeResult> AllocationApi::CreateForTenant(
     proto::CreateAllocationRequest request, Caller caller) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_create() = std::move(request);
-  co_return co_await router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline, caller.has_left);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
                                                       proto::ResizeAllocationRequest request) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_resize() = std::move(request);
-  co_return co_await router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline, caller.has_left);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
                                                     proto::MoveAllocationRequest request) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_move() = std::move(request);
-  co_return co_await router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline, caller.has_left);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Update(Caller caller,
                                                       proto::UpdateAllocationRequest request) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_update() = std::move(request);
-  co_return co_await router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline, caller.has_left);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
                                                       proto::DeleteAllocationRequest request) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_remove() = std::move(request);
-  co_return co_await router_.SendChange(std::move(change), caller.deadline);
+  co_return co_await router_.SendChange(std::move(change), caller.deadline, caller.has_left);
 }
 
 ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {
@@ -160,7 +160,8 @@ ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
   }
   proto::LedgerRequest lookup = MakeLedgerRequest(caller);
   *lookup.mutable_get() = std::move(request);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response,
+                              co_await router_.Call(lookup, caller.deadline, caller.has_left));
   co_return std::move(*response.mutable_allocation());
 }
 
@@ -170,7 +171,8 @@ Task<AllocationApi::ListResult> AllocationApi::ReadList(Caller caller,
   proto::LedgerRequest lookup = MakeLedgerRequest(caller);
   *lookup.mutable_list() = request;
   lookup.mutable_list()->set_paged(true);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response,
+                              co_await router_.Call(lookup, caller.deadline, caller.has_left));
   if (shorten != nullptr)
     std::ranges::for_each(*response.mutable_allocations()->mutable_allocations(), shorten);
   if (!caller.tenant && !request.paged()) {

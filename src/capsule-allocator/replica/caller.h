@@ -15,6 +15,8 @@ struct Caller {
   int64_t request_time_ms = 0;
   // The credential has been rotated. Such a caller may only watch and get by token.
   bool is_revoked = false;
+  // See LedgerCall. The follow-up of a change that has run must not use it.
+  std::function<bool()> has_left{};
 };
 
 // For the calls that a replica makes to its own control API.

@@ -128,7 +128,8 @@ class ControlServer {
     if (status.ok()) {
       call->Finish(status, std::move(unary.message), std::move(unary.resource));
     } else {
-      FinishWithError(*call, status, requires { Request().request_id(); });
+      FinishWithError(
+          *call, status, requires { Request().request_id(); });
     }
     AppendAuditRecord(*call, status, std::move(unary.record));
   }
@@ -195,6 +196,7 @@ class ControlServer {
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, GetQueueTimeout(request));
+    caller.has_left = [bytes = std::weak_ptr(call.LockRequest())] { return bytes.expired(); };
     if (Clock::now() >= unary.admission_deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);

@@ -1,17 +1,10 @@
-// Delivers a request to the leader, on this replica or another, and repeats it through
-// failovers until it has a definite answer.
+// Delivers requests to the leader, on this replica or another. PendingCalls decides when.
 #pragma once
 
-#include <map>
-
 #include "replica/ledger_host.h"
-#include "requests/retry_budget.h"
+#include "replica/pending_calls.h"
 
 namespace capsule::replica {
-
-// Whether `error` is the leader's answer to a change, which every later copy of the request gets
-// too.
-bool IsStoredRefusal(const absl::Status& error);
 
 // Main thread only, except where noted.
 class LedgerRouter {
@@ -24,46 +17,24 @@ class LedgerRouter {
   // The API address of the leader, if that is known and another replica.
   std::optional<Address> FindRemoteLeader() const;
 
-  //  A response with an error code becomes
-  // that error. UNAVAILABLE, an unknown outcome, comes only at `deadline`.
-  ResultTask<proto::LedgerResponse> Call(proto::LedgerRequest request, TimePoint deadline);
+  // See LedgerCall. UNAVAILABLE comes only at `deadline`, or after the caller has left.
+  ResultTask<proto::LedgerResponse> Call(proto::LedgerRequest request, TimePoint deadline,
+                                         std::function<bool()> has_caller_left = nullptr);
   // The same, for a request that is answered with `change`.
-  ResultTask<proto::ChangeResult> SendChange(proto::LedgerRequest request, TimePoint deadline);
+  ResultTask<proto::ChangeResult> SendChange(proto::LedgerRequest request, TimePoint deadline,
+                                             std::function<bool()> has_caller_left = nullptr);
 
   // Thread-safe.
   void HandleResponse(uint64_t call_id, proto::LedgerResponse response);
 
  private:
-  using ResultCallback = std::function<void(absl::StatusOr<proto::LedgerResponse>)>;
-
-  struct PendingCall {
-    proto::LedgerRequest request;
-    TimePoint deadline;
-    ResultCallback callback;
-    // Where the request last went.
-    LeaderHint leader;
-    TimePoint resend_time;
-    Duration resend_interval{};
-    // After UNAVAILABLE.
-    Duration retry_delay{};
-    std::string last_error = "none is elected";
-  };
-
-  void StartCall(proto::LedgerRequest request, TimePoint deadline, ResultCallback callback);
-  void SendRequest(uint64_t call_id, PendingCall& call);
-  void ApplyResponse(uint64_t call_id, proto::LedgerResponse response);
-  void ResendAndExpireCalls();
+  void SendRequest(uint32_t replica_id, uint64_t call_id, const proto::LedgerRequest& request);
 
   asio::io_context& io_context_;
   const Fleet& fleet_;
   LedgerHost& host_;
   const ReplicaBus& bus_;
-  // Starts at a random value, so that a response to an earlier process matches no call.
-  uint64_t last_call_id_;
-  // Ordered, so that a resend keeps the arrival order.
-  std::map<uint64_t, PendingCall> calls_;
-  //  A call is sent to each new leader without using the budget.
-  requests::RetryBudget retry_budget_;
+  PendingCalls calls_;
 };
 
 }  // namespace capsule::replica

@@ -14,6 +14,7 @@
 
 #include "authority/authority.h"
 #include "replica/change_buffer.h"
+#include "replica/leader_hint.h"
 #include "replica/ledger_store.h"
 #include "replica/task.h"
 
@@ -23,13 +24,6 @@ using ResponseCallback = std::function<void(proto::LedgerResponse)>;
 
 // The replica that forwarded a request, and its call ID.
 using RequestOrigin = std::pair<uint32_t, uint64_t>;
-
-struct LeaderHint {
-  std::optional<uint32_t> replica_id;
-  uint64_t term = 0;
-
-  bool operator==(const LeaderHint&) const = default;
-};
 
 // Every public method is thread-safe and returns without waiting for the cell. Calls from one
 // thread reach the cell in order, except for heartbeats and for requests that wait. Those are

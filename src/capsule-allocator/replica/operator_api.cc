@@ -192,7 +192,8 @@ ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
                                                           proto::ChangeSwitchRequest request) {
   proto::LedgerRequest change = MakeLedgerRequest(caller);
   *change.mutable_change_switch() = std::move(request);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response,
+                              co_await router_.Call(change, caller.deadline, caller.has_left));
   co_return std::move(*response.mutable_switch_status());
 }
 
