@@ -113,6 +113,7 @@ inline constexpr size_t kMaxReplacedTokens = 256;
 // A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
 inline constexpr size_t kMaxPageRecordCount = 1024;
 inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
+inline constexpr size_t kMaxUsageResponseTenantCount = 2048;
 inline constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 inline constexpr uint32_t kMaxInspectionRetries = 2;
 inline constexpr size_t kMaxConcurrentInspections = 4;
@@ -226,8 +227,8 @@ inline constexpr Duration kWatchHeartbeatGranularity = std::chrono::milliseconds
 inline constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
 // A list of every tenant is shared, so it does not use the deadline of any one caller.
 inline constexpr Duration kFleetListTimeout = std::chrono::seconds(10);
-// Leaves the leaders time for other work between two such lists.
-inline constexpr Duration kListPausePerAllocation = std::chrono::microseconds(15);
+// Leaves the leader time for other work between two such lists, or two lists of all switches.
+inline constexpr Duration kListPausePerRecord = std::chrono::microseconds(15);
 inline constexpr Duration kMaxMirrorSilence = std::chrono::milliseconds(1200);
 inline constexpr Duration kMaxMirrorGapTime = std::chrono::seconds(5);
 inline constexpr Duration kMirrorSynchronizationTimeout = std::chrono::seconds(2);
@@ -316,6 +317,7 @@ inline constexpr Duration kMinRefreshInterval = std::chrono::seconds(3);
 inline constexpr Duration kRefreshIntervalPerRecord = std::chrono::milliseconds(2);
 // These bound the load that any number of viewers put on the leader and on the store.
 inline constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
+inline constexpr Duration kViewLifetimePerAllocation = std::chrono::microseconds(100);
 inline constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
 // By kind, so that events that tenants can cause do not displace those of an incident.
 inline constexpr size_t kMaxEventsPerKind = 256;

@@ -73,7 +73,10 @@ std::optional<proto::LedgerResponse> Leader::Dispatch(RequestHandle handle, Requ
   }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
-  if (request.has_status()) return DescribeFleet();
+  if (request.has_status()) {
+    const uint32_t count = request.switch_sample_count();
+    return count > 0 ? SampleSwitches(state_, count) : DescribeFleet();
+  }
   if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
     usage_.Respond(handle, request);
@@ -112,9 +115,9 @@ std::optional<proto::LedgerResponse> Leader::DispatchChange(RequestHandle handle
 }
 
 void Leader::ForwardTenantLogEntry(const Request& request) {
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (std::ranges::count(request.tenant_log_addresses(), record.spec().node_address()) > 0) {
-      context_.Send(record.spec().node_address(), request.tenant_log_message());
+  for (const SwitchId switch_id : request.tenant_log_switch_ids()) {
+    if (const proto::SwitchRecord* record = state_.FindSwitch(switch_id)) {
+      context_.Send(record->spec().node_address(), request.tenant_log_message());
     }
   }
 }

@@ -185,7 +185,7 @@ Task<AllocationApi::ListResult> AllocationApi::ReadList(Caller caller,
 Task<AllocationApi::ListResult> AllocationApi::ListFleet(proto::ListAllocationsRequest request) {
   const Caller caller{true, nullptr, Clock::now() + kFleetListTimeout};
   CAPSULE_CO_ASSIGN_OR_RETURN(auto list, co_await ReadList(caller, request));
-  GetFleetList(request).DelayNextRun(list.allocations_size() * kListPausePerAllocation);
+  GetFleetList(request).DelayNextRun(list.allocations_size() * kListPausePerRecord);
   co_return list;
 }
 

@@ -30,9 +30,10 @@ std::chrono::milliseconds GetQueueTimeout(const Request& request) {
 }
 
 template <typename Response>
-constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
-                             std::is_same_v<Response, proto::TenantList> ||
-                             std::is_same_v<Response, proto::AccessMemoryResult>;
+constexpr bool kCanBeLarge =
+    std::is_same_v<Response, proto::AllocationList> ||
+    std::is_same_v<Response, proto::TenantList> || std::is_same_v<Response, proto::FleetStatus> ||
+    std::is_same_v<Response, proto::AccessMemoryResult>;
 
 template <typename Response>
 const SlotLimits& GetSlotLimits() {

@@ -11,7 +11,8 @@ namespace capsule::replica {
 namespace {
 
 // Gives each cell its switches and the state of the ledger. The first has the queue and the moves.
-void SplitIntoCells(proto::CellStatus ledger, uint32_t cell_count, proto::FleetStatus& status) {
+proto::FleetStatus SplitIntoCells(proto::CellStatus ledger, uint32_t cell_count) {
+  proto::FleetStatus status;
   auto switches = std::exchange(*ledger.mutable_switches(), {});
   for (const proto::SwitchStatus& entry : switches)
     cell_count = std::max(cell_count, entry.spec().cell() + 1);
@@ -24,17 +25,34 @@ void SplitIntoCells(proto::CellStatus ledger, uint32_t cell_count, proto::FleetS
   for (proto::SwitchStatus& entry : switches) {
     status.mutable_cells(static_cast<int>(entry.spec().cell()))->add_switches()->Swap(&entry);
   }
+  return status;
 }
 
 }  // namespace
 
+Task<proto::CellStatus> FleetObserver::ReadLedgerStatus(TimePoint deadline) {
+  auto response = co_await dependencies_.router.Call(MakeStatusRequest(), deadline);
+  if (!response.ok()) co_return proto::CellStatus();
+  status_read_.DelayNextRun(response->cell_status().switches_size() * kListPausePerRecord);
+  co_return std::move(*response->mutable_cell_status());
+}
+
 Task<proto::FleetStatus> FleetObserver::ReadStatus(Duration timeout, bool include_events) {
-  LedgerRouter& router = dependencies_.router;
-  auto response = co_await router.Call(MakeStatusRequest(), Clock::now() + timeout);
-  proto::FleetStatus status;
+  const std::function<Task<proto::CellStatus>()> read =
+      std::bind_front(&FleetObserver::ReadLedgerStatus, this, Clock::now() + timeout);
+  std::shared_ptr<const proto::CellStatus> ledger;
+  // A shared read can outlast a shorter timeout.
+  if (timeout == kStatusTimeout) {
+    ledger = co_await status_read_.Get(read);
+  } else {
+    proto::CellStatus own_result = co_await read();
+    ledger = std::make_shared<const proto::CellStatus>(std::move(own_result));
+  }
+  const auto split = [&ledger, cell_count = dependencies_.router.fleet().cell_count] {
+    return SplitIntoCells(*std::exchange(ledger, nullptr), cell_count);
+  };
+  proto::FleetStatus status = co_await RunOnPool(dependencies_.pool, split);
   dependencies_.heartbeats.AddStoreProblems(status);
-  SplitIntoCells(response.ok() ? std::move(*response->mutable_cell_status()) : proto::CellStatus(),
-                 router.fleet().cell_count, status);
   if (include_events) {
     *status.mutable_cells(0)->mutable_recent_events() = dependencies_.events.ListEvents().events();
   }
@@ -109,10 +127,12 @@ Task<FleetObserver::ViewPointer> FleetObserver::GetView(Duration max_age) {
 }
 
 Task<FleetObserver::ViewPointer> FleetObserver::GetMonitorView() {
-  if (Clock::now() < next_tenant_list_time_) return GetView(kMonitorViewLifetime);
+  const Duration lifetime =
+      kMonitorViewLifetime + view_->allocation_totals.size() * kViewLifetimePerAllocation;
+  if (Clock::now() < next_tenant_list_time_) return GetView(lifetime);
   is_tenant_list_due_ = true;
-  next_tenant_list_time_ = Clock::now() + 2 * kMonitorViewLifetime +
-                           lists_.tenants->tenants_size() * kTenantListIntervalPerTenant;
+  next_tenant_list_time_ =
+      Clock::now() + 2 * lifetime + lists_.tenants->tenants_size() * kTenantListIntervalPerTenant;
   return GetView(Duration::zero());
 }
 

@@ -42,6 +42,8 @@ class FleetObserver {
  private:
   // Reads the fleet unless the last view is younger than `max_age`.
   Task<ViewPointer> GetView(Duration max_age);
+  // Empty if no leader answers by `deadline`.
+  Task<proto::CellStatus> ReadLedgerStatus(TimePoint deadline);
   Task<proto::FleetStatus> ReadStatus(Duration timeout, bool include_events);
   Task<ViewPointer> RefreshView();
   Task<void> ListAllocations();
@@ -50,6 +52,7 @@ class FleetObserver {
   const Dependencies dependencies_;
   ViewPointer view_ = std::make_shared<monitor::FleetView>();
   SharedRead<ViewPointer> refresh_;
+  SharedRead<proto::CellStatus> status_read_;
   // Collects the lists, which may finish after the refresh that started them.
   monitor::Observation lists_;
   bool is_listing_ = false;

@@ -1,5 +1,7 @@
 #include "replica/operator_api.h"
 
+#include <absl/container/btree_map.h>
+
 #include "replica/credentials.h"
 #include "replica/ledger_list.h"
 #include "replica/orphan_collector.h"
@@ -23,20 +25,20 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
   return change;
 }
 
-// By tenant ID.
-using UsageTotals = absl::flat_hash_map<uint32_t, proto::TenantUsage>;
+// By tenant ID. A hash table would stall the main thread whenever it grows.
+using UsageTotals = absl::btree_map<uint32_t, proto::TenantUsage>;
 
 ResultTask<UsageTotals> CollectUsage(LedgerRouter& router, const Caller& caller,
-                                     TimePoint deadline) {
+                                     Duration page_timeout) {
   proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_usage();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router.Call(request, deadline));
   UsageTotals totals;
-  totals.reserve(response.tenant_usage_size());
-  for (const proto::TenantUsage& usage : response.tenant_usage()) {
-    totals[usage.tenant_id()] = usage;
-    if (totals.size() % kMaxTenantRecordsPerTurn == 0) co_await YieldToEventLoop();
-  }
+  do {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto page,
+                                co_await router.Call(request, Clock::now() + page_timeout));
+    for (const proto::TenantUsage& usage : page.tenant_usage()) totals[usage.tenant_id()] = usage;
+    request.set_first_usage_page(page.next_usage_page());
+  } while (request.first_usage_page() != 0);
   co_return totals;
 }
 
@@ -173,13 +175,13 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
 ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenantRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
                               co_await tenants_.Find(request.name(), caller.deadline));
-  CAPSULE_CO_ASSIGN_OR_RETURN(UsageTotals totals,
-                              co_await CollectUsage(router_, caller, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      UsageTotals totals, co_await CollectUsage(router_, caller, caller.deadline - Clock::now()));
   co_return DescribeTenantWithUsage(*caller.tenant, totals);
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
-  auto totals = co_await CollectUsage(router_, caller, Clock::now() + kStatusTimeout);
+  auto totals = co_await CollectUsage(router_, caller, kStatusTimeout);
   proto::TenantList list;
   const std::function add_tenant = [&](const proto::TenantRecord& record) {
     *list.add_tenants() = totals.ok() ? DescribeTenantWithUsage(record, *totals) : record.tenant();

@@ -34,7 +34,7 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   barrier.mutable_report_barrier();
   barrier.set_fails_while_waiting(true);
   *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
-  for (const auto& holder : *holders) barrier.add_tenant_log_addresses(holder.first.ToString());
+  for (const Holder& holder : *holders) barrier.add_tenant_log_switch_ids(holder.switch_id);
   for (Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);;) {
     const absl::Status status = (co_await router_.Call(barrier, deadline)).status();
     if (!absl::IsFailedPrecondition(status)) co_return status;
@@ -48,26 +48,22 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
 }
 
 Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
-  const proto::LedgerRequest request = MakeStatusRequest();
+  proto::LedgerRequest request = MakeStatusRequest();
+  request.set_switch_sample_count(kTenantLogCopyCount);
   const auto response = co_await router_.Call(request, Clock::now() + kStatusTimeout);
-  std::vector<Holders::value_type> candidates;
+  Holders holders;
   if (response.ok()) {
     for (const proto::SwitchStatus& status : response->cell_status().switches()) {
       const absl::StatusOr<Address> address = Address::Parse(status.spec().node_address());
-      if (address.ok() && status.state() == proto::SWITCH_STATE_UP) {
-        candidates.emplace_back(*address, status.incarnation());
-      }
+      if (address.ok()) holders.insert({status.spec().id(), *address, status.incarnation()});
     }
   }
+  if (!holders.empty()) co_return holders;
   // No leader answers during a failover.
-  if (candidates.empty()) {
-    for (const SwitchConfig& config : fleet_.switches)
-      candidates.emplace_back(config.node_address, 0);
-  }
-  Holders holders;
-  const size_t copy_count = std::min(kTenantLogCopyCount, candidates.size());
+  const size_t copy_count = std::min(kTenantLogCopyCount, fleet_.switches.size());
   for (size_t index = 0; index < copy_count; ++index) {
-    holders.insert(candidates[index * candidates.size() / copy_count]);
+    const SwitchConfig& config = fleet_.switches[index * fleet_.switches.size() / copy_count];
+    holders.insert({config.id, config.node_address, 0});
   }
   co_return holders;
 }
@@ -82,7 +78,7 @@ proto::NodeMessage TenantChangeLog::MakeEntryMessage(const proto::TenantLogEntry
 
 void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const {
   const proto::NodeMessage message = MakeEntryMessage(entry);
-  for (const auto& [address, incarnation] : holders) bus_.SendToNode(address, message);
+  for (const Holder& holder : holders) bus_.SendToNode(holder.node_address, message);
 }
 
 Task<void> TenantChangeLog::RefillForever(store::StoreClient& store) {

@@ -43,8 +43,15 @@ class TenantChangeLog {
     size_t answer_count = 0;
   };
 
-  // The node address and incarnation of each switch that gets the copies.
-  using Holders = std::set<std::pair<Address, uint64_t>>;
+  // A switch that gets the copies.
+  struct Holder {
+    uint32_t switch_id = 0;
+    Address node_address;
+    uint64_t incarnation = 0;
+
+    auto operator<=>(const Holder&) const = default;
+  };
+  using Holders = std::set<Holder>;
 
   // Registered switches that are up, evenly spaced and so in different racks.
   Task<Holders> ChooseHolders();

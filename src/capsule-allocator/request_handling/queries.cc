@@ -18,6 +18,14 @@ proto::SwitchCondition ClassifySwitch(const proto::SwitchStatus& status, bool is
                                                : proto::SWITCH_CONDITION_DRAIN_BLOCKED;
 }
 
+proto::SwitchState GetReportedState(LedgerState& state, const proto::SwitchRecord& record) {
+  if (!state.HoldsLease(record.spec().id())) {
+    return record.state() == proto::SWITCH_STATE_UP ? proto::SWITCH_STATE_JOINING : record.state();
+  }
+  // A halted ledger may lack the return of the switch.
+  return state.IsHalted() ? proto::SWITCH_STATE_UP : record.state();
+}
+
 // For a clear or load of `epoch` that may have run before its allocation was deleted. `history` is
 // from RequestLog::FindMemoryHistory, and `record` may be null.
 proto::LedgerResponse AuthorizeHistoryLookup(const LedgerState& state, const Record* record,
@@ -154,11 +162,7 @@ proto::SwitchStatus DescribeSwitch(LedgerState& state, const proto::SwitchRecord
   const SwitchId switch_id = record.spec().id();
   proto::SwitchStatus status;
   *status.mutable_spec() = record.spec();
-  const bool awaits_lease =
-      record.state() == proto::SWITCH_STATE_UP && !state.HoldsLease(switch_id);
-  status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
-  // A halted ledger may lack the return of the switch.
-  if (state.IsHalted() && state.HoldsLease(switch_id)) status.set_state(proto::SWITCH_STATE_UP);
+  status.set_state(GetReportedState(state, record));
   status.set_draining(record.draining());
   status.set_is_drain_only(IsDrainOnly(record));
   status.set_filling(record.filling());
@@ -189,6 +193,20 @@ proto::SwitchStatus DescribeSwitch(LedgerState& state, const proto::SwitchRecord
   const bool is_stalled = state.IsStalled(switch_id);
   status.set_condition(ClassifySwitch(status, is_silent || is_stalled));
   return status;
+}
+
+proto::LedgerResponse SampleSwitches(LedgerState& state, size_t max_count) {
+  std::vector<const proto::SwitchRecord*> records;
+  for (const auto& [switch_id, record] : state.switches()) {
+    if (GetReportedState(state, record) == proto::SWITCH_STATE_UP) records.push_back(&record);
+  }
+  proto::LedgerResponse response;
+  const size_t count = std::min(max_count, records.size());
+  for (size_t index = 0; index < count; ++index) {
+    *response.mutable_cell_status()->add_switches() =
+        DescribeSwitch(state, *records[index * records.size() / count], /*is_silent=*/false, "");
+  }
+  return response;
 }
 
 }  // namespace capsule::allocator

@@ -30,4 +30,7 @@ proto::LedgerResponse ListAllocations(LedgerState& state, const proto::LedgerReq
 proto::SwitchStatus DescribeSwitch(LedgerState& state, const proto::SwitchRecord& record,
                                    bool is_silent = false, std::string drain_blocked_reason = "");
 
+// See LedgerRequest.switch_sample_count.
+proto::LedgerResponse SampleSwitches(LedgerState& state, size_t max_count);
+
 }  // namespace capsule::allocator

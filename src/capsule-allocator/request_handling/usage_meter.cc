@@ -229,8 +229,12 @@ void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& reque
     WritePage(tenant_id / kTenantsPerPage);
     *response.add_tenant_usage() = totals.stored;
   } else {
-    for (const auto& [page_number, page] : pages_) {
-      for (const auto& [id, totals] : page.tenants) {
+    for (auto page = pages_.lower_bound(request.first_usage_page()); page != pages_.end(); ++page) {
+      if (std::cmp_greater_equal(response.tenant_usage_size(), kMaxUsageResponseTenantCount)) {
+        response.set_next_usage_page(page->first);
+        break;
+      }
+      for (const auto& [id, totals] : page->second.tenants) {
         proto::TenantUsage& usage = *response.add_tenant_usage() = totals->stored;
         usage.set_tenant_id(id);
         usage.set_word_count(totals->word_count);
