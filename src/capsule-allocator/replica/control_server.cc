@@ -128,8 +128,7 @@ class ControlServer {
     if (status.ok()) {
       call->Finish(status, std::move(unary.message), std::move(unary.resource));
     } else {
-      FinishWithError(
-          *call, status, requires { Request().request_id(); });
+      FinishWithError(*call, status, requires { Request().request_id(); });
     }
     AppendAuditRecord(*call, status, std::move(unary.record));
   }
