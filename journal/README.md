@@ -62,6 +62,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 ## Requests and the front end
 
 - [The front end for 60,000 watching clients](front-end-threads.md)
+- [A whole site on many hosts](site-run.md)
 - [The control front end](control-front-end.md)
 - [The gRPC server: nghttp2 or grpc++](grpc-server.md)
 - [Late copies of control calls](at-most-once-control.md)
