@@ -47,7 +47,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [One ledger](one-ledger.md)
 - [Merging the stored cells into one ledger](cell-merge.md)
 - [Warm followers, large transactions, and the ledger's layout in etcd](warm-followers.md)
-- [Where a change's time goes](change-latency.md)
+- [Where a change's time goes](one-ledger-latency.md)
 - [One allocator architecture](one-allocator-architecture.md)
 - [The cost of a change in the cell leader](cell-core-cost.md)
 - [The allocator at 1,000 switches](allocator-scale.md)
