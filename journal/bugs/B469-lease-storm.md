@@ -1,6 +1,6 @@
 # B469: changes and loss notices waited for tens of seconds
 
-**[Seen once](B469-collapse-at-1000-switches.md)** in `switches-1000.toml`, with notices 27 s late. That run was not repeated, so the cause below is the likely one, not a proven one.
+**[Seen once](B469-collapse-at-1000-switches.md)** in `switches-1000.toml`, with notices 27 s late. That run was not repeated, so the cause below is a possible one. The saturated generator of that run is another.
 
 **Reproduction.** The start of 1,000 switches on 16 cores of a busy machine showed the same state. For 80 s each leader heard 103 switches and
 stepped down, etcd missed its heartbeats, and TLS handshakes timed out. Then it ended by itself.
