@@ -85,3 +85,9 @@ function(capsule_link_jemalloc target)
     target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
   endif()
 endfunction()
+
+# For code that writes to lanes. A load that the compiler has merged from two recent stores waits
+# until every earlier store has reached the cache. See journal/tenant-misses.md.
+function(capsule_avoid_merged_loads target)
+  target_compile_options(${target} PRIVATE -fno-tree-slp-vectorize)
+endfunction()

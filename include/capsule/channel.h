@@ -187,9 +187,9 @@ class Channel {
   // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
-  // For a thread that submits to many channels in turn: call it for several, and then their Submit.
-  // Their cache misses then overlap.
-  void PrefetchSubmit() const;
+  // For a thread that submits to many channels in turn: call it for up to about 64, and then their
+  // Submit. Their cache misses then overlap.
+  static void PrefetchSubmit(std::span<const Channel* const> channels);
   // The same for polling, which a Poller does faster: call PrefetchPoll for all channels, then
   // NeedsPoll for all, then Poll for those that need it.
   void PrefetchPoll() const;

@@ -55,6 +55,10 @@ class CacheStore {
   // Return false if every method returns within microseconds and none uses a CacheServer. Serve
   // then calls the store on the thread of the sockets, which saves two thread switches for a miss.
   virtual bool MayBlock() const;
+
+  // A Read of `key` may follow soon. For a store in memory, and only from
+  // CacheOrigin::PrefetchForward. The default does nothing.
+  virtual void Prefetch(std::string_view /*key*/) {}
 };
 
 class MemoryStore : public CacheStore {
@@ -145,6 +149,10 @@ class CacheOrigin {
 
   // Replies through `endpoint` and submits fills and invalidations to `channel`.
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel);
+  // For a thread with many origins, whose cache misses then overlap: call Prefetch for the origin
+  // of each forward of a batch, then PrefetchForward for each, and then HandleForward.
+  void Prefetch() const;
+  void PrefetchForward(const Forward& forward) const;
   // Must receive every completion whose tag has the origin's prefix.
   void HandleCompletion(const Completion& completion, Endpoint& endpoint, Channel& channel);
   // Renews the lease and notices a successor. Call it at least every kMaintenanceInterval. Requests

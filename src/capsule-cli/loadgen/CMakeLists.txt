@@ -13,3 +13,4 @@ capsule_add_library(capsule_loadgen
           worker.cc
   DEPENDS capsule_loadgen_core capsule_client capsule_launcher capsule_services
           nlohmann_json::nlohmann_json)
+capsule_avoid_merged_loads(capsule_loadgen)

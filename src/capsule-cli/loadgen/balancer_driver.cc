@@ -44,8 +44,8 @@ class BalancerDriver : public Driver {
     has_pool_ = true;
   }
 
-  const void* PrefetchKey(uint32_t key, uint32_t /*client_index*/) const override {
-    return Prefetch(model_.GetKeyState(key));
+  void PrefetchCheck(const Operation& operation) const override {
+    Prefetch(model_.GetKeyState(operation.key));
   }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,

@@ -43,6 +43,10 @@ class VersionStore : public services::CacheStore {
     return absl::OkStatus();
   }
 
+  void Prefetch(std::string_view key_bytes) override {
+    capsule::Prefetch(model_.GetKeyState(ParseKey(key_bytes).value_or(0)));
+  }
+
   std::chrono::milliseconds GetTtl(std::string_view /*key*/) override {
     return services::kMaxCacheAge;
   }
@@ -65,7 +69,7 @@ struct alignas(64) CacheClient {
 
 class CacheDriver : public Driver {
  public:
-  CacheDriver(const DriverOptions& options, std::vector<CacheClient> clients)
+  CacheDriver(const DriverOptions& options, HotVector<CacheClient> clients)
       : key_byte_count_(options.workload.tenants.key_bytes),
         clients_(std::move(clients)),
         model_(options.salt, options.value_bytes, options.tracked_key_count),
@@ -77,10 +81,18 @@ class CacheDriver : public Driver {
     return absl::OkStatus();
   }
 
-  const void* PrefetchKey(uint32_t key, uint32_t client_index) const override {
-    clients_[client_index].cache.PrefetchRead(FormatKey(MakeKeyWords(key)));
-    return Prefetch(model_.GetKeyState(key));
+  const void* GetClientState(uint32_t client_index) const override {
+    return &clients_[client_index];
   }
+  void PrefetchSubmit(const Operation& operation) const override {
+    clients_[operation.client_index].cache.PrefetchRead(FormatKey(MakeKeyWords(operation.key)));
+    Prefetch(model_.GetKeyState(operation.key));
+  }
+  void PrefetchCheck(const Operation& operation) const override {
+    Prefetch(model_.GetKeyState(operation.key));
+  }
+  void PrefetchOrigin() const override { origin_->Prefetch(); }
+  void PrefetchForward(const Forward& forward) const override { origin_->PrefetchForward(forward); }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {
@@ -139,7 +151,7 @@ class CacheDriver : public Driver {
   }
 
   uint32_t key_byte_count_;
-  std::vector<CacheClient> clients_;
+  HotVector<CacheClient> clients_;
   CacheModel model_;
   VersionStore store_;
   std::unique_ptr<services::CacheOrigin> origin_;
@@ -148,7 +160,7 @@ class CacheDriver : public Driver {
 }  // namespace
 
 DriverOrError OpenCacheDriver(const DriverOptions& options) {
-  std::vector<CacheClient> clients;
+  HotVector<CacheClient> clients;
   while (clients.size() < options.workload.sockets.GetClientCount()) {
     CAPSULE_ASSIGN_OR_RETURN(services::Cache cache, services::Cache::Open(options.allocation));
     clients.push_back({std::move(cache)});

@@ -15,9 +15,13 @@ class HeavyHitterDriver : public Driver {
       : sketch_(std::move(sketch)),
         model_(options.tracked_key_count, options.workload.sockets.GetClientCount()) {}
 
-  const void* PrefetchKey(uint32_t key, uint32_t /*client_index*/) const override {
+  void PrefetchSubmit(const Operation& operation) const override {
     model_.PrefetchTotal();
-    return Prefetch(model_.GetKeyState(key));
+    Prefetch(model_.GetKeyState(operation.key));
+  }
+  void PrefetchCheck(const Operation& operation) const override {
+    model_.PrefetchTotal();
+    PrefetchForWrite(model_.GetKeyState(operation.key));
   }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
@@ -55,10 +59,7 @@ class CustomDriver : public Driver {
         check_(options.workload.custom.check),
         model_(options.workload.sockets.GetClientCount()) {}
 
-  const void* PrefetchKey(uint32_t /*key*/, uint32_t /*client_index*/) const override {
-    model_.Prefetch();
-    return &model_;
-  }
+  void PrefetchCheck(const Operation& /*operation*/) const override { model_.Prefetch(); }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "base/prefetch.h"
 #include "capsule/channel.h"
 #include "capsule/client.h"
@@ -57,15 +58,18 @@ struct Judgement {
 
 // A call for a capsule holds the lock of one Peer, so calls for different clients and endpoints may
 // be concurrent. HandleLoss, BeginShrink and the end of a shrink hold the lock of every peer.
-class Driver {
+class Driver : public HotObject {
  public:
+  // The calls for a capsule start with so many bytes of the object.
+  static constexpr size_t kHotBytes = 3 * kCacheLineBytes;
+
   virtual ~Driver() = default;
 
-  // Loads what Submit and Check will read for `key` into the CPU cache. Returns the address of the
-  // key's model state. Needs no lock.
-  virtual const void* PrefetchKey(uint32_t /*key*/, uint32_t /*client_index*/) const {
-    return this;
-  }
+  // The address of further state that Submit uses for a client, only for a prefetch.
+  virtual const void* GetClientState(uint32_t /*client_index*/) const { return this; }
+  // These load what Submit and Check will use into the CPU cache. They need no lock.
+  virtual void PrefetchSubmit(const Operation& operation) const { PrefetchCheck(operation); }
+  virtual void PrefetchCheck(const Operation& /*operation*/) const {}
   // Returns false when the channel is full.
   virtual bool Submit(Channel& channel, Operation& operation, uint64_t tag,
                       const TrafficConfig& traffic) = 0;
@@ -75,6 +79,9 @@ class Driver {
   // For a capsule of the current epoch that is known not to have executed.
   virtual void HandleNotExecuted(const Operation& /*operation*/) {}
 
+  // For a cache, as CacheOrigin::Prefetch and PrefetchForward.
+  virtual void PrefetchOrigin() const {}
+  virtual void PrefetchForward(const Forward& /*forward*/) const {}
   // `origin_channel` is null unless the tenant is a cache.
   virtual void HandleForward(const Forward& /*forward*/, uint32_t /*socket_index*/,
                              Endpoint& /*endpoint*/, Channel* /*origin_channel*/) {}

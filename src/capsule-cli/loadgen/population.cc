@@ -10,10 +10,11 @@ namespace {
 constexpr uint32_t kRateLimit = 1'000'000'000;
 
 void CreatePeers(Tenant& tenant, ServiceKind service, size_t peer_count) {
-  tenant.peers = std::vector<Peer>(peer_count);
+  tenant.peers = HotVector<Peer>(peer_count);
   for (Peer& peer : tenant.peers) {
     peer.is_cache = service == ServiceKind::kCache;
     peer.tenant = &tenant;
+    peer.service = service;
   }
 }
 

@@ -246,7 +246,9 @@ void Population::AddToWorkers(Tenant& tenant) {
         assigned.switch_indexes.begin() + offset,
         switch_index == switch_indexes_.end() ? share_.switches.size() : switch_index->second);
     assigned.entries.insert(
-        position, {&peer, tenant.driver.get(), peer.own_channel.get(), kind, client_index++});
+        position, {&peer, tenant.driver.get(), tenant.driver->GetClientState(client_index),
+                   peer.own_channel.get(), kind, client_index});
+    ++client_index;
     PublishTenantSet(peer.worker_index);
   }
 }

@@ -11,13 +11,20 @@ constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Peer));
 
 // Requests are handled in groups of this size, step by step, so that their cache misses overlap.
 constexpr size_t kGroupSize = 64;
-// The same for the completions of several channels.
-constexpr size_t kPollGroupSize = 32;
 // The lag only explains a latency, so a sample is enough.
 constexpr size_t kArrivalsPerLagSample = 8;
 
 Peer& ToPeer(uint64_t address) {
   return *reinterpret_cast<Peer*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+template <typename Element>
+std::span<const Element> GetGroup(const std::vector<Element>& elements, size_t first) {
+  return std::span(elements).subspan(first, std::min(kGroupSize, elements.size() - first));
+}
+
+Peer& GetOwnTagPeer(uint64_t tag) {
+  return ToPeer((tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
 }
 
 GapKind GetGapKind(const Peer& peer, const Operation& operation) {
@@ -88,12 +95,17 @@ void RequestEngine::PrepareRequests(std::span<const Arrival> arrivals, const Ten
   const TenantSet::Entry* const entries = tenant_set.entries.data();
   const uint32_t rotated_key_count = key_offset_ != 0 ? rotated_key_count_ : 0;
   const uint64_t* draw = draws.data();
+  const std::span indexes(request_indexes, arrivals.size());
+  std::array<const Channel*, kGroupSize> channels;
+  size_t channel_count = 0;
   for (const Arrival& arrival : arrivals) {
     const uint32_t rank = *draw >> 32;
     const uint32_t key = rank < rotated_key_count ? (rank + key_offset_) % rotated_key_count : rank;
     const TenantSet::Entry& entry = entries[arrival.entry_index];
     Prefetch(entry.peer);
-    if (entry.own_channel != nullptr) entry.own_channel->PrefetchSubmit();
+    PrefetchBytes(entry.driver, Driver::kHotBytes);
+    Prefetch(entry.client_state);
+    if (entry.own_channel != nullptr) channels[channel_count++] = entry.own_channel;
 
     PendingRequest& request = requests_[*request_indexes++ = requests_.Acquire()];
     request.operation.client_index = entry.client_index;
@@ -103,8 +115,12 @@ void RequestEngine::PrepareRequests(std::span<const Arrival> arrivals, const Ten
     request.peer = entry.peer;
     request.phase_index = phase_index_;
     request.sample_set = sample_set;
-    request.key_state = entry.driver->PrefetchKey(key, entry.client_index);
+    request.driver = entry.driver;
   }
+  for (const uint32_t index : indexes) {
+    requests_[index].driver->PrefetchSubmit(requests_[index].operation);
+  }
+  Channel::PrefetchSubmit(std::span(channels).first(channel_count));
 }
 
 inline bool RequestEngine::OfferRequest(uint32_t request_index) {
@@ -147,64 +163,76 @@ void RequestEngine::SubmitBacklogs(int64_t now_ns) {
   lock_holder_.Release();
 }
 
-void RequestEngine::PollEndpoints(std::span<EndpointSocket* const> sockets) {
-  for (size_t index = 0; index < sockets.size();) {
-    receive_results_.clear();
-    for (size_t count = 0; index < sockets.size() && count < kPollGroupSize; ++index) {
-      const std::span<const Forward> forwards = sockets[index]->endpoint->Receive();
-      receive_results_.emplace_back(sockets[index], forwards);
-      count += forwards.size();
+// All sockets are read first, while the poller's prefetches are recent and its scan covers them.
+void RequestEngine::PollSockets(std::span<EndpointSocket* const> endpoints,
+                                std::span<Channel* const> channels) {
+  forwards_.clear();
+  for (EndpointSocket* socket : endpoints) {
+    for (const Forward& forward : socket->endpoint->Receive()) {
+      Prefetch(&ToPeer(forward.tag));
+      forwards_.push_back({&forward, socket});
     }
-    for (const auto& [socket, forwards] : receive_results_) HandleForwards(*socket, forwards);
+  }
+  completions_.clear();
+  for (Channel* channel : channels) {
+    for (const Completion& completion : channel->Poll()) {
+      if ((completion.tag & kOwnTagFlag) == 0) Prefetch(&requests_[completion.tag]);
+      completions_.push_back({&completion, channel});
+    }
+  }
+  for (size_t first = 0; first < forwards_.size(); first += kGroupSize) {
+    HandleForwards(GetGroup(forwards_, first));
+    lock_holder_.Release();
+  }
+  for (size_t first = 0; first < completions_.size(); first += kGroupSize) {
+    HandleCompletions(GetGroup(completions_, first));
     lock_holder_.Release();
   }
 }
 
-inline void RequestEngine::HandleForwards(EndpointSocket& socket,
-                                          std::span<const Forward> forwards) {
-  for (const Forward& forward : forwards) {
-    Peer& peer = ToPeer(forward.tag);
+void RequestEngine::HandleForwards(std::span<const ReceivedForward> forwards) {
+  // A driver outlives the round in which a worker has last seen it.
+  std::array<std::pair<const Driver*, const Forward*>, kGroupSize> misses;
+  size_t miss_count = 0;
+  for (const auto& [forward, socket] : forwards) {
+    Peer& peer = ToPeer(forward->tag);
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) continue;
-    peer.driver->HandleForward(forward, socket.index, *socket.endpoint,
+    PrefetchBytes(peer.driver, peer.is_cache ? Driver::kHotBytes : kCacheLineBytes);
+    if (peer.is_cache) misses[miss_count++] = {peer.driver, forward};
+  }
+  for (const auto& miss : std::span(misses).first(miss_count)) miss.first->PrefetchOrigin();
+  for (const auto& [driver, forward] : std::span(misses).first(miss_count)) {
+    driver->PrefetchForward(*forward);
+  }
+  for (const auto& [forward, socket] : forwards) {
+    Peer& peer = ToPeer(forward->tag);
+    lock_holder_.Acquire(peer.lock);
+    if (!peer.driver) continue;
+    peer.driver->HandleForward(*forward, socket->index, *socket->endpoint,
                                peer.is_cache ? &sockets_->GetChannel(peer, false) : nullptr);
   }
 }
 
-void RequestEngine::PrefetchRequests(std::span<const Completion> completions) const {
+void RequestEngine::HandleCompletions(std::span<const PolledCompletion> completions) {
   std::array<const PendingRequest*, kGroupSize> requests;
-  size_t count = 0;
-  for (const Completion& completion : completions.first(std::min(kGroupSize, completions.size()))) {
-    if ((completion.tag & kOwnTagFlag) != 0) continue;
-    requests[count] = &requests_[completion.tag];
-    Prefetch(requests[count++]);
-  }
-  for (const PendingRequest* request : std::span(requests).first(count)) {
-    Prefetch(request->key_state);
-    Prefetch(request->peer);
-    Prefetch(&request->peer->samples);
-  }
-}
-
-void RequestEngine::PollChannels(std::span<Channel* const> channels) {
-  for (size_t index = 0; index < channels.size();) {
-    poll_results_.clear();
-    for (size_t count = 0; index < channels.size() && count < kPollGroupSize; ++index) {
-      const std::span<const Completion> completions = channels[index]->Poll();
-      if (completions.empty()) continue;
-      PrefetchRequests(completions);
-      poll_results_.emplace_back(channels[index], completions);
-      count += completions.size();
+  size_t request_count = 0;
+  for (const auto& [completion, channel] : completions) {
+    if ((completion->tag & kOwnTagFlag) != 0) {
+      Prefetch(&GetOwnTagPeer(completion->tag));
+      continue;
     }
-    if (poll_results_.empty()) return;
-    const int64_t now_ns = state_.GetNowNs();
-    for (const auto& [channel, completions] : poll_results_) {
-      for (size_t offset = 0; offset < completions.size(); ++offset) {
-        if (offset > 0 && offset % kGroupSize == 0) PrefetchRequests(completions.subspan(offset));
-        HandleCompletion(completions[offset], *channel, now_ns);
-      }
-    }
-    lock_holder_.Release();
+    const PendingRequest& request = requests_[completion->tag];
+    PrefetchBytes(request.peer, 2 * kCacheLineBytes);
+    PrefetchBytes(request.driver, Driver::kHotBytes);
+    requests[request_count++] = &request;
+  }
+  for (const PendingRequest* request : std::span(requests).first(request_count)) {
+    request->driver->PrefetchCheck(request->operation);
+  }
+  const int64_t now_ns = state_.GetNowNs();
+  for (const auto& [completion, channel] : completions) {
+    HandleCompletion(*completion, *channel, now_ns);
   }
 }
 
@@ -221,7 +249,7 @@ inline void RequestEngine::RecordGap(const PendingRequest& request, bool is_answ
 inline void RequestEngine::HandleCompletion(const Completion& completion, Channel& channel,
                                             int64_t now_ns) {
   if ((completion.tag & kOwnTagFlag) != 0) {
-    Peer& peer = ToPeer((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
+    Peer& peer = GetOwnTagPeer(completion.tag);
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) return;
     peer.driver->HandleOwnCompletion(

@@ -22,6 +22,8 @@ struct TenantSet {
   struct Entry {
     Peer* peer;
     const Driver* driver;
+    // From Driver::GetClientState.
+    const void* client_state = nullptr;
     // Null with shared sockets.
     const Channel* own_channel = nullptr;
     // Equal for tenants that run the same programs.
@@ -74,10 +76,9 @@ class RequestEngine {
   void RecordSkipped(uint64_t count) {
     phase_stats_[phase_index_][CapsuleResult::kNotSent] += count;
   }
-  // Handles the forwards of one receive from each. The answers are only queued.
-  void PollEndpoints(std::span<EndpointSocket* const> sockets);
-  // Polls each channel once and checks its completions.
-  void PollChannels(std::span<Channel* const> channels);
+  // Handles the forwards of one receive from each endpoint, and checks the completions of one poll
+  // of each channel. The answers are only queued. Fastest when each is ordered by service.
+  void PollSockets(std::span<EndpointSocket* const> endpoints, std::span<Channel* const> channels);
   // Must precede a read of any bystander samples.
   void FlushSamples() { answer_increments_.Flush(); }
 
@@ -97,11 +98,20 @@ class RequestEngine {
   struct alignas(64) PendingRequest {
     Operation operation;
     Peer* peer;
-    // Only prefetched.
-    const void* key_state;
+    // Unlike peer->driver, it can be read without the lock.
+    const Driver* driver;
     uint32_t epoch;
     uint16_t phase_index;
     uint8_t sample_set;
+  };
+
+  struct ReceivedForward {
+    const Forward* forward;
+    EndpointSocket* socket;
+  };
+  struct PolledCompletion {
+    const Completion* completion;
+    Channel* channel;
   };
 
   // For at most kGroupSize arrivals. Sets the indexes of their requests.
@@ -112,9 +122,9 @@ class RequestEngine {
   bool OfferRequest(uint32_t request_index);
   // Requires the peer's lock.
   void FinishRequest(uint32_t request_index, CapsuleResult result, int64_t now_ns);
-  void HandleForwards(EndpointSocket& socket, std::span<const Forward> forwards);
-  // Loads what HandleCompletion will read for the first group of `completions` into the CPU cache.
-  void PrefetchRequests(std::span<const Completion> completions) const;
+  // Each takes at most kGroupSize.
+  void HandleForwards(std::span<const ReceivedForward> forwards);
+  void HandleCompletions(std::span<const PolledCompletion> completions);
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
   void RecordGap(const PendingRequest& request, bool is_answered, int64_t now_ns);
   CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
@@ -141,8 +151,8 @@ class RequestEngine {
   // The requests that wait for their peer's channel, oldest first. None is empty.
   absl::flat_hash_map<Peer*, std::deque<uint32_t>> backlogs_;
   // Scratch space.
-  std::vector<std::pair<Channel*, std::span<const Completion>>> poll_results_;
-  std::vector<std::pair<EndpointSocket*, std::span<const Forward>>> receive_results_;
+  std::vector<ReceivedForward> forwards_;
+  std::vector<PolledCompletion> completions_;
 
   std::vector<TrafficStats> phase_stats_;
   std::vector<PooledSamples> samples_;

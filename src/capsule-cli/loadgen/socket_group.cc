@@ -1,6 +1,7 @@
 #include "loadgen/socket_group.h"
 
 #include <map>
+#include <numeric>
 #include <tuple>
 
 #include "base/status.h"
@@ -10,8 +11,15 @@ namespace {
 
 // Enough for a rack that stops answering for a whole timeout.
 constexpr uint32_t kMaxPendingPerChannel = 1 << 20;
-// The rest of a poller's tag is the address of the Channel or the EndpointSocket.
-constexpr uint64_t kEndpointTagFlag = 1;
+// A poller's tag is the address of the Channel or the EndpointSocket, plus its class. The sockets
+// of a class run the same code. That of a client is kFirstClientClass plus its ServiceKind.
+constexpr uint64_t kOriginEndpointClass = 0;
+constexpr uint64_t kOtherEndpointClass = 1;
+constexpr uint64_t kOriginChannelClass = 2;
+constexpr uint64_t kFirstClientClass = 3;
+constexpr uint64_t kClassCount = 8;
+static_assert(kFirstClientClass + kServiceNames.size() <= kClassCount &&
+              kClassCount <= std::min(alignof(Channel), alignof(EndpointSocket)));
 
 void AddCounters(const Channel& channel, ChannelCounters& sum) {
   sum.sent += channel.GetCounters().sent;
@@ -39,9 +47,10 @@ absl::StatusOr<std::unique_ptr<SocketGroup>> SocketGroup::Open(const Workload& w
   for (uint32_t index = 0; EndpointSocket & socket : group->endpoints_) {
     socket.index = index++;
     CAPSULE_ASSIGN_OR_RETURN(socket.endpoint, Endpoint::Open({options.local_ip, 0}));
-    CAPSULE_RETURN_IF_ERROR(group->AddEndpoint(socket));
+    CAPSULE_RETURN_IF_ERROR(group->AddEndpoint(socket, kOtherEndpointClass));
   }
-  for (const auto& client : group->clients_) CAPSULE_RETURN_IF_ERROR(group->AddChannel(*client));
+  for (const auto& client : group->clients_)
+    CAPSULE_RETURN_IF_ERROR(group->AddChannel(*client, kFirstClientClass));
   return group;
 }
 
@@ -69,21 +78,26 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
   return absl::OkStatus();
 }
 
-absl::Status SocketGroup::AddChannel(Channel& channel) {
+absl::Status SocketGroup::AddChannel(Channel& channel, uint64_t socket_class) {
   channels_.push_back(&channel);
   // Another worker may have counted what the channel has sent so far.
   detached_counters_.sent -= channel.GetCounters().sent;
   detached_counters_.batches -= channel.GetCounters().batches;
-  return poller_->Add(channel, reinterpret_cast<uintptr_t>(&channel));
+  return poller_->Add(channel, reinterpret_cast<uintptr_t>(&channel) + socket_class);
 }
 
-absl::Status SocketGroup::AddEndpoint(EndpointSocket& socket) {
-  return poller_->Add(*socket.endpoint, reinterpret_cast<uintptr_t>(&socket) | kEndpointTagFlag);
+absl::Status SocketGroup::AddEndpoint(EndpointSocket& socket, uint64_t socket_class) {
+  return poller_->Add(*socket.endpoint, reinterpret_cast<uintptr_t>(&socket) + socket_class);
 }
 
 absl::Status SocketGroup::AttachPeer(Peer& peer) {
-  if (peer.own_endpoint.endpoint) CAPSULE_RETURN_IF_ERROR(AddEndpoint(peer.own_endpoint));
-  return peer.own_channel ? AddChannel(*peer.own_channel) : absl::OkStatus();
+  uint64_t channel_class = kFirstClientClass + static_cast<uint64_t>(peer.service);
+  if (peer.own_endpoint.endpoint) {
+    CAPSULE_RETURN_IF_ERROR(
+        AddEndpoint(peer.own_endpoint, peer.is_cache ? kOriginEndpointClass : kOtherEndpointClass));
+    channel_class = kOriginChannelClass;
+  }
+  return peer.own_channel ? AddChannel(*peer.own_channel, channel_class) : absl::OkStatus();
 }
 
 void SocketGroup::DetachPeer(Peer& peer) {
@@ -114,19 +128,23 @@ SocketGroup::ReadySockets SocketGroup::WaitForSockets(Duration timeout) {
     ready_channels_.resize(tags.size());
     ready_endpoints_.resize(tags.size());
   }
-  EndpointSocket** endpoints_end = ready_endpoints_.data();
-  Channel** channels_end = ready_channels_.data();
-  // Without a branch, which would be unpredictable.
+  // A counting sort by class, after which the branches on the service are predictable.
+  std::array<uint32_t, kClassCount> positions{};
+  for (const uint64_t tag : tags) ++positions[tag % kClassCount];
+  std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), 0U);
+  const size_t endpoint_count = positions[kOriginChannelClass];
   for (const uint64_t tag : tags) {
+    const uint64_t address = tag - tag % kClassCount;
+    const uint32_t position = positions[tag % kClassCount]++;
+    // Both, because a branch would be unpredictable.
     // NOLINTBEGIN(performance-no-int-to-ptr)
-    *endpoints_end = reinterpret_cast<EndpointSocket*>(tag & ~kEndpointTagFlag);
-    *channels_end = reinterpret_cast<Channel*>(tag);
+    ready_endpoints_[position] = reinterpret_cast<EndpointSocket*>(address);
+    ready_channels_[position] = reinterpret_cast<Channel*>(address);
     // NOLINTEND(performance-no-int-to-ptr)
-    Prefetch(*endpoints_end);
-    endpoints_end += tag & kEndpointTagFlag;
-    channels_end += ~tag & kEndpointTagFlag;
+    Prefetch(ready_channels_[position]);
   }
-  return {{ready_endpoints_.data(), endpoints_end}, {ready_channels_.data(), channels_end}};
+  return {std::span(ready_endpoints_).first(endpoint_count),
+          std::span(ready_channels_).first(tags.size()).subspan(endpoint_count)};
 }
 
 ChannelCounters SocketGroup::SumCounters() const {

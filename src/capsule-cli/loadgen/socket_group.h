@@ -78,7 +78,8 @@ class SocketGroup {
     std::span<EndpointSocket* const> endpoints;
     std::span<Channel* const> channels;
   };
-  // As Poller::Wait. The result is valid until the next call, or DetachPeer.
+  // As Poller::Wait, and ordered by service. The result is valid until the next call, or
+  // DetachPeer.
   ReadySockets WaitForSockets(Duration timeout);
   // Thread-safe. Ends the current or the next wait.
   void Wake() const { poller_->Wake(); }
@@ -97,8 +98,8 @@ class SocketGroup {
   };
 
   absl::Status OpenClients(const Workload& workload, const SocketGroupOptions& options);
-  absl::Status AddChannel(Channel& channel);
-  absl::Status AddEndpoint(EndpointSocket& socket);
+  absl::Status AddChannel(Channel& channel, uint64_t socket_class);
+  absl::Status AddEndpoint(EndpointSocket& socket, uint64_t socket_class);
 
   bool is_polling_ = false;
   std::unique_ptr<Poller> poller_;
@@ -112,7 +113,7 @@ class SocketGroup {
   // With those of the attached peers.
   std::vector<const Channel*> channels_;
   ChannelCounters detached_counters_;
-  // Only a prefix of each is in use.
+  // Only a part of each is in use.
   std::vector<EndpointSocket*> ready_endpoints_;
   std::vector<Channel*> ready_channels_;
 };

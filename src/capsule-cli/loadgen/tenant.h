@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "capsule/client.h"
 #include "loadgen/biased_lock.h"
 #include "loadgen/bystander.h"
@@ -55,7 +56,7 @@ struct alignas(64) Peer {
   SharedValue<uint16_t> lane;
   // A change is in progress, so the tenant is not a bystander.
   SharedValue<bool> is_changing;
-  // Constant once the tenant has joined, as is `tenant`.
+  // Constant once the tenant has joined, as are `tenant` and `service`.
   bool is_cache = false;
 
   // A submission needs only the fields above, which fill one cache line.
@@ -65,6 +66,7 @@ struct alignas(64) Peer {
   absl::InlinedVector<std::unique_ptr<BystanderSamples>, 2> samples;
   EndpointSocket own_endpoint;
   Tenant* tenant = nullptr;
+  ServiceKind service = ServiceKind::kCache;
 
   // Guarded by the mutex of the Population.
   uint32_t worker_index = 0;
@@ -85,7 +87,7 @@ struct Tenant {
   }
 
   // The clients come first.
-  std::vector<Peer> peers;
+  HotVector<Peer> peers;
   // Belongs to the thread that adds the tenant or has reserved it.
   std::unique_ptr<Driver> driver;
 

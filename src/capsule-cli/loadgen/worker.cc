@@ -87,8 +87,8 @@ void Worker::RunRound() {
   const auto [endpoints, channels] =
       sockets_->WaitForSockets(Duration(waits ? wake_ns - submit_end_ns : 0));
   const int64_t wait_ns = waits ? state_.GetNowNs() - submit_end_ns : 0;
-  ServeEndpoints(endpoints);
-  requests_.PollChannels(channels);
+  requests_.PollSockets(endpoints, channels);
+  DrainEndpoints(endpoints);
   sockets_->FlushSharedEndpoints();
   const int64_t end_ns = state_.GetNowNs();
   requests_.SubmitBacklogs(end_ns);
@@ -232,12 +232,11 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
   return std::span(sorted_arrivals_).first(count);
 }
 
-void Worker::ServeEndpoints(std::span<EndpointSocket* const> sockets) {
-  requests_.PollEndpoints(sockets);
+void Worker::DrainEndpoints(std::span<EndpointSocket* const> sockets) {
   for (EndpointSocket* const& socket : sockets) {
     for (size_t count = 1; count < kMaxReceivesPerRound && socket->endpoint->MayHaveMoreForwards();
          ++count) {
-      requests_.PollEndpoints({&socket, 1});
+      requests_.PollSockets({&socket, 1}, {});
     }
   }
 }

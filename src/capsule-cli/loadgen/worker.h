@@ -65,7 +65,8 @@ class Worker {
   // When the schedule next needs a round.
   int64_t GetWakeTimeNs(int64_t now_ns) const;
   void WaitForNextRound(int64_t now_ns, int64_t next_round_ns) const;
-  void ServeEndpoints(std::span<EndpointSocket* const> sockets);
+  // Receives again from those that may have more forwards.
+  void DrainEndpoints(std::span<EndpointSocket* const> sockets);
 
   RunState& state_;
   std::unique_ptr<SocketGroup> sockets_;

@@ -13,6 +13,7 @@ namespace {
 // Held for reading by each thread that holds a ForkSafeMutex or a ForkGuard, and for writing during
 // a fork. A thread takes it only before its first mutex, so nested ones keep one lock order.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+constinit std::mutex hot_memory_mutex;
 thread_local uint32_t held_mutex_count = 0;
 constinit std::atomic<bool> are_threads_stopped = false;
 
@@ -29,12 +30,20 @@ void UnblockForks() {
 class ForkHandlers {
  public:
   ForkHandlers() noexcept {
-    pthread_atfork([] { pthread_rwlock_wrlock(&fork_lock); },
-                   [] { pthread_rwlock_unlock(&fork_lock); },
-                   [] {
-                     pthread_rwlock_init(&fork_lock, nullptr);
-                     ++ProcessOwner::current_fork_depth;
-                   });
+    pthread_atfork(
+        [] {
+          pthread_rwlock_wrlock(&fork_lock);
+          hot_memory_mutex.lock();
+        },
+        [] {
+          hot_memory_mutex.unlock();
+          pthread_rwlock_unlock(&fork_lock);
+        },
+        [] {
+          hot_memory_mutex.unlock();
+          pthread_rwlock_init(&fork_lock, nullptr);
+          ++ProcessOwner::current_fork_depth;
+        });
   }
 };
 
@@ -67,6 +76,8 @@ void LeakPointer(const void* pointer) {
 ForkGuard::ForkGuard() { BlockForks(); }
 
 ForkGuard::~ForkGuard() { UnblockForks(); }
+
+std::mutex& GetHotMemoryMutex() { return hot_memory_mutex; }
 
 void StopGuardedThreads() {
   if (held_mutex_count++ == 0) pthread_rwlock_wrlock(&fork_lock);

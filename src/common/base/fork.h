@@ -56,6 +56,10 @@ class ForkGuard {
   ~ForkGuard();
 };
 
+// Guards the hot memory, which the holder of any other lock may allocate. Fork takes it last, and
+// StopGuardedThreads does not stop its users.
+std::mutex& GetHotMemoryMutex();
+
 // For an exit handler: waits until no other thread has a ForkGuard or a ForkSafeMutex, and stops
 // for good each that takes one later.
 void StopGuardedThreads();

@@ -5,8 +5,8 @@
 #include <bit>
 #include <cstdint>
 #include <utility>
-#include <vector>
 
+#include "base/hot_memory.h"
 #include "base/prefetch.h"
 
 namespace capsule {
@@ -26,6 +26,12 @@ class IndexedPool {
     const uint32_t index = reserved_base_ + std::countr_zero(reserved_mask_);
     reserved_mask_ &= reserved_mask_ - 1;
     return index;
+  }
+
+  // Loads the first `byte_count` bytes of the object that Acquire will probably return.
+  void PrefetchNext(size_t byte_count = sizeof(Object)) const {
+    const size_t index = reserved_base_ + std::countr_zero(reserved_mask_);
+    if (reserved_mask_ != 0) PrefetchBytes(&objects_[index], byte_count);
   }
 
   void Release(uint32_t index) {
@@ -77,7 +83,7 @@ class IndexedPool {
     free_masks_.back() = ~uint64_t{0} >> (kMaskBits - added_count) << old_size % kMaskBits;
   }
 
-  std::vector<Object> objects_;
+  HotVector<Object> objects_;
   // The objects that Acquire returns next: a bit for each, from index reserved_base_ on.
   uint64_t reserved_mask_ = 0;
   size_t reserved_base_ = 0;
@@ -85,7 +91,7 @@ class IndexedPool {
   // Every earlier mask is 0.
   size_t first_mask_index_ = 0;
   // A bit for each of the other free objects.
-  std::vector<uint64_t> free_masks_;
+  HotVector<uint64_t> free_masks_;
 };
 
 }  // namespace capsule

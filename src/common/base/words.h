@@ -21,6 +21,16 @@ inline Word* CopyWords(std::span<const Word> source, Word* destination) {
   return destination + source.size();
 }
 
+// CopyWords for words that the caller may just have stored. A load that is wider than those stores
+// waits until every earlier store has reached the cache, which for one to a lane takes a miss.
+inline Word* CopyRecentWords(const void* source, size_t count, Word* destination) {
+  for (size_t index = 0; index < count; ++index) {
+    std::memcpy(destination + index, static_cast<const Word*>(source) + index, sizeof(Word));
+    asm("" : "+r"(index));
+  }
+  return destination + count;
+}
+
 // A call to memcpy. For a size with a known bound GCC would emit the slower `rep movsq`.
 inline void CopyBytes(std::span<const std::byte> source, void* destination) {
   size_t size = source.size();

@@ -43,7 +43,8 @@ inline void WriteCapsule(RingWriter& writer, uint8_t flags, uint64_t request_id,
   auto& frame = writer.GetFrameAs<CapsuleFrame>();
   frame.request_id = request_id;
   frame.target = target;
-  Word* end = CopyWords(arguments, writer.GetFrame() + kFrameWords<CapsuleFrame>);
+  Word* end = CopyRecentWords(arguments.data(), arguments.size(),
+                              writer.GetFrame() + kFrameWords<CapsuleFrame>);
   end = CopyPayload(inline_program, CopyPayload(payload, end));
   writer.Publish(
       FrameHeader(FrameType::kCapsule, flags, arguments.size(), segment_index, payload.size()),
@@ -105,7 +106,8 @@ inline void WriteEndpointReply(RingWriter& writer, FrameType type, uint8_t flags
   frame.version = fields.version;
   frame.client = fields.client;
   const Word* const end =
-      CopyPayload(payload, CopyWords(results, writer.GetFrame() + kFrameWords<EndpointFrame>));
+      CopyPayload(payload, CopyRecentWords(results.data(), results.size(),
+                                           writer.GetFrame() + kFrameWords<EndpointFrame>));
   writer.Publish(FrameHeader(type, flags, /*argument_count=*/0, results.size(), payload.size()),
                  end - writer.GetFrame());
 }

@@ -69,6 +69,8 @@ class RingWriter {
     Prefetch(memory_.control);
   }
 
+  void PrefetchControl() const { Prefetch(memory_.control); }
+
   // `word_count` includes the header. Requires HasRoom().
   void Publish(FrameHeader header, uint32_t word_count) {
     Word* const frame = GetFrame();

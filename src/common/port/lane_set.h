@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "base/timing.h"
 #include "lane/tenant_lane.h"
 
@@ -29,7 +30,7 @@ struct LaneConnection {
 };
 
 // An attached lane. Its owner derives from it.
-struct alignas(64) Lane {
+struct alignas(64) Lane : HotObject {
   explicit Lane(LaneConnection connection)
       : reader(connection.tenant_lane->to_tenant()),
         writer(connection.tenant_lane->to_switch()),
@@ -39,10 +40,25 @@ struct alignas(64) Lane {
   Lane& operator=(const Lane&) = delete;
   ~Lane() { tenant_lane->Disconnect(); }
 
+  // Loads the lines of a frame like the last one, after `earlier_count` more of those.
+  void PrefetchOutput(uint32_t earlier_count = 0) const {
+    const Word* line = writer.GetFrame() + earlier_count * frame_line_count * lane::kLineWords;
+    for (uint32_t count = frame_line_count; count > 0; --count, line += lane::kLineWords) {
+      PrefetchForWrite(line);
+    }
+    // The writer reads the line after its frame.
+    Prefetch(line);
+  }
+  // A frame of this size has been written.
+  void RecordFrameSize(size_t word_count, size_t payload_size) {
+    frame_line_count = lane::CountLines(word_count + lane::CountWords(payload_size));
+  }
+
   lane::RingReader reader;
   lane::RingWriter writer;
   // The switch has closed the connection or has ended. The ring may still hold its last frames.
   bool is_disconnected = false;
+  uint8_t frame_line_count = 1;
   const LaneKey key;
   const std::unique_ptr<lane::TenantLane> tenant_lane;
 };
@@ -85,10 +101,6 @@ class LaneSet {
   }
   void PrefetchHeaders() const {
     for (const Lane* lane : lanes_) Prefetch(lane->reader.frame());
-  }
-  // For a small frame in the newest lane.
-  void PrefetchOutput() const {
-    if (!lanes_.empty()) lanes_.back()->writer.PrefetchFrame(lane::kLineWords);
   }
   // Asks for a doorbell with the next frame of each lane. Returns false if one has arrived.
   bool RequestDoorbells() const;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "base/polling_clock.h"
 #include "port/event_loop_policy.h"
 #include "port/kernel_watch.h"
@@ -17,8 +18,11 @@
 namespace capsule::port {
 
 // Not thread-safe. Only WaitUntilReadable blocks.
-class Socket final : public wire::DatagramSink {
+class Socket final : public wire::DatagramSink, public HotObject {
  public:
+  // A poll that finds no datagram reads only so much of the object.
+  static constexpr size_t kLanePollBytes = 2 * kCacheLineBytes;
+
   struct ReceivedOffer {
     Address source;
     lane::Offer offer;

@@ -13,3 +13,4 @@ capsule_add_library(capsule_client
           operator_calls.cc proto_conversion.cc rpc_loop.cc
           replica_set.cc replica_stream.cc watcher.cc
   DEPENDS capsule_channel capsule_fleet capsule_proto capsule_requests capsule_rpc absl::time)
+capsule_avoid_merged_loads(capsule_channel)

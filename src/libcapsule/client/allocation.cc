@@ -51,7 +51,7 @@ AllocationInfo Allocation::GetInfo() const { return tracker_->GetInfo(); }
 
 uint64_t Allocation::GetRevision() const { return tracker_->GetRevision(); }
 
-uint32_t Allocation::GetEpoch() const { return route_->Load().adopted_epoch; }
+uint32_t Allocation::GetEpoch() const { return route_->GetAdoptedEpoch(); }
 
 bool Allocation::IsLost() const {
   const client::RouteState state = route_->Load();

@@ -45,12 +45,13 @@ class CompactTime {
 };
 
 // What does not fit a slot.
-struct SlotExtension {
+struct alignas(64) SlotExtension {
   std::string payload;
-  std::array<Word, kMaxArgumentWords> arguments;
-  uint8_t bypass_endpoint_index = 0;
   std::vector<Word> bypass_words;
   std::optional<uint64_t> bypass_revision;
+  uint8_t bypass_endpoint_index = 0;
+  // Last, because most of it is usually unused.
+  std::array<Word, kMaxArgumentWords> arguments;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.

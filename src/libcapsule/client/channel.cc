@@ -47,8 +47,14 @@ Channel::~Channel() {
   if (impl_->IsInherited()) LeakObject(std::move(impl_));
 }
 
-void Channel::PrefetchSubmit() const {
-  if (!impl_->IsInherited()) impl_->socket().lanes().PrefetchOutput();
+[[gnu::flatten]] void Channel::PrefetchSubmit(std::span<const Channel* const> channels) {
+  for (const Channel* channel : channels) channel->impl_->PrefetchSubmitFields();
+  for (const Channel* channel : channels) {
+    if (!channel->impl_->IsInherited()) channel->impl_->PrefetchSubmitState();
+  }
+  for (const Channel* channel : channels) {
+    if (!channel->impl_->IsInherited()) channel->impl_->PrefetchOutput();
+  }
 }
 
 void Channel::PrefetchPoll() const {

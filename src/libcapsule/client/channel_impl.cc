@@ -106,7 +106,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
   lanes_.Flush(now);
   // Before the timers, so that a stalled caller does not time out replies that have arrived.
   if (now < capsules_.work_time() || !SendDueBatches(now)) ReceiveReplies(now);
-  if (capsules_.work_time() <= now) [[unlikely]] {
+  if (GetWorkTime() <= now) [[unlikely]] {
     RunTimers(now);
   }
   lanes_.Flush(now);
@@ -145,7 +145,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 
 void Channel::Impl::RunUntil(auto get_deadline) {
   for (TimePoint now = Clock::now(); now < get_deadline();) {
-    socket_->WaitUntilReadable(std::min(get_deadline(), capsules_.work_time()) - now);
+    socket_->WaitUntilReadable(std::min(get_deadline(), GetWorkTime()) - now);
     now = Clock::now();
     RunDueWork(now);
     capsules_.RetainReplies();
@@ -206,7 +206,7 @@ void Channel::Impl::Flush() {
     RunDueWork(now);
   }
   while (capsules_.completed_count() == 0 && now < end) {
-    socket_->WaitUntilReadable(std::min(end, capsules_.work_time()) - now);
+    socket_->WaitUntilReadable(std::min(end, GetWorkTime()) - now);
     now = Clock::now();
     RunDueWork(now);
   }
@@ -219,23 +219,25 @@ inline std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   MarkChanged();
   capsules_.FreeDeliveredReplies();
   TimePoint now = scan_time.value_or(TimePoint::max());
-  if (now < capsules_.work_time() && timeout <= Duration::zero()) {
-    ReceiveLanes(now);
+  const bool is_quiet = now < capsules_.work_time() && timeout <= Duration::zero();
+  if (is_quiet) ReceiveLanes(now);
+  if (is_quiet && lanes_.PassCheck(now)) {
     capsules_.set_last_poll_time(now);
   } else {
     now = RunUntilCompletion(timeout);
   }
   if (capsules_.completed_count() == 0) return {};
+  std::vector<uint32_t> bypassing_slots;
   const std::span completions =
-      capsules_.TakeCompletions([this](uint32_t slot_index, Completion& completion) {
+      capsules_.TakeCompletions([&](uint32_t slot_index, Completion& completion) {
         if (Deliver(slot_index, completion)) [[likely]] {
           return true;
         }
-        bypassing_slots_.push_back(slot_index);
+        bypassing_slots.push_back(slot_index);
         return false;
       });
-  for (; !bypassing_slots_.empty(); bypassing_slots_.pop_back())
-    bypass_.StartBypass(bypassing_slots_.back());
+  for (; !bypassing_slots.empty(); bypassing_slots.pop_back())
+    bypass_.StartBypass(bypassing_slots.back());
   UseReturnedCredits(now);
   return completions;
 }
@@ -254,7 +256,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   for (size_t position = earlier_count;;) {
     std::optional<Completion> completion = capsules_.TakeCompletion(slot_index, position);
     if (!completion) {
-      socket_->WaitUntilReadable(capsules_.work_time() - now);
+      socket_->WaitUntilReadable(GetWorkTime() - now);
       now = Clock::now();
       RunDueWork(now);
     } else if (Deliver(slot_index, *completion)) {
@@ -340,10 +342,7 @@ inline void Channel::Impl::ReceiveLanes(TimePoint now) {
 
 void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
-  while (const auto reply = reader.ReadReply()) {
-    const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
-    if (slot_index < capsules_.slot_count()) Prefetch(&capsules_[slot_index]);
-  }
+  while (const auto reply = reader.ReadReply()) capsules_.PrefetchSlot(reply->header->request_id);
 }
 
 inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {

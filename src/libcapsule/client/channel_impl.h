@@ -27,7 +27,7 @@ namespace capsule {
 class alignas(64) Channel::Impl final : public client::PollerMember {
  public:
   Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket)
-      : PollerMember(std::move(socket)), capsules_(options) {}
+      : PollerMember(Kind::kChannel, std::move(socket)), capsules_(options) {}
 
   bool Submit(client::Route& route, const Program& program, const Request& request);
   void Flush();
@@ -35,9 +35,17 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   Completion Call(client::Route& route, const Program& program, const Request& request);
   // May be early. TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const {
-    return capsules_.completed_count() > 0 || lanes_.NeedsFlush() ? TimePoint()
-                                                                  : capsules_.work_time();
+    return capsules_.completed_count() > 0 || lanes_.NeedsFlush() ? TimePoint() : GetWorkTime();
   }
+
+  // The steps of Channel::PrefetchSubmit. Each reads only what the earlier ones have loaded.
+  void PrefetchSubmitFields() const;
+  void PrefetchSubmitState() const;
+  void PrefetchOutput() const;
+  // Those of client::PrefetchInput.
+  void PrefetchFields() const;
+  void PrefetchPollState(const port::Lane& lane) const;
+  void PrefetchForFrame(const Word* frame) const;
 
   bool IsInherited() const { return owner_.IsInherited(); }
   // All that a forked child uses. The rest is the parent's, and may be in the middle of a change.
@@ -63,6 +71,7 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   // Returns false if the capsule takes the ordinary path to its switch.
   bool RouteBypassCapsule(uint32_t slot_index, const Request& request);
 
+  TimePoint GetWorkTime() const { return std::min(capsules_.work_time(), lanes_.check_time()); }
   // Does the sends, receives and timers that are due at `now`.
   void RunDueWork(TimePoint now);
   // Returns whether no reply can have arrived yet.
@@ -111,8 +120,6 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   client::LaneTransport lanes_{capsules_, flows_, dispatcher_, *socket_};
   client::Dispatcher dispatcher_{capsules_, flows_, lanes_, datagrams_, bypass_};
   client::Admission admission_{capsules_, flows_, dispatcher_};
-  // Scratch space.
-  std::vector<uint32_t> bypassing_slots_;
   client::BypassTransport bypass_{capsules_, dispatcher_, *socket_};
   client::BypassGate bypass_gate_{capsules_, dispatcher_, bypass_};
   client::DatagramTransport datagrams_{capsules_, dispatcher_, *socket_};
@@ -122,5 +129,50 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   const ProcessOwner owner_;
   InheritedCompletions inherited_;
 };
+
+inline void Channel::Impl::PrefetchSubmitFields() const {
+  Prefetch(this);
+  capsules_.PrefetchSubmitFields();
+  Prefetch(&flows_);
+  lanes_.PrefetchFields();
+  Prefetch(&admission_);
+}
+
+inline void Channel::Impl::PrefetchSubmitState() const {
+  const client::ChannelLane* const lane = lanes_.newest_lane();
+  if (lane == nullptr) return;
+  lane->PrefetchFields();
+  capsules_.PrefetchFreeSlot();
+  PrefetchBytes(flows_.last_flow(), 2 * kCacheLineBytes);
+  PrefetchBytes(socket_.get(), port::Socket::kLanePollBytes);
+}
+
+inline void Channel::Impl::PrefetchOutput() const {
+  const client::ChannelLane* const lane = lanes_.newest_lane();
+  if (lane == nullptr) return;
+  lane->PrefetchOutput();
+  lane->writer.PrefetchControl();
+  // Only a flow asks for a lane.
+  Prefetch(&flows_.last_flow()->route);
+}
+
+inline void Channel::Impl::PrefetchFields() const {
+  Prefetch(this);
+  capsules_.PrefetchPollFields();
+  Prefetch(&flows_);
+  lanes_.PrefetchFields();
+  dispatcher_.PrefetchFields();
+  PrefetchRange(&admission_, &bypass_);
+}
+
+inline void Channel::Impl::PrefetchPollState(const port::Lane& /*lane*/) const {
+  capsules_.PrefetchCompletions();
+  PrefetchBytes(flows_.last_flow(), 3 * kCacheLineBytes);
+}
+
+inline void Channel::Impl::PrefetchForFrame(const Word* frame) const {
+  capsules_.PrefetchSlot(reinterpret_cast<const lane::ReplyFrame*>(frame)->reply.request_id);
+  Prefetch(&flows_.last_flow()->route);
+}
 
 }  // namespace capsule

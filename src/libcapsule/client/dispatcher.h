@@ -38,6 +38,8 @@ class Dispatcher {
              DatagramTransport& datagrams, BypassTransport& bypass)
       : capsules_(capsules), flows_(flows), lanes_(lanes), datagrams_(datagrams), bypass_(bypass) {}
 
+  void PrefetchFields() const { parked_.PrefetchFields(); }
+
   // Queues the next attempt of a capsule, or completes or parks it.
   void Dispatch(uint32_t slot_index);
   // Schedules another attempt of a capsule that was not executed.

@@ -25,7 +25,8 @@ namespace capsule {
 
 class Endpoint::Impl final : public client::PollerMember {
  public:
-  explicit Impl(std::unique_ptr<port::Socket> socket) : PollerMember(std::move(socket)) {}
+  explicit Impl(std::unique_ptr<port::Socket> socket)
+      : PollerMember(Kind::kEndpoint, std::move(socket)) {}
 
   absl::Status Accept(const Allocation& allocation, uint64_t tag);
   absl::Status CheckIdConflict(const Allocation& allocation);
@@ -36,6 +37,17 @@ class Endpoint::Impl final : public client::PollerMember {
   // For the destructor.
   void FlushLastReplies();
   bool NeedsPoll(TimePoint now) { return socket_->HasInput(now) || lanes_.IsRetryDue(now); }
+
+  // The steps of client::PrefetchInput.
+  void PrefetchFields() const {
+    PrefetchRange(this, lanes_.GetLastHotField());
+    Prefetch(&outbox_);
+  }
+  void PrefetchPollState(const port::Lane& lane) const {
+    PrefetchBytes(forwards_.data(), 2 * sizeof(Forward));
+    client::EndpointLanes::PrefetchLane(lane);
+  }
+  void PrefetchForFrame(const Word* /*frame*/) const { lanes_.PrefetchRoute(); }
 
   const ProcessOwner& owner() const { return owner_; }
   bool MayHaveMoreForwards() const { return may_have_more_forwards_; }
@@ -132,7 +144,7 @@ class Endpoint::Impl final : public client::PollerMember {
                  std::span<const std::byte> payload);
 
   // Entries are reused, because zeroing a new one costs as much as filling it.
-  std::vector<Forward> forwards_;
+  HotVector<Forward> forwards_;
   size_t forward_count_ = 0;
   bool may_have_more_forwards_ = false;
   // Of change_count_, at the last UpdateLanes.
@@ -152,7 +164,7 @@ class Endpoint::Impl final : public client::PollerMember {
   // Held from a LoadAdmission until the end of its batch of datagrams.
   std::unique_lock<std::recursive_mutex> batch_lock_;
   client::ForwardFilter filter_{Clock::now()};
-  wire::Outbox outbox_{*socket_};
+  alignas(kCacheLineBytes) wire::Outbox outbox_{*socket_};
 
   // Guards allocations_.
   std::recursive_mutex mutex_;

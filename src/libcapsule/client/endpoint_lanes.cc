@@ -37,7 +37,8 @@ void EndpointLanes::EndLane(EndpointLane& lane) {
 
 void EndpointLanes::RemoveEndedLanes() {
   has_ended_lanes_ = false;
-  std::erase_if(lanes_, [](const auto& lane) { return lane->has_ended; });
+  const auto ended = std::ranges::remove_if(lanes_, &EndpointLane::has_ended);
+  lanes_.erase(ended.begin(), ended.end());
 }
 
 [[gnu::noinline]] void EndpointLanes::HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header,

@@ -2,6 +2,7 @@
 // loses and repeats nothing, so it needs neither a replay filter nor stored replies.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <memory>
@@ -55,6 +56,14 @@ class EndpointLanes {
   // Passes the replies that no switch will deliver to the outbox. Requires a flush before it.
   void Close();
 
+  // For the steps of client::PrefetchInput.
+  const void* GetLastHotField() const { return &held_replies_; }
+  static void PrefetchLane(const port::Lane& lane) {
+    Prefetch(&static_cast<const EndpointLane&>(lane).has_ended);
+    lane.writer.PrefetchControl();
+  }
+  void PrefetchRoute() const { Prefetch(lanes_.front()->accepted.route); }
+
  private:
   struct EndpointLane : port::Lane {
     using Lane::Lane;
@@ -96,7 +105,7 @@ class EndpointLanes {
   // Where Receive starts, so that its limit starves no lane.
   uint32_t first_index_ = 0;
   uint32_t last_lane_number_ = 0;
-  std::vector<std::unique_ptr<EndpointLane>> lanes_;
+  absl::InlinedVector<std::unique_ptr<EndpointLane>, 2> lanes_;
 
   wire::Outbox& outbox_;
   // The replies for which the ring to the switch, or the client's ring, had no room.
@@ -131,6 +140,8 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
   // The chunks stay in use until the next call, which only unread frames cause. So they must not
   // fill a ring.
   constexpr uint32_t kMaxChunkCount = lane::kChunkCount / 4;
+  // Later replies are in another chunk.
+  constexpr uint32_t kMaxPrefetchedReplyCount = 16;
   if (has_ended_lanes_) [[unlikely]] {
     RemoveEndedLanes();
   }
@@ -142,7 +153,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
     if (index >= lanes_.size()) index = 0;
     EndpointLane& lane = *lanes_[index];
     lane.reader.Release();
-    while (!lane.has_ended) {
+    for (uint32_t forward_count = 0; !lane.has_ended;) {
       const lane::FrameHeader header = lane.reader.LoadHeader();
       if (!lane.reader.IsFrame(header)) {
         if (lane.is_disconnected) EndLane(lane);
@@ -161,7 +172,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
       } else if (lane.accepted.route->IsCurrent(lane.accepted.route_generation, view->frame->epoch))
           [[likely]] {
         ++counters_.accepted;
-        PrefetchForWrite(lane.writer.GetFrame());
+        if (forward_count < kMaxPrefetchedReplyCount) lane.PrefetchOutput(forward_count++);
         FillForward(lane, *view, add_forward());
       } else {
         ++counters_.rejected;
@@ -192,6 +203,7 @@ inline bool EndpointLanes::SendReply(const ReplyTarget& target, uint8_t flags,
   if (lane->writer.HasRoom()) [[likely]] {
     lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, flags, fields, results,
                              payload);
+    lane->RecordFrameSize(lane::kFrameWords<lane::EndpointFrame> + results.size(), payload.size());
     needs_flush_ = true;
   } else {
     const lane::EndpointFrame copy = fields;

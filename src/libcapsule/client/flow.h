@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "client/credits.h"
 #include "client/route.h"
 
@@ -14,7 +15,7 @@ namespace capsule::client {
 struct ChannelLane;
 
 // The capsules of one epoch of one allocation.
-struct alignas(64) Flow {
+struct alignas(64) Flow : HotObject {
   Flow(Route& route, const RouteState& state, TimePoint now)
       : route(route), generation(state.generation), credits(now) {
     target.epoch = state.adopted_epoch;
@@ -70,6 +71,9 @@ class FlowTable {
     }
     return *last_;
   }
+
+  // Of the last GetFlow. May be null.
+  const Flow* last_flow() const { return last_; }
 
   void UnbindLane(const ChannelLane& lane);
   // A lane to the switch with this packed address has been added.

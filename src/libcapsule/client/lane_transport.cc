@@ -181,6 +181,7 @@ void LaneTransport::HandleOffers(TimePoint now) {
     if (index == lanes_.size()) lanes_.emplace_back();
     lanes_[index] = std::make_unique<ChannelLane>(std::move(connection), index);
     socket_.lanes().Add(*lanes_[index]);
+    newest_lane_ = lanes_[index].get();
     flows_.RepeatLaneSearch(lanes_[index]->key.switch_address);
   }
 }
@@ -196,6 +197,9 @@ void LaneTransport::HandleOffers(TimePoint now) {
                                                  std::optional<uint32_t> first_unread_number) {
   const std::unique_ptr<ChannelLane> owner = std::move(lanes_[lane.index]);
   socket_.lanes().Remove(lane);
+  const std::span remaining_lanes = socket_.lanes().lanes();
+  newest_lane_ =
+      remaining_lanes.empty() ? nullptr : static_cast<ChannelLane*>(remaining_lanes.back());
   flows_.UnbindLane(lane);
   closing_count_ -= lane.is_closing ? 1 : 0;
   for (uint32_t slot_index = 0; slot_index < capsules_.slot_count(); ++slot_index) {
@@ -220,7 +224,6 @@ void LaneTransport::HandleOffers(TimePoint now) {
   const ChannelOptions& options = capsules_.options();
   check_time_ = now + std::min({kLaneCheckInterval, Duration(options.timeout) / 4,
                                 Duration(options.retry_interval) / 2});
-  capsules_.ScheduleWork(check_time_);
 }
 
 void LaneTransport::RunTimers(size_t max_count, TimePoint now) {
@@ -255,6 +258,10 @@ void LaneTransport::CheckAttempts(size_t max_count, TimePoint now) {
     dispatcher_.ReplaceAttempt(slot_index, attempt, verdict);
     work += kSlotVisitsPerCapsule;
   }
+  FinishCheck(now);
+}
+
+void LaneTransport::FinishCheck(TimePoint now) {
   check_index_ = 0;
   ++check_number_;
   old_attempt_count_ = attempt_count_;

@@ -27,6 +27,7 @@ class ProgramSegments {
     const uint64_t entry = recent_[program.id() % recent_.size()];
     return entry >> kSegmentBits == program.id() ? entry : AddSegment(program, tenant_lane);
   }
+  const void* GetLastRecentEntry() const { return &recent_.back(); }
 
  private:
   static constexpr int kSegmentBits = 8;
@@ -42,6 +43,8 @@ struct ChannelLane : port::Lane {
   ChannelLane(port::LaneConnection connection, uint8_t index)
       : Lane(std::move(connection)), index(index) {}
 
+  void PrefetchFields() const { PrefetchRange(this, segments.GetLastRecentEntry()); }
+
   // For CapsuleSlot::lane_index.
   const uint8_t index;
   // False while `backlog` has capsules, and once the lane is closing.
@@ -50,7 +53,7 @@ struct ChannelLane : port::Lane {
   uint32_t unsignaled_count = 0;
   // The written capsules that expect no reply. They count as sent once the lane has proved to be
   // open after the write.
-  std::vector<uint32_t> one_way_slots;
+  HotVector<uint32_t> one_way_slots;
   ProgramSegments segments;
   // The capsules that wait for room in the ring, and when it last had some.
   std::deque<uint32_t> backlog;
@@ -126,7 +129,23 @@ class LaneTransport {
 
   // Checks about `max_count` overdue capsules.
   void RunTimers(size_t max_count, TimePoint now);
-  TimePoint GetNextDeadline() const { return std::min(check_time_, backlog_time_); }
+  TimePoint GetNextDeadline() const { return backlog_time_; }
+  // When RunTimers must look for unanswered attempts. It is not part of PendingCapsules::work_time,
+  // so that a check without any need not touch the other parts of the channel.
+  TimePoint check_time() const { return check_time_; }
+  // Returns false if a check is due and needs RunTimers.
+  bool PassCheck(TimePoint now) {
+    if (now < check_time_) [[likely]] {
+      return true;
+    }
+    if (old_attempt_count_ > 0) return false;
+    FinishCheck(now);
+    return true;
+  }
+
+  // The one that most capsules use. May be null.
+  const ChannelLane* newest_lane() const { return newest_lane_; }
+  void PrefetchFields() const { PrefetchRange(this, &check_time_); }
 
  private:
   // As CapsuleSlot::lane_index, once the lane is gone: the switch has handled the attempt, or has
@@ -152,6 +171,7 @@ class LaneTransport {
   void RemoveLaneAtFrame(ChannelLane& lane, lane::FrameHeader header);
   void StartChecks(TimePoint now);
   void CheckAttempts(size_t max_count, TimePoint now);
+  void FinishCheck(TimePoint now);
   void SendBacklog(ChannelLane& lane, size_t max_parked_count, TimePoint now);
 
   PendingCapsules& capsules_;
@@ -164,9 +184,10 @@ class LaneTransport {
   uint32_t old_attempt_count_ = 0;
   // Of the slot that the present check visits next. 0 between checks.
   uint32_t check_index_ = 0;
+  const ChannelLane* newest_lane_ = nullptr;
   TimePoint check_time_ = TimePoint::max();
-  TimePoint backlog_time_ = TimePoint::max();
 
+  TimePoint backlog_time_ = TimePoint::max();
   FlowTable& flows_;
   Dispatcher& dispatcher_;
   // By ChannelLane::index. Null where one has been removed.
@@ -201,8 +222,10 @@ inline void LaneTransport::WriteAttempt(ChannelLane& lane, uint32_t slot_index,
                      capsules_.MaskRequestId(slot.GetRequestId(slot_index, attempt_count)),
                      slot.flow->target, segment, contents.arguments, contents.payload,
                      segment == lane::kInlineProgram ? program.bytes() : std::span<std::byte>());
+  lane.RecordFrameSize(lane::kFrameWords<lane::CapsuleFrame> + contents.arguments.size(),
+                       contents.payload.size());
   // The next write reads the line after its frame.
-  Prefetch(lane.writer.GetFrame() + lane::kLineWords);
+  Prefetch(lane.writer.GetFrame() + lane.frame_line_count * lane::kLineWords);
   if (!options.expect_reply) lane.one_way_slots.push_back(slot_index);
   ++lane.unsignaled_count;
   ++attempt_count_;

@@ -49,9 +49,10 @@ absl::Status MemberScanner::Add(PollerMember& member, uint64_t tag) {
   member.index_ = members_.size();
   members_.push_back(&member);
   cursors_.push_back({});
-  tags_.push_back(tag);
+  entries_.push_back({{&member, &member.socket(), nullptr}, tag, member.kind_});
   changed_members_.push_back(&member);
   ready_indexes_.resize(members_.size() + 1);
+  for (ReadyList& list : ready_lists_) list.members.resize(members_.size() + 1);
   return absl::OkStatus();
 }
 
@@ -68,7 +69,7 @@ void MemberScanner::Remove(PollerMember& member) {
   members_.back()->index_ = index;
   remove_entry(members_);
   remove_entry(cursors_);
-  remove_entry(tags_);
+  remove_entry(entries_);
   member.scanner_ = nullptr;
   member.is_scanned_ = member.has_several_rings_ = false;
 }
@@ -82,6 +83,7 @@ void MemberScanner::UpdateCursors(TimePoint now) {
     Cursor& cursor = cursors_[member->index_];
     cursor = {&kNoFrameHeader, CountNanoseconds(deadline) | kStampMask};
     const std::span lanes = socket.lanes().lanes();
+    entries_[member->index_].addresses.lane = lanes.empty() ? nullptr : lanes.front();
     if (!lanes.empty()) [[likely]] {
       const lane::RingReader& reader = lanes.front()->reader;
       cursor = {reader.frame(), (cursor.deadline_and_stamp & ~kStampMask) |
@@ -137,12 +139,15 @@ void MemberScanner::Scan(TimePoint now) {
     end += static_cast<int>(has_frame) | static_cast<int>(cursor.deadline_and_stamp <= now_ns);
   }
   ready_tags_.resize(end - ready_indexes_.data());
-  for (size_t position = 0; position < ready_tags_.size(); ++position) {
-    const uint32_t index = ready_indexes_[position];
-    ready_tags_[position] = tags_[index];
-    Prefetch(members_[index]);
+  for (ReadyList& list : ready_lists_) list.count = 0;
+  for (const uint32_t* index = ready_indexes_.data(); uint64_t& tag : ready_tags_) {
+    const Entry& entry = entries_[*index];
+    tag = entry.tag;
+    ReadyList& list = ready_lists_[static_cast<size_t>(entry.kind)];
+    list.members[list.count] = entry.addresses;
+    list.count += entry.addresses.lane != nullptr ? 1 : 0;
     // The rest of a typical frame, or the header of the next.
-    PrefetchBytes(cursors_[index].header + lane::kLineWords, 2 * lane::kLineBytes);
+    Prefetch(cursors_[*index++].header + lane::kLineWords);
   }
 }
 

@@ -1,6 +1,7 @@
 // The state of a Poller, and the part of a channel or an endpoint that it uses.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -9,15 +10,19 @@
 
 #include "base/file.h"
 #include "base/fork.h"
+#include "base/hot_memory.h"
 #include "port/socket.h"
 
 namespace capsule::client {
 
 class MemberScanner;
 
-class PollerMember {
+class PollerMember : public HotObject {
  public:
-  explicit PollerMember(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
+  enum class Kind : uint8_t { kChannel, kEndpoint };
+
+  PollerMember(Kind kind, std::unique_ptr<port::Socket> socket)
+      : socket_(std::move(socket)), kind_(kind) {}
   PollerMember(const PollerMember&) = delete;
   PollerMember& operator=(const PollerMember&) = delete;
   virtual ~PollerMember();
@@ -47,6 +52,14 @@ class PollerMember {
   bool is_scanned_ = false;
   // In the scanner's list of the members that one cursor does not cover.
   bool has_several_rings_ = false;
+  const Kind kind_;
+};
+
+// A member that has work and a lane.
+struct ReadyMember {
+  const PollerMember* member;
+  const port::Socket* socket;
+  const port::Lane* lane;
 };
 
 // Keeps a cursor for each member in a flat array, so that the cache misses of a scan overlap.
@@ -59,6 +72,11 @@ class MemberScanner {
   absl::Status Add(PollerMember& member, uint64_t tag);
   void Remove(PollerMember& member);
   std::span<const uint64_t> Wait(Duration timeout);
+  // Those of the last Wait.
+  std::span<const ReadyMember> GetReadyMembers(PollerMember::Kind kind) const {
+    const ReadyList& list = ready_lists_[static_cast<size_t>(kind)];
+    return std::span(list.members).first(list.count);
+  }
   void Wake();
 
  private:
@@ -69,6 +87,19 @@ class MemberScanner {
     const Word* header;
     // The member's deadline in nanoseconds, with the stamp of that frame as its low byte.
     int64_t deadline_and_stamp;
+  };
+
+  // What a scan needs of a member that has work, without a load from the member.
+  struct Entry {
+    // The lane is null if there is none.
+    ReadyMember addresses;
+    uint64_t tag;
+    PollerMember::Kind kind;
+  };
+  struct ReadyList {
+    // Has room for one more than all members.
+    std::vector<ReadyMember> members;
+    size_t count = 0;
   };
 
   MemberScanner() = default;
@@ -87,12 +118,14 @@ class MemberScanner {
   // These three are by PollerMember::index_.
   std::vector<Cursor> cursors_;
   std::vector<PollerMember*> members_;
-  std::vector<uint64_t> tags_;
+  std::vector<Entry> entries_;
   std::vector<PollerMember*> changed_members_;
   std::vector<PollerMember*> members_with_several_rings_;
   // Has room for one more than the members.
   std::vector<uint32_t> ready_indexes_;
   std::vector<uint64_t> ready_tags_;
+  // By PollerMember::Kind.
+  std::array<ReadyList, 2> ready_lists_;
   TimePoint scan_time_;
   TimePoint kernel_check_time_;
   // Of the last datagram that a member has sent or received.

@@ -7,6 +7,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/timing.h"
 #include "client/route.h"
 
@@ -35,6 +36,7 @@ class ParkedCapsules {
   void TakeDue(TimePoint now, std::vector<Entry>& entries);
 
   bool IsEmpty() const { return schedule_.empty(); }
+  void PrefetchFields() const { Prefetch(&schedule_); }
   // TimePoint::max() when no capsule is parked.
   TimePoint GetNextDeadline() const {
     return schedule_.empty() ? TimePoint::max() : schedule_.begin()->first;

@@ -19,10 +19,10 @@ PendingCapsules::PendingCapsules(const ChannelOptions& options)
            wire::GetMaxPayloadBytes(*slot.program, request.arguments.size()))) {
     return false;
   }
-  slot.options.has_extension = true;
+  slot.options.has_extension = had_extension_ = true;
   slot.arguments[0] = extensions_.Acquire();
   SlotExtension& extension = extensions_[slot.arguments[0]];
-  CopyWords(request.arguments, extension.arguments.data());
+  CopyRecentWords(request.arguments.data(), request.arguments.size(), extension.arguments.data());
   extension.bypass_endpoint_index = request.bypass_endpoint_index;
   extension.bypass_words.assign(request.bypass_words.begin(), request.bypass_words.end());
   extension.bypass_revision = request.bypass_revision;

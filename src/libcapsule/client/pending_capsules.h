@@ -32,6 +32,7 @@ class PendingCapsules {
   // Returns the index of the slot. StoreContents must follow. Invalidates references to slots.
   uint32_t Add(Flow& flow, const Program& program, const Request& request) {
     const uint32_t slot_index = slots_.Acquire();
+    slots_.PrefetchNext();
     CapsuleSlot& slot = slots_[slot_index];
     ++counters_.submitted;
     ++flow.pending_count;
@@ -56,6 +57,7 @@ class PendingCapsules {
         request.bypass_revision) {
       return ExtendSlot(slot, request);
     }
+    had_extension_ = false;
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
     if (!request.arguments.empty()) {
       slot.arguments[0] = request.arguments.front();
@@ -133,9 +135,28 @@ class PendingCapsules {
   // Removes the completion of a slot, if that is at `position` or later. Advances `position`.
   std::optional<Completion> TakeCompletion(uint32_t slot_index, size_t& position);
 
+  // ---- Prefetching ----
+
+  // These two read nothing.
+  void PrefetchSubmitFields() const { PrefetchRange(this, &completed_slots_); }
+  void PrefetchPollFields() const { PrefetchRange(this, arena_.first_bytes() + kCacheLineBytes); }
+  void PrefetchFreeSlot() const {
+    slots_.PrefetchNext();
+    if (had_extension_) extensions_.PrefetchNext(2 * kCacheLineBytes);
+  }
+  void PrefetchSlot(uint64_t request_id) const {
+    const uint32_t slot_index = request_id & kSlotIndexMask;
+    if (slot_index < slots_.size()) Prefetch(&slots_[slot_index]);
+  }
+  void PrefetchCompletions() const {
+    Prefetch(completed_slots_.data());
+    PrefetchBytes(completions_.data(), 2 * kCacheLineBytes);
+  }
+
   // ---- Time ----
 
-  // No part of the channel has a timer or a send before this time. TimePoint::max() without any.
+  // No part of the channel has a timer or a send before this time, apart from
+  // LaneTransport::check_time. TimePoint::max() without any.
   TimePoint work_time() const { return work_time_; }
   void set_work_time(TimePoint time) { work_time_ = time; }
   void ScheduleWork(TimePoint time) { work_time_ = std::min(work_time_, time); }
@@ -161,17 +182,19 @@ class PendingCapsules {
   // The caller has views of completions_.
   bool has_delivered_ = false;
   bool has_retained_replies_ = false;
+  // Of the last capsule.
+  bool had_extension_ = false;
   ChannelCounters counters_;
   const ChannelOptions options_;
   IndexedPool<CapsuleSlot> slots_;
-  std::vector<uint32_t> completed_slots_;
-  std::vector<Completion> completions_;
+  HotVector<uint32_t> completed_slots_;
+  HotVector<Completion> completions_;
   ReplyArena arena_;
   // With has_retained_replies_, the completions that wait for the next Poll point below it.
   ReplyArena::Position retained_arena_end_;
   IndexedPool<SlotExtension> extensions_;
   // Keeps the completions of the last Poll intact if another is added before the next.
-  std::vector<Completion> delivered_completions_;
+  HotVector<Completion> delivered_completions_;
 };
 
 inline Completion& PendingCapsules::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {

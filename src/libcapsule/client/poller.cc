@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "client/channel_impl.h"
 #include "client/endpoint_impl.h"
+#include "client/input_prefetch.h"
 #include "client/member_scanner.h"
 
 namespace capsule {
@@ -42,7 +43,11 @@ void Poller::Remove(Endpoint& endpoint) {
 
 std::span<const uint64_t> Poller::Wait(std::chrono::nanoseconds timeout) {
   scanner_->owner().AbortIfInherited("Poller");
-  return scanner_->Wait(timeout);
+  using Kind = client::PollerMember::Kind;
+  const std::span<const uint64_t> tags = scanner_->Wait(timeout);
+  client::PrefetchInput<Endpoint::Impl>(scanner_->GetReadyMembers(Kind::kEndpoint));
+  client::PrefetchInput<Channel::Impl>(scanner_->GetReadyMembers(Kind::kChannel));
+  return tags;
 }
 
 void Poller::Wake() const {

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "base/words.h"
 #include "wire/reader.h"
 
@@ -48,6 +49,7 @@ class ReplyArena {
         {reinterpret_cast<const std::byte*>(results + reply.results.size()), reply.payload.size()}};
   }
 
+  const std::byte* first_bytes() const { return first_block_.data(); }
   Position end() const { return end_; }
   // Frees the copies that were added since end() returned `position`.
   void Truncate(Position position) { end_ = position; }

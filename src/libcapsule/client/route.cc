@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/hot_memory.h"
 #include "client/allocation_tracker.h"
 
 namespace capsule::client {
@@ -13,7 +14,7 @@ constexpr size_t kQuarantinedRouteCount = 1024;
 
 struct RoutePool {
   ForkSafeMutex mutex;
-  std::deque<Route> routes;
+  std::deque<Route, HotAllocator<Route>> routes;
   std::deque<Route*> released;
 };
 

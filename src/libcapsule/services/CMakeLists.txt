@@ -7,3 +7,4 @@ capsule_add_library(capsule_services
           store_pool.cc stored_pool.cc tables.cc
   DEPENDS capsule_client capsule_hashing capsule_isa absl::random_random absl::synchronization
           PkgConfig::sodium)
+capsule_avoid_merged_loads(capsule_services)

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
-#include <vector>
 
+#include "base/hot_memory.h"
 #include "capsule/services/cache.h"
 #include "hashing/key_hash.h"
 
@@ -60,7 +60,7 @@ class AdmissionPolicy {
   }
 
   const double probability_;
-  std::vector<std::atomic<uint8_t>> fingerprints_;
+  HotVector<std::atomic<uint8_t>> fingerprints_;
 };
 
 }  // namespace capsule::services

@@ -55,8 +55,8 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
       programs_(&programs),
       admission_state_(absl::BitGen()()) {
   if (!UsesRowPlanner(programs.GetShape(), options)) {
-    admission_policy_ =
-        std::make_shared<AdmissionPolicy>(options, allocation_.GetInfo().spec.tables.back());
+    admission_policy_ = std::allocate_shared<AdmissionPolicy>(
+        HotAllocator<AdmissionPolicy>(), options, allocation_.GetInfo().spec.tables.back());
   }
 }
 

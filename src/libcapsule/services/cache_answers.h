@@ -37,6 +37,7 @@ class CacheAnswers {
     return !waiting_attempts_.empty() && waiting_attempts_.contains(MakeAttemptKey(miss));
   }
   size_t GetWaitingCount() const { return waiting_attempts_.size(); }
+  const void* GetLastHotField() const { return &expiries_; }
 
  private:
   using CapsuleKey = std::tuple<uint32_t, uint16_t, uint64_t>;

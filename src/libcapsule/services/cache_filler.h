@@ -50,6 +50,7 @@ class CacheFiller {
     if (ownership_.has_earlier_writes()) value_digests_.Erase(key);
   }
   void HandleCompletion(const Completion& completion);
+  const void* GetLastHotField() const { return &planned_revision_; }
 
  private:
   bool HoldsValidRow(const CacheMiss& miss) const;

@@ -1,12 +1,13 @@
 #include "capsule/services/cache_origin.h"
 
+#include "base/hot_memory.h"
 #include "services/cache_origin_core.h"
 #include "services/cache_origin_options.h"
 
 namespace capsule::services {
 
 // Calls the store on the caller's thread.
-class alignas(64) CacheOrigin::Impl final : public SocketOriginIo {
+class alignas(64) CacheOrigin::Impl final : public SocketOriginIo, public HotObject {
  public:
   Impl(const Allocation& allocation, const CacheLayout& layout, Takeover takeover,
        CacheStore& store, uint64_t tag_prefix, const CacheOriginOptions& options)
@@ -15,6 +16,15 @@ class alignas(64) CacheOrigin::Impl final : public SocketOriginIo {
         core_(*this, allocation, layout, std::move(takeover), tag_prefix, options) {}
 
   OriginCore& core() { return core_; }
+
+  void PrefetchFields() const {
+    capsule::Prefetch(this);
+    core_.PrefetchFields();
+  }
+  void PrefetchKey(const Forward& forward) const {
+    CacheKey::Bytes buffer;
+    if (const auto key = core_.FindReadKey(forward, buffer)) store_.Prefetch(*key);
+  }
 
   void ExpediteReplies() override { endpoint().Flush(); }
 
@@ -56,6 +66,10 @@ void CacheOrigin::HandleForward(const Forward& forward, Endpoint& endpoint, Chan
   impl_->set_channel(channel);
   impl_->core().HandleForward(forward);
 }
+
+void CacheOrigin::Prefetch() const { impl_->PrefetchFields(); }
+
+void CacheOrigin::PrefetchForward(const Forward& forward) const { impl_->PrefetchKey(forward); }
 
 void CacheOrigin::HandleCompletion(const Completion& completion, Endpoint& endpoint,
                                    Channel& channel) {

@@ -20,6 +20,14 @@ void OriginCore::HandleForward(const Forward& forward) {
   if (!is_valid) ++counters_.malformed_forwards;
 }
 
+std::optional<std::string_view> OriginCore::FindReadKey(const Forward& forward,
+                                                        CacheKey::Bytes& buffer) const {
+  // A digest costs more than the CPU cache miss.
+  if (!forward.payload.empty()) return std::nullopt;
+  CacheKey key;
+  return programs_.ParseKey(forward, key, buffer);
+}
+
 // The low bits of an invalidation's tag are the index of its operation.
 void OriginCore::HandleCompletion(const Completion& completion) {
   const uint64_t tag = completion.tag & CacheOrigin::kTagMask;

@@ -6,6 +6,8 @@
 #include <deque>
 #include <vector>
 
+#include "base/hot_memory.h"
+#include "base/prefetch.h"
 #include "services/cache_answers.h"
 #include "services/cache_filler.h"
 #include "services/cache_ownership.h"
@@ -34,6 +36,17 @@ class OriginCore {
   void HandleStoreResult(const StoreCall& call, const StoreResult& result);
   void Maintain(TimePoint now);
   void Close() { ownership_.Close(); }
+
+  // Loads what a miss without a fill uses, and reads nothing.
+  void PrefetchFields() const {
+    PrefetchBytes(this, kCacheLineBytes);
+    PrefetchRange(&pending_reads_, answers_.GetLastHotField());
+    PrefetchRange(&ownership_, ownership_.GetLastHotField());
+    PrefetchRange(&filler_, filler_.GetLastHotField());
+  }
+  // The key of a forwarded read, unless it is long. It points into `buffer`.
+  std::optional<std::string_view> FindReadKey(const Forward& forward,
+                                              CacheKey::Bytes& buffer) const;
 
   const CacheOriginCounters& counters() const { return counters_; }
 

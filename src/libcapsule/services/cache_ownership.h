@@ -89,6 +89,7 @@ class CacheOwnership {
   absl::Status HandleCompletion(const Completion& completion);
   // Gives up the cache and the lease at once, and the registrations once no write is in the store.
   void Close();
+  const void* GetLastHotField() const { return &next_maintenance_time_; }
 
  private:
   using Phase = OwnershipState::Phase;

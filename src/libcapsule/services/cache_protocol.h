@@ -197,7 +197,8 @@ struct CacheCapsule {
 
   Request MakeRequest(uint64_t tag) const {
     return {.arguments = std::span(arguments).first(argument_count),
-            .payload = payload,
+            // A copy would be one wide load of two recent stores, which stalls.
+            .payload = {payload.data(), payload.size()},
             .tag = tag,
             .idempotent = idempotent,
             .bypass = bypass,

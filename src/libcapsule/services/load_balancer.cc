@@ -3,6 +3,7 @@
 #include <array>
 #include <thread>
 
+#include "base/hot_memory.h"
 #include "base/status.h"
 #include "client_limits/limits.h"
 #include "hashing/key_hash.h"
@@ -72,7 +73,8 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
 }
 
 LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& options)
-    : allocation_(std::move(allocation)), state_(std::make_shared<PoolState>(options)) {}
+    : allocation_(std::move(allocation)),
+      state_(std::allocate_shared<PoolState>(HotAllocator<PoolState>(), options)) {}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
@@ -203,7 +205,13 @@ absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completi
   if (!completion.IsOk()) return ToStatus(completion);
   const std::optional<RoutedPacket> packet = ParseRouteWords(words, completion.payload);
   if (!packet) return absl::InternalError("the reply is not from LoadBalancer::Reply");
-  return *packet;
+  // Field by field: a copy of what has just been built stalls on store forwarding.
+  absl::StatusOr<RoutedPacket> result(absl::in_place);
+  result->flow = packet->flow;
+  result->backend = packet->backend;
+  result->state = packet->state;
+  result->payload = completion.payload;
+  return result;
 }
 
 std::optional<RoutedPacket> LoadBalancer::ParseForward(const Forward& forward) {
