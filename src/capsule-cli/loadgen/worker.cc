@@ -17,14 +17,21 @@ constexpr std::array kWarmupRateFractions = {1.0, 1.0 / 2, 1.0 / 8, 1.0 / 32, 1.
 constexpr size_t kMaxReceivesPerRound = 16;
 constexpr int64_t kMaxWaitNs = 100'000'000;
 
+// Of one round, which only a worker that is behind the schedule reaches.
+size_t GetMaxArrivalCount(const Workload& workload, const SocketGroup& sockets) {
+  // Each of its hundreds of channels then gets several capsules for its fixed cost.
+  if (!workload.sockets.AreShared()) return 2048;
+  // A batch for each of its switches.
+  return std::clamp<size_t>(96 * sockets.GetLaneCount(), 384, 8192);
+}
+
 }  // namespace
 
 Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream)
     : state_(state),
       sockets_(std::move(sockets)),
       random_(state.MakeRandom(stream)),
-      // A worker that is behind the schedule fills a batch for each of its switches in every round.
-      drawn_arrivals_(std::clamp<size_t>(96 * sockets_->GetLaneCount(), 384, 8192)),
+      drawn_arrivals_(GetMaxArrivalCount(state.workload, *sockets_)),
       sorted_arrivals_(drawn_arrivals_.size()),
       requests_(state, *sockets_, random_()) {
   EnterPhase(0);
