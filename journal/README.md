@@ -26,6 +26,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 
 - [Lanes: the format and the switch's side](lanes.md)
 - [Lanes: the tenant's side](lanes-in-the-library.md)
+- [The tenants' cache misses](tenant-misses.md)
 - [Credits](credits.md)
 - [Waiting: yield on a budget, then sleep](waiting.md)
 - [Executing each capsule once](at-most-once.md)
