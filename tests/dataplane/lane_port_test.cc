@@ -10,6 +10,7 @@
 #include "dataplane/allocation_counter.h"
 #include "dataplane/lane_server.h"
 #include "dataplane/packet_thread_fixture.h"
+#include "dataplane/queue_delay_sampler.h"
 #include "lane/tenant_lane.h"
 #include "pipeline/test_lane.h"
 #include "support/test_helpers.h"
@@ -321,6 +322,23 @@ TEST_F(LanePortTest, ATenantGetsALimitedNumberOfLanes) {
   std::deque<RawLane> lanes;
   for (const lane::Offer& offer : offers) lanes.emplace_back(offer);
   EXPECT_EQ(std::ranges::count(lanes, true, &RawLane::is_attached), LaneServer::kMaxLanesPerTenant);
+}
+
+TEST(QueueDelaySamplerTest, TimesTheLastFrameAlthoughTheLaneNeverEmpties) {
+  using std::chrono::milliseconds;
+  pipeline::TestSwitch test_switch;
+  const pipeline::Bounds bounds = pipeline::MakeBounds(1, 1, 1);
+  pipeline::TestLane lane(test_switch.pipeline(), bounds);
+  const Program program = pipeline::AssembleOrAbort("reply");
+  for (int count = 0; count < 3; ++count) lane.WriteCapsule(GetTarget(bounds), program);
+  QueueDelaySampler sampler;
+  TimePoint now(std::chrono::seconds(10));
+  for (int step = 1; step < 200; ++step) {
+    sampler.Start(lane.switch_lane(), now);
+    lane.WriteCapsule(GetTarget(bounds), program);
+    lane.Serve(/*keeps_lease=*/true, /*max_count=*/1);
+    ASSERT_EQ(sampler.MeasureDelay(now += milliseconds(1)), milliseconds(std::min(step, 3)));
+  }
 }
 
 TEST_F(LanePortTest, AllocatesNothingForAFrame) {

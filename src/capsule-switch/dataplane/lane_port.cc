@@ -23,6 +23,19 @@ std::pair<uint32_t, lane::Role> GetScanOrder(const Lane* lane) {
   return {lane->tenant_id, lane->role};
 }
 
+// Other switches share the core, so the lane's program segments are rarely in its caches or TLB.
+void PrefetchInput(const Lane& lane, lane::FrameHeader header, const Word* frame,
+                   const Word* next) {
+  constexpr size_t kTypicalProgramBytes = 256;
+  lane::PrefetchFrames(frame, next);
+  // The lane's later frames would otherwise each wait for the header of the one before.
+  PrefetchBytes(next + lane::kLineWords, size_t{2} * lane::kLineBytes);
+  Prefetch(&lane.writer);
+  if (header.type() != lane::FrameType::kCapsule) return;
+  PrefetchBytes(&lane.memory.programs[header.segment_index() * lane::kSegmentWords],
+                kTypicalProgramBytes);
+}
+
 }  // namespace
 
 LanePort::LanePort(pipeline::Pipeline& pipeline, LaneServer& server, FairScheduler& scheduler,
@@ -133,8 +146,7 @@ std::span<const LanePort::ListedFrame> LanePort::ListFrames(Function admit) {
       }
       if (!admit(*lane, kFrameOverheadBytes + header.payload_size())) continue;
       const Word* const next = lane->reader.GetNextFrame(header);
-      lane::PrefetchFrames(frame, next);
-      Prefetch(&lane->writer);
+      PrefetchInput(*lane, header, frame, next);
       *end++ = {lane, frame, header};
       *kept++ = {lane, next, static_cast<uint8_t>(stamp + 2)};
     }
@@ -158,12 +170,15 @@ uint32_t LanePort::SubmitFrames(Function admit) {
       table_.ReleaseHeldLanes();
     }
     pipeline_.SetTime(now);
+    const auto prefetch_relay = [this](const ListedFrame& listed) {
+      if (listed.header.type() != lane::FrameType::kEndpointReply) return;
+      table_.PrefetchRelay(*listed.lane, listed.frame, listed.header);
+    };
+    std::ranges::for_each(frames.first(std::min(frames.size(), kRelayPrefetchDistance)),
+                          prefetch_relay);
     for (const ListedFrame& listed : frames) {
-      if (const ListedFrame* later = &listed + kRelayPrefetchDistance;
-          later < frames.data() + frames.size() &&
-          later->header.type() == lane::FrameType::kEndpointReply) {
-        table_.PrefetchRelay(*later->lane, later->frame, later->header);
-      }
+      const ListedFrame* const later = &listed + kRelayPrefetchDistance;
+      if (later < frames.data() + frames.size()) prefetch_relay(*later);
       Lane* const lane = listed.lane;
       if (lane->schedule != Schedule::kPolled) [[unlikely]] {
         continue;
@@ -236,6 +251,8 @@ size_t LanePort::SubmitSlice(const FairScheduler::Slice& slice) {
     for (const Cursor& cursor : std::span(cursors_).first(cursor_count_)) {
       backlog_time = std::min(backlog_time, cursor.lane->backlog_time.value_or(scan_time_));
     }
+    if (role == lane::Role::kChannel && cursor_count_ > 0)
+      delay_sampler_.Start(*cursors_[0].lane, scan_time_);
     frame_count += SubmitFrames([&](const Lane& /*lane*/, size_t byte_count) {
       if (total_bytes >= slice.max_bytes) return false;
       total_bytes += FairScheduler::GetChargedBytes(byte_count);
@@ -243,7 +260,10 @@ size_t LanePort::SubmitSlice(const FairScheduler::Slice& slice) {
     });
   }
   if (frame_count == 0) return total_bytes;
-  residences_.Record((Clock::now() - backlog_time) / 2, frame_count);
+  // A lane can have a backlog for much longer than any of its frames waits.
+  const TimePoint now = Clock::now();
+  residences_.Record(std::min((now - backlog_time) / 2, delay_sampler_.MeasureDelay(now)),
+                     frame_count);
   return total_bytes;
 }
 
@@ -318,6 +338,7 @@ void LanePort::FinishClosing(TimePoint now) {
     }
     std::erase(lane->schedule == Schedule::kPolled ? polled_lanes_ : blocked_lanes_, lane);
     table_.Remove(*lane);
+    delay_sampler_.Cancel(*lane);
     FairScheduler::ReleaseAccount(*lane->account);
     const auto owner = std::ranges::find(lanes_, lane, &std::unique_ptr<Lane>::get);
     server_.ReleaseLane(std::move(*owner));

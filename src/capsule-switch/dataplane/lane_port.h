@@ -8,6 +8,7 @@
 
 #include "dataplane/fair_scheduler.h"
 #include "dataplane/lane_server.h"
+#include "dataplane/queue_delay_sampler.h"
 #include "pipeline/pipeline.h"
 #include "port/residence_histogram.h"
 
@@ -109,6 +110,7 @@ class LanePort {
   TimePoint next_check_time_;
   TimePoint next_idle_check_time_;
   Duration charged_send_time_{0};
+  QueueDelaySampler delay_sampler_;
 };
 
 }  // namespace capsule::dataplane

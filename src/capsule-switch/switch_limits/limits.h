@@ -162,6 +162,9 @@ inline constexpr Duration kLaneIdleTimeout = std::chrono::seconds(10);
 // For a lane whose next frame waits for room.
 inline constexpr Duration kMinLaneRetryInterval = std::chrono::microseconds(50);
 inline constexpr Duration kMaxLaneRetryInterval = std::chrono::milliseconds(4);
+// A sample of the queueing delay walks one ring. One whose lane is blocked is abandoned.
+inline constexpr Duration kQueueSampleInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kQueueSampleTimeout = std::chrono::seconds(2);
 // A closing lane has this long for its remaining frames.
 inline constexpr Duration kLaneClosingTimeout = std::chrono::seconds(1);
 inline constexpr Duration kLaneClosingCheckInterval = std::chrono::milliseconds(1);

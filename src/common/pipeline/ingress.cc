@@ -73,7 +73,7 @@ bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
       ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
       AllocationEntry* entry = HandleRequest(*request, program, datagram.peer);
       if (entry == nullptr) continue;
-      InFlightGroup* group = StartCapsule(*request, *program, *entry, datagram.peer,
+      InFlightGroup* group = StartCapsule(*request, *program, *entry, datagram.peer, origin_,
                                           reader.HasRepeats(*request->header, min_group_size_ - 1));
       if (group != nullptr && !group->is_traced) AdmitRepeats(reader, *group, datagram.peer);
       continue;
@@ -177,7 +177,9 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
   if (request.target->tenant_id != lane.tenant_id) [[unlikely]] {
     return FrameResult::kMalformed;
   }
-  origin_ = {&lane, nullptr, 0, {}};
+  // A copy of the member would wait for the stores to it.
+  const Origin origin{&lane, nullptr, 0, {}};
+  origin_ = origin;
   if (AllocationEntry* entry = Authenticate(request, lane.peer())) [[likely]] {
     ReplyStatus status = CheckServing(*request.target, entry->bounds);
     if (status == ReplyStatus::kOk && known->summary.has_forward && !entry->are_endpoints_ready)
@@ -189,7 +191,7 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
     ParsedProgram program{&known->program(), &known->summary};
     if (status == ReplyStatus::kOk) status = CheckCapsule(*request.header, &program, *entry);
     if (status == ReplyStatus::kOk) [[likely]] {
-      StartCapsule(request, program, *entry, lane.peer(), /*has_repeats=*/false);
+      StartCapsule(request, program, *entry, lane.peer(), origin, /*has_repeats=*/false);
     } else {
       AnswerUnexecuted(*request.header, status, *entry, lane.peer());
     }
@@ -261,24 +263,24 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
 Pipeline::InFlightGroup* Pipeline::StartCapsule(const wire::RequestView& request,
                                                 const ParsedProgram& program,
                                                 AllocationEntry& entry, Address client,
-                                                bool has_repeats) {
+                                                const Origin& origin, bool has_repeats) {
   Count(&entry, &CapsuleCounts::executed);
   const bool is_traced = (request.header->flags & wire::kTraceFlag) != 0;
   if (!is_traced && entry.last_group_number < completed_count_ && !has_repeats) {
-    AdmitLoneCapsule(request, program, entry, client);
+    AdmitLoneCapsule(request, program, entry, client, origin);
     return nullptr;
   }
   InFlightGroup& group = SelectGroup(program, entry, is_traced);
-  group.Add(*request.header, request.arguments, entry, client, origin_, time_us_);
+  group.Add(*request.header, request.arguments, entry, client, origin, time_us_);
   ++open_capsule_count_;
   return &group;
 }
 
 void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
-                                AllocationEntry& entry, Address client) {
+                                AllocationEntry& entry, Address client, const Origin& origin) {
   LoneCapsules& lone = lone_capsules_;
   auto& [admitted, capsule, status] = lone.elements[lone.size++];
-  admitted = {request.header, &entry, wire::PackAddress(client), origin_};
+  admitted = {request.header, &entry, wire::PackAddress(client), origin};
   capsule.program = program.header;
   capsule.bounds = {&entry.bounds};
   capsule.frame = &lone.registers[lone.register_count];

@@ -261,7 +261,8 @@ class Pipeline {
                            AllocationEntry& entry);
   // Returns the capsule's group, or null if it is lone.
   InFlightGroup* StartCapsule(const wire::RequestView& request, const ParsedProgram& program,
-                              AllocationEntry& entry, Address client, bool has_repeats);
+                              AllocationEntry& entry, Address client, const Origin& origin,
+                              bool has_repeats);
   // Requires an element of `programs_`.
   void Summarize(ParsedProgram& program);
 
@@ -291,7 +292,7 @@ class Pipeline {
   void StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results);
 
   void AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
-                        AllocationEntry& entry, Address client);
+                        AllocationEntry& entry, Address client, const Origin& origin);
   void CompleteLoneCapsules();
 
   // Returns an open group that can take the next capsule of `entry`.
