@@ -47,10 +47,32 @@ the scheduler measures that, and its slices shrink to a few frames that each pay
 `time` before their send. A batch now lists its frames first.
 
 **On the whole machine** a capsule cost a switch 440 ns, with six switches on each core. A quarter of the samples in `ParseCapsuleFrame` were the first loads of
-the program segment, which is then in no cache. A version that prefetched segments and further frames showed no gain in two noisy pairs of runs, and was not kept.
+the program segment, which is then in no cache.
+
+A profile with six switches and 88 tenants on each core, at 1.8 M/s for the core, is flat and waits for memory:
+
+| Samples | Where |
+|---|---|
+| 13% | The context switch of a yield. Its share falls as turns grow |
+| 6% | The writer's load of the next frame's line, mostly for relayed replies |
+| 4% | The first loads of the program segment |
+| 4% | The page walks of the rows' prefetches, although the arrays are on huge pages |
+| 4% | The headers of a lane's later frames, and the private lines of the lane |
+| 6%, in another profile | The switches' other threads. Only one of their runs in 2 s exceeded 0.25 ms |
+
+The switch now prefetches the segment, the lane's private lines, and the output of all relayed replies of a batch at once. Such a core saturated at these rates, in M/s. Each pair ran
+at the same time, beside compilers that moved the rates by more than the change did. The three prefetches were not timed apart.
+
+| Before | 2.60 | 2.97 | 3.19 | 2.99 |
+|---|---|---|---|---|
+| After | 2.74 | 2.72 | 3.60 | 4.14 |
+
+So a capsule costs a shared core 240 to 380 ns, against 220 for a lone switch. Huge pages for the switch's heap (`glibc.malloc.hugetlb=1`) gave 3.68 and 2.51 against 3.15 and 2.94, and were not kept.
+The lead that is left is the format: a lane takes three pages in each turn, for its control fields and segments and for its two rings.
 
 **Not done.**
-- The residence of a backlogged lane's frames is estimated as half of the backlog's duration. For a lane that never empties, that far overstates it.
+- The residence of backlogged lanes is sampled: every 50 ms the switch times the last frame of one lane. Half of the backlog's duration, the earlier estimate, gave a p99 of 335 to 670 ms
+  where the round trips had 120 ms and the samples have 30. One sample stands for all backlogged tenants of the switch, so it can miss the slowest.
 - Capsules of lanes never form groups. One channel that sent only cache reads cost 260 ns for each.
 - Probes stay on the packet thread. Their answer is the proof that this thread runs, and in a pinned switch another thread would take the same core.
 

@@ -14,8 +14,6 @@ using State = Lane::State;
 
 // A batch costs two clock readings and a fence, and until its end the tenants see no output.
 constexpr size_t kMinFullBatchSize = 64;
-// In frames. Enough to hide a transfer between cores.
-constexpr size_t kRelayPrefetchDistance = 6;
 // With this, a frame weighs about as much as its capsule would in a datagram.
 constexpr size_t kFrameOverheadBytes = 160;
 
@@ -23,14 +21,18 @@ std::pair<uint32_t, lane::Role> GetScanOrder(const Lane* lane) {
   return {lane->tenant_id, lane->role};
 }
 
+// The private lines that a frame needs, beyond the first.
+void PrefetchLane(const Lane& lane) {
+  Prefetch(&lane.writer);
+  Prefetch(&lane.backlog_time);
+  Prefetch(&lane.schedule);
+}
+
 // Other switches share the core, so the lane's program segments are rarely in its caches or TLB.
 void PrefetchInput(const Lane& lane, lane::FrameHeader header, const Word* frame,
                    const Word* next) {
   constexpr size_t kTypicalProgramBytes = 256;
   lane::PrefetchFrames(frame, next);
-  // The lane's later frames would otherwise each wait for the header of the one before.
-  PrefetchBytes(next + lane::kLineWords, size_t{2} * lane::kLineBytes);
-  Prefetch(&lane.writer);
   if (header.type() != lane::FrameType::kCapsule) return;
   PrefetchBytes(&lane.memory.programs[header.segment_index() * lane::kSegmentWords],
                 kTypicalProgramBytes);
@@ -62,7 +64,7 @@ void LanePort::AddLane(std::unique_ptr<Lane> new_lane) {
     list->reserve(lanes_.capacity());
   }
   cursors_.resize(lanes_.capacity() + 1);
-  listed_frames_.resize(lanes_.capacity() + kMinFullBatchSize + kRelayPrefetchDistance);
+  listed_frames_.resize(lanes_.capacity() + kMinFullBatchSize);
   table_.Add(lane);
   lane.account = &scheduler_.AcquireAccount(lane.tenant_id);
   lane.activity_time = scan_time_;
@@ -128,6 +130,7 @@ bool LanePort::Scan() {
   for (; new_lane != nullptr; new_lane = server_.TakeNewLane()) AddLane(std::move(new_lane));
   if (scan_time_ >= next_event_time_) ReadEvents();
   ListReadyLanes(polled_lanes_);
+  for (const Cursor& cursor : std::span(cursors_).first(cursor_count_)) PrefetchLane(*cursor.lane);
   return cursor_count_ > 0 || table_.HasHeldLanes();
 }
 
@@ -170,15 +173,12 @@ uint32_t LanePort::SubmitFrames(Function admit) {
       table_.ReleaseHeldLanes();
     }
     pipeline_.SetTime(now);
-    const auto prefetch_relay = [this](const ListedFrame& listed) {
-      if (listed.header.type() != lane::FrameType::kEndpointReply) return;
-      table_.PrefetchRelay(*listed.lane, listed.frame, listed.header);
-    };
-    std::ranges::for_each(frames.first(std::min(frames.size(), kRelayPrefetchDistance)),
-                          prefetch_relay);
+    // All at once, so that the page walks and the transfers between cores overlap.
     for (const ListedFrame& listed : frames) {
-      const ListedFrame* const later = &listed + kRelayPrefetchDistance;
-      if (later < frames.data() + frames.size()) prefetch_relay(*later);
+      if (listed.header.type() == lane::FrameType::kEndpointReply)
+        table_.PrefetchRelay(*listed.lane, listed.frame, listed.header);
+    }
+    for (const ListedFrame& listed : frames) {
       Lane* const lane = listed.lane;
       if (lane->schedule != Schedule::kPolled) [[unlikely]] {
         continue;
