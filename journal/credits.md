@@ -39,7 +39,7 @@ fixed window cannot cause a collapse, so refusals now also need a backlog that h
 
 - A channel with one switch gets 15/16 of `max_pending`.
 - When an endpoint dies with 64 forwards outstanding, the allocation's other capsules that can forward wait up to 60 ms, once.
-- An endpoint that is silent for over 50 ms at a time cannot be told from a dead one, so a burst still floods it. So does one that serves fewer than 64 forwards within the timeout.
+- An endpoint that is silent for too long cannot be told from a dead one, so a burst still floods it: after 50 ms, or for a [slow one](bugs/B560-pause-of-a-slow-endpoint.md) up to half the timeout. So does one that serves fewer than 64 forwards within the timeout.
 - An endpoint that moves its forwards into a queue of its own must bound that queue itself, as the cache's origin does.
 - `Submit` can return false after 20 ms of a standing queue, instead of after 125 ms.
 

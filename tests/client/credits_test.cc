@@ -96,11 +96,64 @@ TEST(CreditsTest, GrowingBacklogOfHeldCapsulesIsCongestionAlthoughTheQueueComesA
   EXPECT_TRUE(credits.is_congested());
 }
 
+TEST(CreditsTest, CongestionOutlastsAnEmptyPathButNotAPauseOfTheSender) {
+  TimePoint now{1h};
+  Credits credits(now);
+  for (uint32_t interval = 0; interval < 4; ++interval) {
+    credits.RecordShortage(now);
+    credits.RecordReply(Credits::Source::kSwitch, interval == 0 ? 100us : 5ms, {});
+    credits.Update({1000 * (interval + 1), credits.limit(), 1s}, now += client::kCreditInterval);
+  }
+  credits.RecordEmptyPath();
+  credits.RecordShortage(now);
+  EXPECT_TRUE(credits.is_congested());
+  credits.RecordEmptyPath();
+  credits.RecordShortage(now + 2 * client::kCreditInterval);
+  EXPECT_FALSE(credits.is_congested());
+  EXPECT_GE(credits.limit(), client::kInitialCredits);
+}
+
+TEST(CreditsTest, RecurringOverloadIsRecognizedBeforeItsBacklogGrowsAgain) {
+  SimulatedPath path;
+  path.Run(100ms, 0.5, 1);
+  EXPECT_GT(path.Run(1s, 1.2, 1).max_round_trip, 25ms);
+  path.Run(100ms, 0.5, 1);
+  EXPECT_LT(path.Run(1s, 1.2, 1).max_round_trip, 10ms);
+  // A second later, a small backlog is accepted again.
+  path.Run(1100ms, 0.5, 1);
+  EXPECT_EQ(path.Run(100ms, 1.2, 1).refused_count, 0);
+}
+
 TEST(CreditsTest, PauseRefusesNothing) {
   SimulatedPath path;
   path.Run(100ms, 5, 100);
   EXPECT_EQ(path.Run(80ms, 5, 0).refused_count, 0);
   EXPECT_EQ(path.Run(100ms, 5, 100).refused_count, 0);
+}
+
+// Returns how long the limit stays unchanged after the endpoint's last reply.
+Duration MeasureToleratedSilence(std::initializer_list<int> reply_counts) {
+  TimePoint now{1h};
+  Credits credits(now);
+  const auto run_interval = [&](int reply_count) {
+    credits.RecordShortage(now);
+    for (int count = 0; count < reply_count; ++count)
+      credits.RecordReply(Credits::Source::kEndpoint, 5ms, {});
+    credits.Update({2000, credits.limit(), 1s}, now += client::kCreditInterval);
+  };
+  for (const int reply_count : reply_counts) run_interval(reply_count);
+  const TimePoint start = now;
+  for (const uint32_t limit = credits.limit(); credits.limit() == limit && now < start + 2s;)
+    run_interval(0);
+  return now - start;
+}
+
+TEST(CreditsTest, PauseOfASlowEndpointDoesNotFloodIt) {
+  EXPECT_EQ(MeasureToleratedSilence({2, 2, 2}), 500ms);
+}
+
+TEST(CreditsTest, DeathOfAFastEndpointHoldsUpCapsulesBriefly) {
+  EXPECT_EQ(MeasureToleratedSilence({5000, 5000, 1}), 50ms);
 }
 
 TEST(CreditsTest, DeferredRepliesAreNoSignOfAQueue) {

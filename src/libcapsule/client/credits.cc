@@ -10,6 +10,10 @@ constexpr int kEndpointQueueTimeoutDivisor = 8;
 // At kMinCredits the queue is not this channel's, or the path has become longer. The base round
 // trip then moves by this fraction of the difference in each interval.
 constexpr int kBaseDriftDivisor = 64;
+// A slow endpoint counts as dead after this many times the duration that its queue takes to drain.
+constexpr int kSilentDrainCount = 4;
+// After the last capsule that a congestion has refused.
+constexpr Duration kRecurrenceDuration = std::chrono::seconds(1);
 constexpr uint32_t kCongestedGrowthDivisor = 8;
 constexpr uint32_t kUnusedDecayDivisor = 8;
 constexpr uint32_t kMaxCredits = 1 << 20;
@@ -17,6 +21,9 @@ constexpr uint32_t kMaxCredits = 1 << 20;
 }  // namespace
 
 void Credits::RecordShortage(TimePoint now) {
+  if (now - std::exchange(shortage_time_, now) >= 2 * kCreditInterval && has_emptied_in_congestion_)
+    ForgetQueue();
+  if (is_congested_) recurrence_deadline_ = now + kRecurrenceDuration;
   if (!std::exchange(has_shortage_, true) && !had_shortage_) endpoint_reply_time_ = now;
 }
 
@@ -36,19 +43,24 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   const Sample& endpoint_sample = GetSample(Source::kEndpoint);
   base_round_trip_ = std::min({base_round_trip_, GetSample(Source::kSwitch).min_round_trip,
                                endpoint_sample.min_round_trip});
-  if (endpoint_sample.reply_count > 0) endpoint_reply_time_ = now;
+  if (endpoint_sample.reply_count > 0) {
+    endpoint_reply_time_ = now;
+    const Duration drain_duration =
+        has_shortage_ ? interval * usage.in_flight_count / endpoint_sample.reply_count : Duration();
+    drain_durations_ = {drain_duration, drain_durations_[0]};
+  }
   if (CountReplies() > 0) {
     reply_time_ = now;
-    has_queue_ = ShrinkToQueue(usage, interval);
+    has_queue_ = ShrinkToQueue(usage, interval, now);
   } else if (now - reply_time_ >= kMinSilenceDuration) {
     // An outage is no overload: refusing capsules would not shorten it.
-    is_congested_ = has_queue_ = false;
+    is_congested_ = has_queue_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
   }
   if (!has_queue_ && has_shortage_) {
-    Grow(now);
+    Grow(usage, now);
   } else if (!has_queue_) {
-    is_congested_ = false;
+    is_congested_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
     const uint32_t decay = std::min<int64_t>(interval / kCreditInterval, kUnusedDecayDivisor) *
                            (limit_ / kUnusedDecayDivisor);
@@ -59,7 +71,7 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   samples_ = {};
 }
 
-bool Credits::ShrinkToQueue(const Usage& usage, Duration interval) {
+bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now) {
   const Sample& endpoint_sample = GetSample(Source::kEndpoint);
   const Duration path_delay =
       std::min(GetSample(Source::kSwitch).min_path_delay, endpoint_sample.min_path_delay);
@@ -77,6 +89,7 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval) {
   const uint32_t first_count = first_pending_count_.value_or(usage.pending_count);
   first_pending_count_ = first_count;
   is_congested_ |=
+      now < recurrence_deadline_ ||
       usage.pending_count > std::max(first_count + first_count / 4, kMaxUncongestedCount);
   // One interval may have seen only the replies that a pause has delayed.
   if (!has_queue_ && !is_congested_) return true;
@@ -92,14 +105,18 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval) {
   return true;
 }
 
-void Credits::Grow(TimePoint now) {
+void Credits::Grow(const Usage& usage, TimePoint now) {
+  // The smaller one, because an endpoint that dies has few replies in its last interval.
+  const Duration max_silence =
+      std::max(kMinSilenceDuration,
+               std::min(kSilentDrainCount * std::ranges::min(drain_durations_), usage.timeout / 2));
   const Sample& endpoint_sample = GetSample(Source::kEndpoint);
   uint32_t increase = endpoint_sample.reply_count;
   if (is_congested_) {
     // An increase shows in the replies only after a round trip.
     const uint32_t interval_count = 1 + base_round_trip_ / kCreditInterval;
     increase = std::min(CountReplies(), 1 + limit_ / kCongestedGrowthDivisor / interval_count);
-  } else if (now - endpoint_reply_time_ >= kMinSilenceDuration) {
+  } else if (now - endpoint_reply_time_ >= max_silence) {
     // The endpoints are dead or defer their replies, and must not hold up other capsules.
     increase = limit_;
   } else if (increase > 0 &&

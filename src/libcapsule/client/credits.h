@@ -50,11 +50,12 @@ class Credits {
   }
   // A capsule found no credit.
   void RecordShortage(TimePoint now);
-  // No capsule is pending, so none is in a queue.
+  // No capsule is pending, so none is in a queue. In overload that happens whenever one poll reads
+  // the replies of all credits, so a congestion with a recent shortage lasts.
   void RecordEmptyPath() {
-    is_congested_ = has_queue_ = has_checked_silence_ = false;
-    first_pending_count_.reset();
-    limit_ = std::max(limit_, kInitialCredits);
+    has_checked_silence_ = false;
+    has_emptied_in_congestion_ = is_congested_ && (has_shortage_ || had_shortage_);
+    if (!has_emptied_in_congestion_) ForgetQueue();
   }
   // Whether no reply has been read for a while, and since the first call after RecordEmptyPath.
   bool IsSilent(TimePoint last_poll_time, TimePoint now);
@@ -71,15 +72,22 @@ class Credits {
 
   const Sample& GetSample(Source source) const { return samples_[static_cast<size_t>(source)]; }
   uint32_t CountReplies() const;
+  void ForgetQueue() {
+    is_congested_ = has_queue_ = has_emptied_in_congestion_ = false;
+    first_pending_count_.reset();
+    limit_ = std::max(limit_, kInitialCredits);
+  }
   // Returns false if the interval shows no queue.
-  bool ShrinkToQueue(const Usage& usage, Duration interval);
-  void Grow(TimePoint now);
+  bool ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now);
+  void Grow(const Usage& usage, TimePoint now);
 
   uint32_t limit_ = kInitialCredits;
   bool is_congested_ = false;
   // In the last interval with replies.
   bool has_queue_ = false;
   bool has_checked_silence_ = false;
+  // The congestion then ends with a pause of the sender, which no Update may see.
+  bool has_emptied_in_congestion_ = false;
   // In this interval and in the previous one.
   bool has_shortage_ = false;
   bool had_shortage_ = false;
@@ -91,6 +99,13 @@ class Credits {
   Duration base_round_trip_ = Duration::max();
   // Of the last reply that an endpoint did not defer, or of the start of the shortage.
   TimePoint endpoint_reply_time_;
+  // Of the last two intervals with such a reply: how long the capsules in flight take at that
+  // interval's rate, or 0 without a shortage.
+  std::array<Duration, 2> drain_durations_ = {};
+  // Of the last RecordShortage.
+  TimePoint shortage_time_;
+  // Until then a queue is a congestion at once, because the sender has had one.
+  TimePoint recurrence_deadline_;
   // The end of the last interval with replies, or the first IsSilent.
   TimePoint reply_time_;
 };
