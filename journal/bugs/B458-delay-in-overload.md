@@ -5,7 +5,7 @@
 **Seen** with `tenants.toml` on an idle 32-vCPU machine, one run each, just after lanes replaced the rings. At 19.2 M/s on 8 switch cores, the p99 was 881 ms, of which 10 ms were the generator's lag,
 against 25 ms for release 0.2.1. At 21.6 and 28.8 M/s it was 4.0 and 2.9 s, of which 1 s was lag, and at the latter 0.09% of the answers timed out. No answer was wrong.
 
-**Two causes found.** The runs below offer 1.8 to 2.8 times the capacity of one core, with four channels for each tenant and `max_lag_ms = 1`. With the default of 1,000, the round trip also includes up to a second
+**Two causes found.** The runs on lanes offer 1.8 to 2.8 times the capacity of one core, with four channels for each tenant and `max_lag_ms = 1`. With the default of 1,000, the round trip also includes up to a second
 in which the generator offers a refused capsule again.
 
 1. A congestion ended whenever no capsule was pending. With 32 credits that happens at almost every poll, so the backlog grew again until it was recognized. A congestion now outlasts an empty path while credits are short.
@@ -16,9 +16,14 @@ in which the generator offers a refused capsule again.
 |---|---|---|
 | Before | 121, 105, 163 alternating with the next row; 188, 197 at the same time as the last | 3.7 (until 2.5 s) |
 | With the first change | 70, 71, 72 | 4.1 |
-| With both | 53, 53 | Not run |
+| With both | 53, 53 | 3.4 |
 
-The lone switch kept 3.9 to 4.5 M/s, and had a p99 of 0.1 to 0.2 ms from 100 ms after the overload.
+The lone switch kept 4.5, 3.9 and 4.2 M/s in those single runs, and had a p99 of 0.1 to 0.2 ms from 100 ms after the overload. On merged UDP, with 7 M/s offered to one switch, in alternating runs:
+
+| | p99, ms | M/s |
+|---|---|---|
+| Before | 25.8, 6.1, 34.4, 11.4, 14.4 | 6.1, 5.6, 4.5, 5.0, 5.6 |
+| With both | 5.8, 6.4, 6.4, 6.9, 5.3 | 5.2, 5.0, 4.9, 5.7, 5.3 |
 
 **What is left.** The first half second has a p99 of 70 to 140 ms: recognition takes 30 ms, and 256 pending capsules. The shared core's 53 ms are probably the first congestions of its small channels. Its median is 5 ms,
-because each of 350 channels keeps at least 32 credits. UDP was not measured.
+because each of 350 channels keeps at least 32 credits.
