@@ -23,6 +23,7 @@ The alternatives in this table were rejected by reasoning, not built.
 A frame is copied into an ordinary capsule record, so authentication, admission, traces and replies have one implementation.
 
 `spec/lanes.pml` checks the change between a lane and UDP: 7.5 million states, and each of six safeguards is needed.
+libFuzzer ran 7.9 million inputs of `lane_fuzzer` under ASan and UBSan without a finding. Its first run had stopped at an input that carried the canary itself, so those are now rejected.
 
 ## Measurements
 
