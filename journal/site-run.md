@@ -8,6 +8,9 @@ credentials, 60,000 watching clients and 2,000 changes/s?
 One machine cannot answer it. Each allocator needs a descriptor for every client, and the machine allows a process 20,000. A sixteenth of the
 site, with real clients, took 7 cores and 6 GiB there, so the whole needs about 100 cores.
 
+**It is still open: the site has not run.** The other machines at hand have the same limit. With 2,048 switches an allocator reserves 9,216
+descriptors, which leaves room for 10,784 clients.
+
 ## On one machine
 
 Release builds, one run each, beside other work at load averages of 60 to 170. Latencies there say little.
