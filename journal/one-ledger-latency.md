@@ -27,12 +27,15 @@ The leader's bus and ledger threads took 0.2 cores each.
 
 | Change | What it gains by itself |
 |---|---|
-| The voters learn the first commit's sequence while the switch works. Any leader completes the change from that commit | One round trip: 47 ms become less than 40 with simulated links of 10 ms |
 | Datagrams have a thread of their own | The bus thread falls from 0.20 to 0.12 cores, and the new one takes 0.09. Four times that fits two threads, so link shards were not built |
 | A new leader sends an empty `Configure` to a switch whose digest matches. Sequences cannot decide that, because two releases may encode one record differently | Not timed |
 | No scan for an endpoint's address, for a group's usage record, or of moved allocations on a switch | Not timed |
 | A revision with unchanged layouts keeps its blocks | Not timed by itself |
 | [The lease backoff and the bound on admission](bugs/B469-lease-storm.md) | At most 1,500 requests in 10 s to slow grantors, instead of 5,376 |
+
+**Reverted: the voters learn only the first commit's sequence, while the switch works** (860d8ea3). That saved one round trip: 47 ms became less than 40 with simulated
+links of 10 ms. But a rollback of the second commit alone did not halt the ledger. If the switch then failed, the retry of an acknowledged move returned `ABORTED`,
+and that of a create or resize another result (`LostCompletionTest`). The results below were measured with it.
 
 Sharing all cores between the switches and the control plane was worse: a p99 of 3.6 s in one run.
 

@@ -362,29 +362,36 @@ TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   EXPECT_THAT(fleet_.Wait(unforced_removal), FailsWith(StatusCode::kNotFound, "not registered"));
 }
 
-TEST_F(RollbackTest, AResizeWaitsForOneRoundTripToTheSwitches) {
-  fleet_.draw_link_delays = [](const auto&, const auto&) {
-    return std::vector<Duration>{milliseconds(10)};
-  };
-  fleet_.RunFor(milliseconds(200));
-  const TimePoint start_time = fleet_.now();
-  fleet_.RunChange(MakeResize(allocation_, {200}));
-  EXPECT_LT((fleet_.now() - start_time) / milliseconds(1), 40);
-}
+// The parameter selects the change. Its switch fails before any leader hears from it again.
+class LostCompletionTest : public RollbackTest, public testing::WithParamInterface<std::string> {};
 
-TEST_F(RollbackTest, AResizeWhoseCompletionIsLostKeepsItsResult) {
-  const auto call = fleet_.Submit(MakeResize(allocation_, {200}));
+INSTANTIATE_TEST_SUITE_P(Changes, LostCompletionTest,
+                         testing::Values("create", "growth", "shrink", "move"));
+
+TEST_P(LostCompletionTest, NoticesTheLossOfTheLastCommitOfAnAcknowledgedChange) {
+  const proto::Allocation movable = fleet_.CreateOn(2, 1000);
+  proto::LedgerRequest request = MakeCreate(100);
+  request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(3);
+  if (GetParam() == "growth") request = MakeResize(movable, {2000});
+  if (GetParam() == "shrink") request = MakeResize(movable, {1});
+  if (GetParam() == "move") request = MakeMove(movable, 4);
+  fleet_.RunFor(milliseconds(200));
+  fleet_.node_message_filter = [](const auto& message) {
+    return !message.has_probe() || message.probe().sequence() != 0;
+  };
+  std::vector<MemoryStore> stores{fleet_.store};
+  const auto call = fleet_.Submit(request);
   ASSERT_TRUE(fleet_.RunUntil([&] {
-    return fleet_.watched_allocations.at(allocation_.id()).version() > allocation_.version();
+    if (fleet_.store.revision != stores.back().revision) stores.push_back(fleet_.store);
+    return call->response.has_value();
   }));
-  const MemoryStore saved = fleet_.store;
-  const proto::LedgerResponse response = fleet_.Wait(call);
-  ASSERT_OK(GetStatus(response));
-  ASSERT_NE(fleet_.store.values, saved.values);
-  fleet_.store = saved;
+  ASSERT_OK(GetStatus(*call->response));
+  fleet_.store = stores.at(stores.size() - 2);
+  fleet_.watched_allocations.clear();
   RestartReplicas();
-  EXPECT_EQ(fleet_.Run(call->request).DebugString(), response.DebugString());
-  fleet_.ExpectConsistent();
+  fleet_.KillSupervisedSwitch(call->response->change().allocation().switch_id());
+  fleet_.node_message_filter = nullptr;
+  ExpectHalt();
 }
 
 TEST_F(RollbackTest, ACellWithoutAQuorumSaysSoAndBeginsNoChange) {

@@ -172,11 +172,6 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
   mutation.commit_callbacks.emplace_back([this, id, previous, record, announces] {
     const auto uncommitted = uncommitted_counts_.find(id);
     if (--uncommitted->second == 0) uncommitted_counts_.erase(uncommitted);
-    if (record && !record->operation().request_key().empty()) {
-      operation_sequences_[id] = operation_sequence_ = ledger_.head().sequence();
-    } else {
-      operation_sequences_.erase(id);
-    }
     publisher_.UpdatePlacements(previous.get(), record.get());
     if (record && announces) publisher_.Announce(*record);
     Wake(id);
@@ -268,11 +263,6 @@ bool LedgerState::IsLive(const proto::Residency& residency) const {
 bool LedgerState::IsFenced(const proto::Residency& residency) const {
   const proto::SwitchRecord* host = FindSwitch(residency.host().switch_id());
   return host == nullptr || host->unfenced_generation() != residency.generation();
-}
-
-uint64_t LedgerState::GetCommitSequence(AllocationId id) const {
-  const auto entry = operation_sequences_.find(id);
-  return entry == operation_sequences_.end() ? ledger_.head().sequence() : entry->second;
 }
 
 SwitchSession* LedgerState::FindCommittedSession(SwitchId switch_id) {

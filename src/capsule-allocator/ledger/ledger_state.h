@@ -86,10 +86,6 @@ class LedgerState {
   // For a residency that is not live: it will never answer a capsule again.
   bool IsFenced(const proto::Residency& residency) const;
   bool IsCommitted(AllocationId id) const { return !uncommitted_counts_.contains(id); }
-  // At least the sequence of the allocation's last commit. Requires IsCommitted(id).
-  uint64_t GetCommitSequence(AllocationId id) const;
-  // Of the last commit of a change that a request waits for.
-  uint64_t operation_sequence() const { return operation_sequence_; }
   // The session of a switch whose record is committed. Otherwise null.
   SwitchSession* FindCommittedSession(SwitchId switch_id);
   // Null until the allocation's record is committed and the live `residency` has confirmed it.
@@ -214,9 +210,6 @@ class LedgerState {
   std::map<uint64_t, std::vector<RecordPointer>> pending_notices_;
   // How many such mutations each allocation has, if any.
   absl::flat_hash_map<AllocationId, uint32_t> uncommitted_counts_;
-  // Of the allocations whose last commit in this term has a request in progress.
-  absl::flat_hash_map<AllocationId, uint64_t> operation_sequences_;
-  uint64_t operation_sequence_ = 0;
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;
   std::set<SwitchId> draining_switch_ids_;
   uint64_t release_count_ = 0;

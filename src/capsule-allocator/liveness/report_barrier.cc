@@ -19,13 +19,13 @@ VoterConfig GetVoterConfig(const LedgerState& state) {
   return VoterConfig(voters);
 }
 
-void ReportBarrier::Respond(RequestHandle handle, proto::LedgerResponse response,
-                            std::optional<uint64_t> sequence) {
-  if (!sequence) sequence = ledger_.head().sequence();
-  if ((exempt_handles_.contains(handle) && !CanSendSequence()) || RequireSequence(*sequence)) {
-    return context_.Respond(handle, std::move(response));
-  }
-  waiters_.emplace(*sequence, Waiter{context_.now + kQuorumTimeout, handle, std::move(response)});
+void ReportBarrier::Respond(RequestHandle handle, proto::LedgerResponse response) {
+  const bool is_exempt = exempt_handles_.contains(handle);
+  if (is_exempt && !CanSendSequence()) return context_.Respond(handle, std::move(response));
+  AddWaiter([this, handle, is_exempt, response = std::move(response)](bool has_quorum) mutable {
+    context_.Respond(handle, has_quorum || is_exempt ? std::move(response)
+                                                     : MakeResponse(DescribeMissingQuorum()));
+  });
 }
 
 bool ReportBarrier::RequireSequence(uint64_t sequence) {
@@ -48,7 +48,7 @@ void ReportBarrier::Tick() {
     quorum_loss_time_ = context_.now;
   }
   FinishRoundIfReported();
-  AnswerWaiters();
+  RunCallbacks();
   absl::erase_if(exempt_handles_, [this](RequestHandle handle) {
     return !context_.unanswered_handles.contains(handle);
   });
@@ -59,25 +59,23 @@ void ReportBarrier::Tick() {
 }
 
 void ReportBarrier::Flush() {
-  RequireSequence(state_.operation_sequence());
   if (required_sequence_ <= round_sequence_ || IsRoundInFlight() || !CanSendSequence()) return;
   round_sequence_ = ledger_.head().sequence();
   SendProbes(/*is_repetition=*/false);
   FinishRoundIfReported();
 }
 
-void ReportBarrier::AnswerWaiters() {
-  for (auto entry = waiters_.begin(); entry != waiters_.end();) {
-    auto& [deadline, handle, response] = entry->second;
-    const bool has_quorum = entry->first <= quorum_sequence_;
-    if (!has_quorum && context_.now < deadline) {
-      ++entry;
-      continue;
-    }
-    context_.Respond(handle, has_quorum || exempt_handles_.contains(handle)
-                                 ? std::move(response)
-                                 : MakeResponse(DescribeMissingQuorum()));
-    entry = waiters_.erase(entry);
+void ReportBarrier::AddWaiter(std::function<void(bool has_quorum)> callback) {
+  const uint64_t sequence = ledger_.head().sequence();
+  if (RequireSequence(sequence)) return callback(true);
+  waiters_.push_back({sequence, context_.now + kQuorumTimeout, std::move(callback)});
+}
+
+void ReportBarrier::RunCallbacks() {
+  for (; !waiters_.empty(); waiters_.pop_front()) {
+    const bool has_quorum = waiters_.front().sequence <= quorum_sequence_;
+    if (!has_quorum && context_.now < waiters_.front().deadline) return;
+    waiters_.front().callback(has_quorum);
   }
 }
 
@@ -101,7 +99,7 @@ void ReportBarrier::FinishRoundIfReported() {
   if (IsRoundInFlight() && CanSendSequence() && state_.fleet().has_voters() &&
       IsQuorum(GetVoterConfig(state_), [this](SwitchId id) { return HasReported(id); })) {
     quorum_sequence_ = round_sequence_;
-    AnswerWaiters();
+    RunCallbacks();
   }
 }
 

@@ -2,15 +2,15 @@
 // that the RollbackDetector notices its loss. See VoterConfig.
 //
 // The sequence travels in a probe of its own. One round of those is in flight at a time, and the
-// changes that commit meanwhile share the next. A round starts at the commit that begins a change,
-// so it overlaps the switch's work.
+// changes that commit meanwhile share the next.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
-#include <map>
+#include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -32,10 +32,9 @@ class ReportBarrier {
         state_(state),
         monitor_(monitor) {}
 
-  // Answers once a quorum knows `sequence`, by default the one that is committed now, or with
-  // UNAVAILABLE after kQuorumTimeout.
-  void Respond(RequestHandle handle, proto::LedgerResponse response,
-               std::optional<uint64_t> sequence = std::nullopt);
+  // Answers once a quorum knows the sequence that is committed now, or with UNAVAILABLE after
+  // kQuorumTimeout.
+  void Respond(RequestHandle handle, proto::LedgerResponse response);
   // Makes Respond answer `handle` even without a quorum. For the requests that restore one.
   void Exempt(RequestHandle handle) { exempt_handles_.insert(handle); }
 
@@ -66,9 +65,9 @@ class ReportBarrier {
   using SwitchPredicate = absl::FunctionRef<bool(SwitchId)>;
 
   struct Waiter {
+    uint64_t sequence = 0;
     TimePoint deadline;
-    RequestHandle handle = 0;
-    proto::LedgerResponse response;
+    std::function<void(bool has_quorum)> callback;
   };
 
   struct SwitchProgress {
@@ -76,8 +75,8 @@ class ReportBarrier {
     uint64_t reported_sequence = 0;
   };
 
-  // Those that have their quorum or have timed out.
-  void AnswerWaiters();
+  void AddWaiter(std::function<void(bool has_quorum)> callback);
+  void RunCallbacks();
   bool CanSendSequence() const { return ledger_.is_checked() && !state_.IsHalted(); }
   bool IsRoundInFlight() const { return round_sequence_ > quorum_sequence_; }
   bool HasReported(SwitchId switch_id) const;
@@ -94,8 +93,8 @@ class ReportBarrier {
   Publisher& publisher_;
   const LedgerState& state_;
   const SwitchMonitor& monitor_;
-  // By sequence.
-  std::multimap<uint64_t, Waiter> waiters_;
+  // In ascending order of sequence and deadline.
+  std::deque<Waiter> waiters_;
   absl::flat_hash_set<RequestHandle> exempt_handles_;
   absl::flat_hash_map<SwitchId, SwitchProgress> progress_;
   uint64_t required_sequence_ = 0;

@@ -103,17 +103,12 @@ void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t tim
 
 void RequestLog::Finish(const std::string& key, proto::LedgerResponse response,
                         Mutation& mutation) {
-  FinishDerived(key, std::move(response), mutation, std::nullopt);
-}
-
-void RequestLog::FinishDerived(const std::string& key, proto::LedgerResponse response,
-                               Mutation& mutation, std::optional<uint64_t> sequence) {
   if (key.empty()) return;
   InProgress request = TakeInProgress(key);
   StoreResponse(request.identity, response, mutation);
   if (request.handles.empty()) return;
   mutation.commit_callbacks.push_back(
-      MakeResponder(std::move(request.handles), std::move(response), sequence));
+      MakeResponder(std::move(request.handles), std::move(response)));
 }
 
 void RequestLog::Fail(const std::string& key, const absl::Status& status) {
@@ -257,12 +252,11 @@ proto::LedgerResponse RequestLog::RestoreResponse(const proto::RequestResult& re
   return response;
 }
 
-std::function<void()> RequestLog::MakeResponder(Handles handles, proto::LedgerResponse response,
-                                                std::optional<uint64_t> sequence) {
-  return [this, handles = std::move(handles), response = std::move(response), sequence] {
+std::function<void()> RequestLog::MakeResponder(Handles handles, proto::LedgerResponse response) {
+  return [this, handles = std::move(handles), response = std::move(response)] {
     for (const RequestHandle handle : handles) {
       if (response.status_code() == 0) {
-        barrier_.Respond(handle, response, sequence);
+        barrier_.Respond(handle, response);
       } else {
         context_.Respond(handle, response);
       }

@@ -62,10 +62,6 @@ class RequestLog {
   // Adds the result to `mutation`, and answers once that is committed and, for a success, has
   // passed the ReportBarrier. Does nothing for an empty key.
   void Finish(const std::string& key, proto::LedgerResponse response, Mutation& mutation);
-  // Like Finish, for a success that any leader would derive from the ledger at `sequence` and the
-  // switch's report. Only that sequence must pass the ReportBarrier.
-  void FinishDerived(const std::string& key, proto::LedgerResponse response, Mutation& mutation,
-                     std::optional<uint64_t> sequence);
 
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
@@ -138,8 +134,7 @@ class RequestLog {
   // The first answer to the request, or UNKNOWN if its evicted keys are gone.
   proto::LedgerResponse RestoreResponse(const proto::RequestResult& result) const;
   // Returns the commit callback that answers `handles`.
-  std::function<void()> MakeResponder(Handles handles, proto::LedgerResponse response,
-                                      std::optional<uint64_t> sequence = std::nullopt);
+  std::function<void()> MakeResponder(Handles handles, proto::LedgerResponse response);
 
   Context& context_;
   Ledger& ledger_;

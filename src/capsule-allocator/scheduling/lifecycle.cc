@@ -214,10 +214,7 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.set_revision(record.revision() + 1);
   Mutation mutation;
   // The answer waits for the commit, because a later leader may never hear the switch.
-  // This commit publishes a new token, so a rotation does not follow from the previous one.
-  requests_.FinishDerived(
-      operation.request_key(), DescribeResult(operation, record), mutation,
-      has_new_token ? std::nullopt : std::optional(state_.GetCommitSequence(record.id())));
+  requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
   record.clear_operation();
   state_.StoreRevision(std::move(record), std::move(mutation));
 }
