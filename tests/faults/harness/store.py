@@ -102,7 +102,9 @@ def wait_for_etcd_leader(fleet):
     """Returns the allocator whose member leads. It need not be the leader of the ledger."""
 
     def is_etcd_leader(node):
-        status = run_etcdctl(fleet, node, "endpoint", "status")[0]["Status"]
+        if not (endpoints := run_etcdctl(fleet, node, "endpoint", "status")):
+            return False
+        status = endpoints[0]["Status"]
         return status.get("leader") == status["header"]["member_id"]
 
     return wait_until(lambda: next(filter(is_etcd_leader, fleet.allocators), None))
