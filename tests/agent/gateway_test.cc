@@ -1,6 +1,8 @@
 // A packet thread, whose relays are played by the test.
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "base/temporary_directory.h"
 #include "dataplane/packet_thread_fixture.h"
 #include "lane/doorbell.h"
@@ -8,6 +10,7 @@
 #include "lane/socket_directory.h"
 #include "lane/tenant_lane.h"
 #include "relay/link.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -142,6 +145,19 @@ TEST_F(GatewayTest, NextRelayGetsTheLostReplyAndRepeatsNoCapsule) {
   EXPECT_EQ(ReadReply(next), 2);
   EXPECT_EQ(Increment().results[0], 3);
   EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 2), RecordType::kEnd);
+}
+
+TEST_F(GatewayTest, KeepsALaneWhoseFirstRelayEndsBeforeItsStart) {
+  const lane::Ticket ticket = RequestOffer().ticket;
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  // The tenant writes as soon as it has the grant.
+  WriteIncrement();
+  std::this_thread::sleep_for(10 * kRemoteLaneCheckInterval);
+
+  TestRelay next(thread_->local_address());
+  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  next.Start(mirror_, {});
+  EXPECT_EQ(ReadReply(next), 1);
 }
 
 TEST_F(GatewayTest, RefusesATicketThatItHasNotIssued) {

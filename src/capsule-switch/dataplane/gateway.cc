@@ -217,10 +217,8 @@ void Gateway::RemoveExpiredLanes(TimePoint now) {
     RemoteLane& lane = *entry++->second;
     if (lane.link != nullptr && !lane.close_time) continue;
     // Forwards are lost in the lane of an endpoint that has ended with its agent.
-    const Duration detach_timeout = !lane.was_started ? Duration::zero()
-                                    : lane.ticket.role == lane::Role::kEndpoint
-                                        ? kDetachedEndpointTimeout
-                                        : kRemoteLaneTimeout;
+    const Duration detach_timeout =
+        lane.ticket.role == lane::Role::kEndpoint ? kDetachedEndpointTimeout : kRemoteLaneTimeout;
     // After a close frame the tenant ends the lane, once it has read everything.
     const bool lacks_close_frame = lane.close_time && lane.is_started && !lane.mirror.HasFrame() &&
                                    !lane.mirror.has_written_close_frame();
