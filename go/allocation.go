@@ -63,6 +63,8 @@ type Spec struct {
 	AntiAffinityGroup string
 	// The allocation is deleted after TTL without a capsule or a change. 0: never.
 	TTL time.Duration
+	// ShardCount makes 1 to 64 such allocations on distinct switches. See OpenShards.
+	ShardCount uint32
 }
 
 // toHandle returns a spec that the caller destroys, also after an error.
@@ -78,6 +80,7 @@ func (spec Spec) toHandle() (*C.capsule_spec, error) {
 	}
 	C.capsule_spec_set_groups(handle, texts.add(spec.AffinityGroup),
 		texts.add(spec.AntiAffinityGroup))
+	C.capsule_spec_set_shard_count(handle, C.uint32_t(spec.ShardCount))
 	ttl, err := toUnits("TTL", spec.TTL, time.Second)
 	C.capsule_spec_set_ttl(handle, ttl)
 	switch {

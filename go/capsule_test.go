@@ -338,3 +338,17 @@ func BenchmarkCacheGet(b *testing.B) {
 		}
 	})
 }
+
+func TestKeysSelectShards(t *testing.T) {
+	client, _ := connect(t)
+	first := requireValue(client.CreateAllocation(background,
+		capsule.Spec{Layout: capsule.Tables{{RowCount: 64}}, ShardCount: 2}))
+	shards := requireValue(client.OpenShards(background, first))
+	expectEqual(t, len(shards), 2)
+	// The reference vectors of SipHash-2-4 start with 0x72 and 0x93.
+	expectEqual(t, shards.ShardOf("").ID(), first.ID())
+	expectEqual(t, shards.ShardOfInteger(0x0706050403020100).ID(), first.ID()+1)
+	requireSuccess(client.DeleteAllocation(background, first))
+	_, err := client.OpenShards(background, first)
+	expectError(t, err, capsule.ErrNotFound, "deleted")
+}

@@ -56,6 +56,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The tail of a resize](resize-tail.md)
 - [Storms of resizes](resize-storms.md)
 - [Placement: block size, switch choice and the one neighbor move](placement.md)
+- [Sharded allocations](sharded-allocations.md)
 - [Drains and lost allocations in a full fleet](drains.md)
 - [Rebalancing a surge within a second](rebalancing.md)
 - [Usage totals](usage-totals.md)

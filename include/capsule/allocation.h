@@ -77,6 +77,11 @@ struct AllocationSpec {
   // Names the process that may serve a cache. A create call ignores both.
   uint64_t origin_generation = 0;
   std::string origin_socket_id{};
+  // From 1 to kMaxShardCount: a create call makes this many allocations with this spec, on distinct
+  // switches, and returns the first. See capsule/services/shards.h. 0: not sharded. Final.
+  uint32_t shard_count = 0;
+  // A create call ignores it.
+  uint32_t shard_index = 0;
 };
 
 enum class AllocationState : uint8_t {

@@ -184,6 +184,17 @@ capsule_error* capsule_client_take_snapshot(capsule_client* client,
 bool capsule_client_wait_for_notice(capsule_client* client, uint32_t timeout_ms,
                                     capsule_notice* notice);
 
+// Sharded allocations. See docs/shards.md.
+enum { CAPSULE_MAX_SHARD_COUNT = 64 };
+void capsule_spec_set_shard_count(capsule_spec* spec, uint32_t shard_count);
+// Writes a new handle for each shard of the set of `allocation`, in index order.
+capsule_error* capsule_client_open_shards(capsule_client* client,
+                                          const capsule_allocation* allocation,
+                                          capsule_allocation* shards[CAPSULE_MAX_SHARD_COUNT],
+                                          uint32_t* shard_count);
+// For an integer key, pass its 8 little-endian bytes.
+uint32_t capsule_get_shard_index(const void* key, size_t key_size, uint32_t shard_count);
+
 void capsule_snapshot_destroy(capsule_snapshot* snapshot);
 // Returns the row count of an array and sets `words`, or returns 0 past the last array.
 size_t capsule_snapshot_get_array(const capsule_snapshot* snapshot, size_t array_index,

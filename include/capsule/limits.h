@@ -20,6 +20,7 @@ inline constexpr uint32_t kBlocksPerSwitch = kStageCount * kBlocksPerStage;
 // A capsule makes one access per stage, so each array needs a stage of its own.
 inline constexpr uint32_t kMaxArrays = kStageCount;
 inline constexpr uint32_t kMaxEndpoints = 64;
+inline constexpr uint32_t kMaxShardCount = 64;
 inline constexpr uint32_t kMaxAllowedNetworks = 8;
 inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr size_t kMaxMetadataBytes = 1024;

@@ -14,7 +14,9 @@ from capsule._native import (
     Simulator,
     __version__,
     get_row_counts,
+    get_shard_index,
 )
+from capsule._shards import Sharded
 from capsule.errors import (
     AccessDeniedError,
     CapsuleError,
@@ -67,6 +69,7 @@ __all__ = [
     "RefusedError",
     "Reply",
     "RoutedPacket",
+    "Sharded",
     "SimulationResult",
     "Simulator",
     "Snapshot",
@@ -79,4 +82,5 @@ __all__ = [
     "UnavailableError",
     "__version__",
     "get_row_counts",
+    "get_shard_index",
 ]

@@ -102,8 +102,19 @@ class CacheServer(_native.CacheServer):
         Keys that a killed origin was writing are not cached for 5.6 s, or until the optional
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
-        self._serve(allocation, store, max_age)
+        self._serve([allocation], store, max_age)
         self._allocations[allocation.id] = allocation
+
+    def serve_shards(
+        self,
+        shards: Sequence[_native.Allocation],
+        store: MutableMapping[bytes, bytes] | None = None,
+        *,
+        max_age: float = 86_400.0,
+    ) -> None:
+        """`serve` for all `shards` at once. After an error the other shards are still served."""
+        self._allocations.update({shard.id: shard for shard in shards})
+        self._serve(shards, store, max_age)
 
     def serve_concurrently(
         self,

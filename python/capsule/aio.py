@@ -64,6 +64,7 @@ class Client:
     create_allocation = _run_in_thread(_native.Client.create_allocation)
     open_allocation = _run_in_thread(_native.Client.open_allocation)
     find_allocation = _run_in_thread(_native.Client.find_allocation)
+    open_shards = _run_in_thread(_native.Client.open_shards)
     list_allocations = _run_in_thread(_native.Client.list_allocations)
     resize_allocation = _run_in_thread(_native.Client.resize_allocation)
     move_allocation = _run_in_thread(_native.Client.move_allocation)

@@ -56,6 +56,9 @@ class AllocationInfo(NamedTuple):
     metadata: bytes
     # Rises with each change of the metadata or the endpoints.
     metadata_version: int
+    # Both are 0 unless the allocation is a shard.
+    shard_count: int
+    shard_index: int
 
 
 class Change(NamedTuple):

@@ -7,6 +7,7 @@
 
 #include "capsule/services/cache.h"
 #include "capsule/services/cache_origin.h"
+#include "capsule/services/shards.h"
 #include "native/async_channel.h"
 #include "native/bindings.h"
 
@@ -325,12 +326,12 @@ class MappingStore final : public services::CacheStore {
   OptionalValue value_;
 };
 
-void Serve(ClosableServer& self, const Allocation& allocation, const py::object& mapping,
+void Serve(ClosableServer& self, const std::vector<Allocation>& shards, const py::object& mapping,
            double max_age_s) {
   const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
   std::shared_ptr<services::CacheStore> store = std::make_shared<services::MemoryStore>();
   if (!mapping.is_none()) store = std::make_shared<MappingStore>(mapping, self);
-  ThrowIfError(self.Run([&](auto& server) { return server.Serve(allocation, store, options); }));
+  ThrowIfError(self.Run([&](auto& server) { return ServeShards(server, shards, store, options); }));
 }
 
 void ServeConcurrently(ClosableServer& self, const Allocation& allocation,
@@ -378,7 +379,7 @@ void BindServer(py::module_& module) {
           [](ClosableServer& self) {
             return self.Run([](auto& server) { return server.GetAddress().ToString(); });
           })
-      .def("_serve", Serve, "allocation"_a, "store"_a, "max_age"_a)
+      .def("_serve", Serve, "shards"_a, "store"_a, "max_age"_a)
       .def("_serve_concurrently", ServeConcurrently, "allocation"_a, "stores"_a, "max_age"_a)
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
@@ -410,12 +411,16 @@ void BindCache(py::module_& module) {
       .def(
           "put",
           [](Self& self, const std::string& key, const std::string& value,
-             std::optional<double> ttl_s) { self.WriteMany({{key, value}}, ConvertTtl(ttl_s)); },
+             std::optional<double> ttl_s) {
+            self.WriteMany({{key, value}}, ConvertTtl(ttl_s));
+          },
           "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
           "The key expires after `ttl` seconds.")
       .def(
           "delete",
-          [](Self& self, const std::string& key) { self.WriteMany({{key, std::nullopt}}); },
+          [](Self& self, const std::string& key) {
+            self.WriteMany({{key, std::nullopt}});
+          },
           "key"_a)
       .def("get_many", &Self::GetMany, "keys"_a, "Returns the values in the order of `keys`.")
       .def("put_many", PutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),

@@ -1,4 +1,5 @@
 // Allocation and Client.
+#include "capsule/services/shards.h"
 #include "capsule/services/sizing.h"
 #include "client/allocation_lookup.h"
 #include "native/bindings.h"
@@ -19,7 +20,7 @@ py::object MakeInfo(const AllocationInfo& info) {
                    has_switch ? py::cast(info.switch_address.ToString()) : py::none(),
                    MakeTables(info.spec.tables), info.spec.endpoints,
                    info.is_rate_unknown ? NAN : info.packets_per_s, py::bytes(info.spec.metadata),
-                   info.spec.metadata_version);
+                   info.spec.metadata_version, info.spec.shard_count, info.spec.shard_index);
 }
 
 py::object MakeNotice(const std::optional<Notice>& notice) {
@@ -47,17 +48,18 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
                   const Strings& endpoints, const std::vector<uint32_t>& allowed_racks,
                   const std::string& affinity_group, const std::string& anti_affinity_group,
                   uint32_t expected_packets_per_s, uint32_t ttl_s, const std::string& tenant,
-                  double queue_timeout, const std::string& request_id,
-                  const std::string& metadata) {
-  const AllocationSpec spec{name,
-                            ConvertTables(tables),
-                            endpoints,
-                            allowed_racks,
-                            affinity_group,
-                            anti_affinity_group,
-                            expected_packets_per_s,
-                            ttl_s,
-                            metadata};
+                  double queue_timeout, const std::string& request_id, const std::string& metadata,
+                  uint32_t shard_count) {
+  AllocationSpec spec{name,
+                      ConvertTables(tables),
+                      endpoints,
+                      allowed_racks,
+                      affinity_group,
+                      anti_affinity_group,
+                      expected_packets_per_s,
+                      ttl_s,
+                      metadata};
+  spec.shard_count = shard_count;
   const CallOptions options{tenant, request_id,
                             ConvertToMilliseconds(queue_timeout, "queue_timeout")};
   return GetOrThrow(
@@ -78,6 +80,17 @@ Allocation Find(ClosableClient& self, const std::string& reference, const std::s
                              client::FindAllocation(client, reference, {.tenant = tenant}));
     return client.OpenAllocation(info);
   }));
+}
+
+py::list OpenShards(const py::object& self, const Allocation& allocation) {
+  const auto opened = GetOrThrow(self.cast<ClosableClient&>().Run(
+      [&](Client& client) { return services::OpenShards(client, allocation); }));
+  // Each element, not the list, must keep the client alive.
+  const py::cpp_function adopt([](const py::object&, const Allocation& shard) { return shard; },
+                               KeepClientAlive());
+  py::list shards;
+  for (const Allocation& shard : opened.GetShards()) shards.append(adopt(self, shard));
+  return shards;
 }
 
 py::list List(ClosableClient& self, const std::string& tenant) {
@@ -192,6 +205,11 @@ void BindAllocation(py::module_& module) {
         return fmt::format("<Allocation {} epoch {}>", FormatAllocationId(self.GetId()),
                            self.GetEpoch());
       });
+  module.def("get_shard_index", py::overload_cast<uint64_t, uint32_t>(services::GetShardIndex),
+             "key"_a, "shard_count"_a);
+  module.def("get_shard_index",
+             py::overload_cast<std::string_view, uint32_t>(services::GetShardIndex), "key"_a,
+             "shard_count"_a);
   module.def(
       "get_row_counts",
       [](const Allocation& allocation, uint64_t word_count) {
@@ -212,11 +230,14 @@ void BindClient(py::module_& module) {
            "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
-           "metadata"_a = py::bytes(), "Returns once a switch serves the zeroed memory.")
+           "metadata"_a = py::bytes(), "shard_count"_a = 0,
+           "Returns once a switch serves the zeroed memory.")
       .def("fetch_request_id", FetchRequestId, "A new ID with which a change can be repeated.")
       .def("open_allocation", Open, KeepClientAlive(), "allocation_id"_a)
       .def("find_allocation", Find, KeepClientAlive(), "reference"_a, "tenant"_a = "",
            "Opens an allocation by its name, or by its ID as the command line prints it.")
+      .def("open_shards", OpenShards, "allocation"_a,
+           "Opens every shard of the set of `allocation`, in index order.")
       .def("list_allocations", List, "tenant"_a = "")
       .def("resize_allocation", Resize, "allocation"_a, "row_counts"_a, py::kw_only(),
            "queue_timeout"_a = 0.0, "request_id"_a = "", "Takes one row count for each table.")

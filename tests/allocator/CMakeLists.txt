@@ -11,5 +11,5 @@ capsule_add_test(allocator_test
           expiry_test.cc known_issues_test.cc policy_test.cc recovery_test.cc usage_test.cc
           voter_config_test.cc voter_set_test.cc
           lost_reservation_test.cc move_group_test.cc
-          lease_end_test.cc grantor_sets_test.cc fleet_query_test.cc
+          lease_end_test.cc grantor_sets_test.cc fleet_query_test.cc shard_test.cc
   DEPENDS capsule_allocator_test_support)

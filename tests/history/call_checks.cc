@@ -122,6 +122,29 @@ void CheckGrants(CheckContext& context, const Listing& listing) {
   }
 }
 
+// The shards of a set have one name, and each has a create in `create_counts`.
+void CheckShardSets(CheckContext& context, const Listing& listing,
+                    const std::map<std::string, size_t>& create_counts) {
+  std::map<std::string, std::vector<const Record*>> sets;
+  for (const Record& record : listing.records) {
+    if (record.state != "deleted") sets[record.name].push_back(&record);
+  }
+  for (const auto& [name, shards] : sets) {
+    const auto create_count = create_counts.find(name);
+    if (create_count == create_counts.end() || create_count->second == 1) continue;
+    context.Count("listed_shard_sets");
+    std::set<uint32_t> switch_ids;
+    const auto has_own_switch = [&](const Record* shard) {
+      return shard->switch_id == 0 || switch_ids.insert(shard->switch_id).second;
+    };
+    if (shards.size() == create_count->second && std::ranges::all_of(shards, has_own_switch))
+      continue;
+    context.AddViolation("shards", fmt::format("{} of {} shards are listed on {} switches: {}",
+                                               shards.size(), create_count->second,
+                                               switch_ids.size(), FormatEvent(*shards.front())));
+  }
+}
+
 // `record` is the entry of the allocation in `listing`, or null.
 void CheckListedAllocation(CheckContext& context, const Listing& listing,
                            const AllocationFacts& facts, const Record* record) {
@@ -160,9 +183,15 @@ void CheckCalls(CheckContext& context) {
 
 void CheckListings(CheckContext& context) {
   std::set<uint64_t> reported_ids;
+  std::map<std::string, size_t> create_counts;
+  for (const Call& call : context.history.calls) {
+    if (call.kind == CallKind::kCreate && call.IsOk() && !call.is_repeat && !call.name.empty())
+      ++create_counts[call.name];
+  }
   for (const Listing& listing : context.history.listings) {
     context.Count("listings");
     CheckGrants(context, listing);
+    CheckShardSets(context, listing, create_counts);
     std::map<uint64_t, const Record*> listed;
     for (const Record& record : listing.records) {
       if (record.state != "deleted") listed[record.allocation] = &record;

@@ -137,5 +137,22 @@ TEST_F(CheckerTest, ADeleteIsRefusedOnlyForSilentVoters) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
 }
 
+TEST_F(CheckerTest, ReportsAListedSetThatLacksAShardOrSharesASwitch) {
+  Record& first = history.listings[0].records[0];
+  history.calls[0].name = first.name = "set";
+  Record second = first;
+  second.allocation = kAllocation + 1;
+  second.blocks = {3};
+  Call create = history.calls[0];
+  create.request_id += "/1";
+  create.result = second;
+  history.calls.push_back(create);
+  EXPECT_TRUE(GetFailedChecks().contains("shards"));
+  history.listings[0].records.push_back(second);
+  EXPECT_TRUE(GetFailedChecks().contains("shards"));
+  history.listings[0].records[1].switch_id = 3;
+  EXPECT_FALSE(GetFailedChecks().contains("shards"));
+}
+
 }  // namespace
 }  // namespace capsule::history

@@ -36,6 +36,8 @@ struct Workload {
   uint32_t max_row_count = 8192;
   // Relative to about 20 for all other calls.
   uint32_t move_weight = 4;
+  // Not 0: the allocations that the tenants create during the run have this many shards.
+  uint32_t shard_count = 0;
   // Fills the fleet until creates are refused.
   bool fill_memory = false;
   // What the operator drains, one after the other.
@@ -86,7 +88,7 @@ class Recording {
   std::mt19937_64 MakeRandom();
 
   template <typename Event>
-  void Append(std::vector<Event> History::* list, Event event) {
+  void Append(std::vector<Event> History::*list, Event event) {
     const std::lock_guard lock(mutex_);
     (history_.*list).push_back(std::move(event));
   }

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "capsule/limits.h"
 #include "capsule/services/cache.h"
+#include "capsule/services/shards.h"
 
 namespace capsule::history {
 namespace {
@@ -134,18 +135,47 @@ TenantDriver::Owned* TenantDriver::Create(AllocationSpec spec, Role role) {
   spec.allowed_racks = recording_.workload().allowed_racks;
   const Attempt attempt = [this, spec](const CallOptions& options, Call& call) {
     CAPSULE_ASSIGN_OR_RETURN(const Allocation handle, client_->CreateAllocation(spec, options));
+    call.word_count = CountWords(spec.tables, call.row_counts);
     return CopyResult(AllocationChange{.allocation = handle, .info = handle.GetInfo()}, call);
   };
   const std::vector<uint32_t> row_counts = GetRowCounts(spec.tables);
-  const Call call = Invoke({.kind = CallKind::kCreate,
-                            .name = spec.name,
-                            .row_counts = row_counts,
-                            .word_count = CountWords(spec.tables, row_counts),
-                            .queue_timeout = queue_timeout_},
-                           attempt);
+  const Call call =
+      Invoke({.kind = CallKind::kCreate,
+              .name = spec.name,
+              .row_counts = row_counts,
+              .word_count = CountWords(spec.tables, row_counts) * std::max(spec.shard_count, 1U),
+              .queue_timeout = queue_timeout_},
+             attempt);
   if (!call.IsOk()) return nullptr;
   return &allocations_.emplace_back(
       Owned{last_change_.allocation, role, call.row_counts, {{call, attempt}}});
+}
+
+void TenantDriver::AddOtherShards(const Owned& first) {
+  const Micros deadline = recording_.GetTime() + kRetryLimit;
+  auto shards = services::OpenShards(*client_, first.handle);
+  while (IsUnavailable(shards.status()) && recording_.GetTime() < deadline) {
+    recording_.SleepUntil(recording_.GetTime() + kRetryInterval);
+    shards = services::OpenShards(*client_, first.handle);
+  }
+  if (!shards.ok()) return recording_.AddProblem("no shards: " + GetMessage(shards.status()));
+  for (const Allocation& shard : shards->GetShards().subspan(1)) {
+    const AllocationInfo info = shard.GetInfo();
+    RecordCallOfShard(first.changes.front().first, info);
+    recording_.AddAllocation({info});
+    allocations_.push_back({shard, first.role, first.row_counts, first.changes});
+  }
+}
+
+void TenantDriver::RecordCallOfShard(Call call, const AllocationInfo& shard) {
+  call.request_id += fmt::format("/{}", shard.spec.shard_index);
+  call.result = recording_.MakeRecord(shard);
+  if (call.kind == CallKind::kCreate) {
+    call.completed = call.result.time;
+  } else {
+    call.allocation = shard.id;
+  }
+  recording_.Append(&History::calls, call);
 }
 
 bool TenantDriver::CreateBystander(uint32_t fill_row_count, bool has_traffic) {
@@ -222,7 +252,10 @@ bool TenantDriver::TakeSnapshot(const Owned& owned) {
 }
 
 void TenantDriver::Delete(size_t index) {
-  const AllocationId id = allocations_[index].handle.GetId();
+  const auto get_set_id = [](const Owned& owned) {
+    return owned.handle.GetId() - owned.handle.GetInfo().spec.shard_index;
+  };
+  const AllocationId id = get_set_id(allocations_[index]);
   // Only the asynchronous call returns the epoch in which the allocation was deleted.
   const Call deletion = Invoke(
       {.kind = CallKind::kDelete, .allocation = id}, [&](const CallOptions& options, Call& call) {
@@ -235,8 +268,12 @@ void TenantDriver::Delete(size_t index) {
       });
   // Without most voters a delete is refused, and the allocation remains.
   if (deletion.status == "FAILED_PRECONDITION") return;
-  recording_.RemoveAllocation(id);
-  allocations_.erase(allocations_.begin() + index);
+  std::erase_if(allocations_, [&](const Owned& owned) {
+    if (get_set_id(owned) != id) return false;
+    if (owned.handle.GetId() != id) RecordCallOfShard(deletion, owned.handle.GetInfo());
+    recording_.RemoveAllocation(owned.handle.GetId());
+    return true;
+  });
 }
 
 void TenantDriver::AccessForeignAllocation() {
@@ -256,12 +293,14 @@ void TenantDriver::AccessForeignAllocation() {
 void TenantDriver::MakeRandomCall() {
   const size_t index = DrawIndex(random_, kMaxAllocationCount);
   if (index >= allocations_.size()) {
-    const Owned* created =
-        Create(MakeRegisterSpec(DrawRowCount(), DrawRowCount()), Role::kRegisters);
+    AllocationSpec spec = MakeRegisterSpec(DrawRowCount(), DrawRowCount());
+    spec.shard_count = recording_.workload().shard_count;
+    const Owned* created = Create(spec, Role::kRegisters);
     if (!created) return;
     recording_.AddAllocation({last_change_.info});
     TakeSnapshot(*created);
-    return Load(*created);
+    Load(*created);
+    return AddOtherShards(Owned(*created));
   }
   Owned& owned = allocations_[index];
   const uint32_t choice = DrawIndex(random_, 20 + recording_.workload().move_weight);
@@ -329,7 +368,9 @@ void TenantDriver::TakeFinalSnapshots() {
 }
 
 void TenantDriver::DeleteAllocations() {
-  for (size_t count = allocations_.size(); count > 0; --count) Delete(count - 1);
+  for (size_t count = allocations_.size(); count > 0;
+       count = std::min(count - 1, allocations_.size()))
+    Delete(count - 1);
 }
 
 }  // namespace capsule::history

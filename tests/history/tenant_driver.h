@@ -43,6 +43,11 @@ class TenantDriver {
   void InvokeChange(Owned& owned, Call call, const Attempt& attempt);
   absl::Status CopyResult(const absl::StatusOr<AllocationChange>& change, Call& call);
   Owned* Create(AllocationSpec spec, Role role);
+  // Does nothing unless `first`, which has just been created, is sharded. It extends
+  // allocations_, so pass a copy.
+  void AddOtherShards(const Owned& first);
+  // The history has a create and a delete for each shard, so that every check applies to it.
+  void RecordCallOfShard(Call call, const AllocationInfo& shard);
   void MakeRandomCall();
   void Resize(Owned& owned);
   void Load(const Owned& owned);

@@ -1,6 +1,7 @@
 #include "simulation/ledger_checker.h"
 
 #include <bitset>
+#include <set>
 
 #include "base/check.h"
 #include "ledger/ledger_format.h"
@@ -28,7 +29,16 @@ size_t CheckLedger(World& world, const allocator::LedgerSnapshot& ledger) {
     for (const auto& array : layout.arrays()) std::ranges::for_each(array.blocks(), grant_block);
     std::ranges::for_each(residency.retired_blocks(), grant_block);
   };
+  // By the ID of shard 0.
+  std::set<std::pair<AllocationId, SwitchId>> shard_switches;
   for (const proto::AllocationRecord& record : ledger.allocations) {
+    for (const proto::Residency* residency : {&record.primary(), &record.move().destination()}) {
+      const SwitchId switch_id = residency->host().switch_id();
+      if (switch_id != 0 && generations[switch_id] == residency->generation() &&
+          !shard_switches.emplace(record.id() - record.spec().shard_index(), switch_id).second) {
+        world.ReportViolation("shard {:x} shares switch {} with another", record.id(), switch_id);
+      }
+    }
     grant_blocks(record.primary());
     grant_blocks(record.move().destination());
     std::ranges::for_each(record.revoked(), grant_blocks);

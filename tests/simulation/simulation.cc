@@ -71,7 +71,8 @@ SimulationResult RunSimulation(uint64_t seed) {
               GetProfile(seed),
               IsUpgrade(seed),
               seed >= kFirstExitReportSeed,
-              seed >= kFirstRetrySeed};
+              seed >= kFirstRetrySeed,
+              seed >= kFirstShardSeed};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);

@@ -16,6 +16,8 @@ inline constexpr uint64_t kFirstUpgradeSeed = 200;
 inline constexpr uint64_t kFirstExitReportSeed = 1000;
 // With earlier seeds, no change is cancelled, or repeated after its answer.
 inline constexpr uint64_t kFirstRetrySeed = 100'000;
+// From this seed, some allocations are sharded.
+inline constexpr uint64_t kFirstShardSeed = 1'000'000;
 
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.

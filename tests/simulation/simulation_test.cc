@@ -25,6 +25,8 @@ INSTANTIATE_TEST_SUITE_P(ExitReportSeeds, SimulationTest,
                          testing::Range<int>(kFirstExitReportSeed, kFirstExitReportSeed + 8, 4));
 INSTANTIATE_TEST_SUITE_P(RetrySeeds, SimulationTest,
                          testing::Range<int>(kFirstRetrySeed, kFirstRetrySeed + 12, 4));
+INSTANTIATE_TEST_SUITE_P(ShardSeeds, SimulationTest,
+                         testing::Range<int>(kFirstShardSeed, kFirstShardSeed + 16, 4));
 
 TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
   EXPECT_THAT(RunSimulation(31131).violations, testing::IsEmpty());

@@ -2,6 +2,9 @@
 
 #include <absl/status/status.h>
 
+#include <numeric>
+#include <set>
+
 #include "allocator/requests.h"
 #include "ledger/records.h"
 #include "placement/stage_fit.h"
@@ -26,6 +29,10 @@ bool HasRoom(const proto::SwitchStatus& status, const proto::Allocation& allocat
   return status.state() == proto::SWITCH_STATE_UP && !status.draining() &&
          placement::CanFit(free_counts, allocator::CountArrayBlocks(allocation.spec().tables()),
                            {});
+}
+
+AllocationId GetSetId(const proto::Allocation& allocation) {
+  return allocation.id() - allocation.spec().shard_index();
 }
 
 // Applies `function` to the body of a change request.
@@ -87,12 +94,17 @@ void Workload::SubmitRandomRequest() {
   }
   if (random.DrawChance(0.2))
     request.mutable_create()->set_queue_timeout_ms(random.DrawBetween(1, 2000));
+  if (world_.has_shards && random.DrawChance(0.5)) {
+    request.mutable_create()->mutable_spec()->set_shard_count(random.DrawBetween(1, 4));
+  }
   Submit(std::move(request));
 }
 
 proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
   Random& random = world_.random;
-  if (random.DrawChance(0.2)) return allocator::MakeDelete(allocation);
+  if (random.DrawChance(0.2)) {
+    return allocator::MakeDelete(tenants_.at(GetSetId(allocation)).acknowledged);
+  }
   proto::LedgerRequest request;
   if (random.DrawChance(0.5)) {
     const uint32_t row_count = random.DrawBetween(1, max_row_count_);
@@ -104,10 +116,19 @@ proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
   return request;
 }
 
+std::vector<AllocationId> Workload::ListChangedIds(const proto::LedgerRequest& request) const {
+  const AllocationId id = GetAllocationId(request);
+  if (id == 0) return {};
+  const uint32_t shard_count = tenants_.at(id).acknowledged.spec().shard_count();
+  std::vector<AllocationId> ids(request.has_remove() ? std::max(shard_count, 1U) : 1);
+  std::iota(ids.begin(), ids.end(), id);
+  return ids;
+}
+
 void Workload::Submit(proto::LedgerRequest request) {
   const std::string request_id = std::to_string(++request_count_);
   SetRequestId(request, request_id);
-  if (const AllocationId id = GetAllocationId(request)) ++tenants_.at(id).pending_count;
+  for (const AllocationId id : ListChangedIds(request)) ++tenants_.at(id).pending_count;
   proto::LedgerRequest logged = request;
   logged.clear_tenant();
   world_.Log("request for {:x}: {}", GetAllocationId(request), logged.ShortDebugString());
@@ -140,9 +161,13 @@ void Workload::HandleResponse(const allocator::Call& call) {
     if (tenants_.contains(id))
       world_.ReportViolation("P2: two requests created allocation {:x}", id);
     live_ids_.push_back(id);
-  } else {
-    --tenants_.at(id).pending_count;
+    for (uint32_t index = 1; index < result.spec().shard_count(); ++index) {
+      live_ids_.push_back(id + index);
+      tenants_[id + index].acknowledged = world_.fleet.watched_allocations.at(id + index);
+    }
   }
+  const std::vector<AllocationId> changed_ids = ListChangedIds(call.request);
+  for (const AllocationId changed_id : changed_ids) --tenants_.at(changed_id).pending_count;
   Tenant& tenant = tenants_[id];
   if (call.request.has_resize()) memory_.NoteResize(id, call.request.resize().row_counts(0), true);
   const auto code = static_cast<absl::StatusCode>(call.response->status_code());
@@ -152,9 +177,11 @@ void Workload::HandleResponse(const allocator::Call& call) {
   if (code != absl::StatusCode::kOk) return;
   ++change_count_;
   if (call.request.has_remove()) {
-    tenant.is_deleted = true;
-    std::erase(live_ids_, id);
-    memory_.NoteDeletion(id);
+    for (const AllocationId deleted_id : changed_ids) {
+      tenants_.at(deleted_id).is_deleted = true;
+      std::erase(live_ids_, deleted_id);
+      memory_.NoteDeletion(deleted_id);
+    }
   } else if (result.revision() > tenant.acknowledged.revision()) {
     tenant.acknowledged = result;
   }
@@ -223,10 +250,15 @@ std::string Workload::FindPendingRelocation() {
   request.mutable_status();
   const proto::LedgerResponse fleet = RunQuery(request);
   for (const auto& entry : fleet.cell_status().switches()) switches[entry.spec().id()] = entry;
+  std::set<std::pair<AllocationId, SwitchId>> used_switches;
+  for (const proto::Allocation& allocation : list.allocations().allocations()) {
+    used_switches.emplace(GetSetId(allocation), allocation.switch_id());
+  }
   for (const proto::Allocation& allocation : list.allocations().allocations()) {
     if (allocation.switch_id() != 0 && !switches[allocation.switch_id()].draining()) continue;
     for (const auto& [switch_id, status] : switches) {
-      if (!HasRoom(status, allocation)) continue;
+      if (!HasRoom(status, allocation) || used_switches.contains({GetSetId(allocation), switch_id}))
+        continue;
       return fmt::format("allocation {:x} needs a switch and switch {} has room", allocation.id(),
                          switch_id);
     }
@@ -285,8 +317,10 @@ void Workload::CheckAcknowledgedState() {
 void Workload::DeleteAllocations() {
   // None of these may be cancelled.
   world_.has_retries = false;
-  for (const AllocationId id : live_ids_)
-    Submit(allocator::MakeDelete(tenants_.at(id).acknowledged));
+  for (const AllocationId id : live_ids_) {
+    const proto::Allocation& allocation = tenants_.at(id).acknowledged;
+    if (GetSetId(allocation) == id) Submit(allocator::MakeDelete(allocation));
+  }
 }
 
 }  // namespace capsule::simulation

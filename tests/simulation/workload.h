@@ -42,6 +42,8 @@ class Workload {
   proto::LedgerRequest DrawChange(const proto::Allocation& allocation);
   // Empty if no relocation is overdue.
   std::string FindPendingRelocation();
+  // The delete of a sharded allocation changes every shard.
+  std::vector<AllocationId> ListChangedIds(const proto::LedgerRequest& request) const;
   void Submit(proto::LedgerRequest request);
   void HandleResponse(const allocator::Call& call);
   void SendCapsule();

@@ -55,6 +55,8 @@ struct World {
   bool has_supervisors = false;
   // Changes are repeated and cancelled.
   bool has_retries = false;
+  // Some allocations are sharded.
+  bool has_shards = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

@@ -104,7 +104,8 @@ class Cache {
   // The tables of the largest cache within `word_count` words, with at least one row.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
                                                            const CacheShape& shape = {});
-  // Fails unless the tables of `allocation` came from MakeTables.
+  // Fails unless the tables of `allocation` came from MakeTables. For a shard, each method refuses
+  // the keys of the other shards.
   static absl::StatusOr<Cache> Open(const Allocation& allocation, const CacheOptions& options = {});
 
   // Returns nothing when the key does not exist.
@@ -158,6 +159,9 @@ class Cache {
   // Salts the digests of long keys.
   AllocationId allocation_id_;
   const CachePrograms* programs_;
+  // As in AllocationSpec.
+  uint32_t shard_count_ = 0;
+  uint32_t shard_index_ = 0;
   // Null if the origin admits keys.
   std::shared_ptr<AdmissionPolicy> admission_policy_;
   // The random state of the policy, or without one the hash of the last key that was read.

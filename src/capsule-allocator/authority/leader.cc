@@ -6,6 +6,7 @@
 #include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "request_handling/queries.h"
+#include "scheduling/shard_sets.h"
 
 namespace capsule::allocator {
 
@@ -162,6 +163,7 @@ void Leader::FinishLoad() {
   publisher_.ApplyFleet(snapshot->fleet);
   follower_->AnnounceRecentChanges();
   state_.BeginTerm(*snapshot);
+  WakeIncompleteShardSets(state_, records);
   usage_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
@@ -217,6 +219,7 @@ void Leader::AdvanceAllocation(AllocationId id) {
   } else if (record) {
     lifecycle_.AdvanceAllocation(*record);
   }
+  if (record) AdvanceShardSet(state_, *record);
 }
 
 }  // namespace capsule::allocator

@@ -18,7 +18,9 @@ placement::RackFilter GetAutomaticMoveRacks(const Record& record, uint32_t curre
   if (!racks.affinity_group().empty() || !racks.anti_affinity_group().empty()) {
     return {.allowed = {current_rack}, .excluded = {}};
   }
-  return {.allowed = {racks.allowed_racks().begin(), racks.allowed_racks().end()}, .excluded = {}};
+  return {.allowed = {racks.allowed_racks().begin(), racks.allowed_racks().end()},
+          .excluded = {},
+          .shard_set_id = GetShardSetId(record)};
 }
 
 void CheckTransition(const Record& before, const Record& after) {

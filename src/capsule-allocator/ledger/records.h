@@ -39,6 +39,11 @@ inline bool IsCreate(const proto::Operation& operation) {
   return operation.creates() || operation.creating_term() != 0;
 }
 
+// The ID of shard 0 of the set of `record`. 0 unless it is a stored shard.
+inline AllocationId GetShardSetId(const Record& record) {
+  return record.spec().shard_count() == 0 ? 0 : record.id() - record.spec().shard_index();
+}
+
 bool IsInRackGroup(const proto::AllocationSpec& spec);
 
 // The layout that the lost `record` had on its former switch. Empty if that is unknown.

@@ -37,7 +37,8 @@ absl::Status CheckSpecBytes(const LedgerState& state, const Record& record) {
   const AllocationIndex& index = state.allocations();
   const RecordPointer stored = index.Find(record.id());
   const uint64_t stored_bytes = stored && IsVisible(*stored) ? stored->spec().ByteSizeLong() : 0;
-  const uint64_t new_bytes = record.spec().ByteSizeLong();
+  const uint32_t copy_count = stored ? 1 : std::max(record.spec().shard_count(), 1U);
+  const uint64_t new_bytes = record.spec().ByteSizeLong() * copy_count;
   // A higher metadata_version alone must not refuse an update.
   if (stored_bytes > 0 && CountVariableBytes(record.spec()) <= CountVariableBytes(stored->spec()))
     return absl::OkStatus();

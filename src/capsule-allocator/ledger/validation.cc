@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "fleet/fleet_file.h"
+#include "ledger/records.h"
 
 namespace capsule::allocator {
 namespace {
@@ -42,6 +43,22 @@ absl::Status ValidateTable(int index, const proto::Table& table) {
         "table {} has policy sum and array_count {}; it needs one base array after the counters "
         "for each array of counters, so use {}",
         index, table.array_count(), 2 * table.array_count());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateSharding(const proto::AllocationSpec& spec) {
+  if (spec.shard_count() > kMaxShardCount) {
+    return MakeInvalidArgument("shard_count is {}; the limit is {}", spec.shard_count(),
+                               kMaxShardCount);
+  }
+  if (spec.shard_index() != 0) {
+    return MakeInvalidArgument("shard_index is {}; the allocator sets it", spec.shard_index());
+  }
+  if (spec.shard_count() > 0 && IsInRackGroup(spec)) {
+    return MakeInvalidArgument(
+        "a sharded allocation cannot have an affinity_group or anti_affinity_group; use "
+        "allowed_racks");
   }
   return absl::OkStatus();
 }
@@ -86,6 +103,7 @@ absl::Status ValidateSpec(const proto::AllocationSpec& spec) {
     return MakeInvalidArgument("allowed_racks has {} entries; the limit is {}",
                                spec.racks().allowed_racks_size(), kMaxAllowedRacks);
   }
+  CAPSULE_RETURN_IF_ERROR(ValidateSharding(spec));
   return ValidateTables(spec.tables());
 }
 

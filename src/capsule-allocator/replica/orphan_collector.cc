@@ -48,7 +48,10 @@ Task<absl::Status> DeleteOrphan(LedgerRouter& router, AllocationId id, TimePoint
       fmt::format("delete-tenant-{:016x}", GenerateRandomUint64()));
   removal.mutable_remove()->set_allocation_id(id);
   const auto response = co_await router.Call(removal, deadline);
-  co_return absl::IsNotFound(response.status()) ? absl::OkStatus() : response.status();
+  // INVALID_ARGUMENT is for a later shard, which the removal of shard 0 deletes.
+  const bool is_done =
+      absl::IsNotFound(response.status()) || absl::IsInvalidArgument(response.status());
+  co_return is_done ? absl::OkStatus() : response.status();
 }
 
 }  // namespace capsule::replica

@@ -10,6 +10,7 @@
 #include "request_handling/managed_allocation.h"
 #include "request_handling/queries.h"
 #include "scheduling/lifecycle.h"
+#include "scheduling/shard_sets.h"
 
 namespace capsule::allocator {
 namespace {
@@ -63,8 +64,21 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   if (request.has_resize()) return Resize(change, std::move(record));
   if (request.has_move()) return Move(change, std::move(record));
   if (request.has_update()) return Update(change, std::move(record));
+  return Delete(std::move(record));
+}
+
+AttemptResult ChangeHandler::Delete(Record record) {
+  if (record.spec().shard_index() != 0) {
+    return MakeInvalidArgument(
+        "allocation {:016x} is shard {} of {:016x}; delete that to delete all {} shards",
+        record.id(), record.spec().shard_index(), GetShardSetId(record),
+        record.spec().shard_count());
+  }
+  if (const auto busy_id = FindBusyShard(state_, record)) return WaitFor(*busy_id);
+  const RecordPointer previous = state_.allocations().Find(record.id());
   BeginDeletion(record);
   state_.StoreAllocation(std::move(record));
+  AdvanceShardSet(state_, *previous);
   return {};
 }
 
@@ -77,13 +91,44 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), {}, record.spec().tables()));
+  Tables all_tables = record.spec().tables();
+  for (uint32_t index = 1; index < record.spec().shard_count(); ++index) {
+    all_tables.MergeFrom(record.spec().tables());
+  }
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), {}, all_tables));
   CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
+  if (record.spec().shard_count() > 0) return PlaceShards(change, record);
   record.set_token(context_.GenerateToken());
   return Place(change, std::move(record));
+}
+
+AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& record) {
+  CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
+  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
+                           MakeDemand(state_, record, record.spec().tables()));
+  const auto plan_create = [&](const placement::FleetMemory& memory) {
+    return placement::PlanCreate(memory, demand);
+  };
+  // The shards are equal and on distinct switches, so no plan takes the room of another.
+  const uint32_t shard_count = record.spec().shard_count();
+  std::vector<placement::Plan> plans;
+  while (plans.size() < shard_count) {
+    demand.may_move_neighbor = change.moved_neighbor_count == 0 && plans.size() + 1 == shard_count;
+    absl::StatusOr<placement::Plan> plan = plan_create(state_.memory());
+    if (!plan.ok()) {
+      plan = MakeError(plan.status().code(),
+                       "each of the {} shards needs a switch of its own, and {} have room: {}",
+                       shard_count, plans.size(), GetMessage(plan.status()));
+    }
+    if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
+    demand.excluded_switch_ids.push_back(plan->switch_id);
+    plans.push_back(*std::move(plan));
+  }
+  StoreNewShards(context_, state_, record, plans);
+  return {};
 }
 
 absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,

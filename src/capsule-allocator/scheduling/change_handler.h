@@ -66,6 +66,9 @@ class ChangeHandler {
   AttemptResult ResizeOnSwitch(PendingChange& change, Record record, Tables tables);
   AttemptResult Move(PendingChange& change, Record record);
   AttemptResult Update(PendingChange& change, Record record);
+  AttemptResult Delete(Record record);
+  // Creates every shard of the new `record`, or none.
+  AttemptResult PlaceShards(PendingChange& change, const Record& record);
   // Finds a switch for a record that has none.
   AttemptResult Place(PendingChange& change, Record record);
 

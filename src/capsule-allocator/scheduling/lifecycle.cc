@@ -7,6 +7,7 @@
 #include "base/forwarding_lease.h"
 #include "base/status.h"
 #include "scheduling/placer.h"
+#include "scheduling/shard_sets.h"
 
 namespace capsule::allocator {
 namespace {
@@ -53,6 +54,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     // The loss has interrupted an update, and a former switch may follow the earlier access.
     if (!WaitForForwardingLeases(record.id())) FinishInLedger(context_, state_, requests_, record);
   } else if (!IsVisible(record)) {
+    if (AwaitsOtherShards(state_, record)) return;
     Mutation mutation;
     const bool is_reported =
         std::ranges::any_of(record.revoked(), std::bind_front(&LedgerState::IsLive, &state_));
@@ -61,7 +63,9 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
         WaitForForwardingLeases(record.id())) {
       return;
     }
-    std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
+    // The erasure of the other shards may be uncommitted.
+    const bool is_derived = is_reported && record.spec().shard_count() == 0;
+    std::invoke(is_derived ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
                 record.operation().request_key(), DescribeResult(record.operation(), record),
                 mutation);
     requests_.RecordErasure(record, mutation);
@@ -152,7 +156,7 @@ void Lifecycle::AdvancePrimary(const Record& record) {
   const bool needs_lease = record.state() != proto::ALLOCATION_STATE_SERVING;
   if (status->phase() == proto::PlacementStatus::PHASE_SERVING &&
       (!needs_lease || state_.HoldsLease(primary.host().switch_id())) &&
-      state_.AreRevocationsComplete(record)) {
+      state_.AreRevocationsComplete(record) && !AwaitsOtherShards(state_, record)) {
     Complete(record, *status);
   }
 }

@@ -5,6 +5,7 @@
 #include "allocator_limits/limits.h"
 #include "base/allocation_id.h"
 #include "scheduling/placer.h"
+#include "scheduling/shard_sets.h"
 
 namespace capsule::allocator {
 namespace {
@@ -25,6 +26,15 @@ bool Maintenance::IsIdleFor(AllocationId id, Duration duration) const {
          state_.GetAllocationTraffic(id).IsIdleFor(context_.now, duration);
 }
 
+bool Maintenance::AreShardsIdleFor(const Record& record, Duration duration) const {
+  const auto has_waiting_change = [&](const RecordPointer& shard) {
+    return scheduler_.HasWaitingChange(shard->id());
+  };
+  return record.spec().shard_count() == 0 ||
+         (GetCommonIdleTime(state_, record, idle_start_time_) >= duration &&
+          std::ranges::none_of(ListShards(state_, record), has_waiting_change));
+}
+
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   const AllocationIdSet ids = state_.allocations().GetSwitchUsage(switch_id).expiring_ids;
   for (const AllocationId id : ids) {
@@ -34,7 +44,7 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
     if (IsBusy(*record) || record->tenant().suspended()) continue;
     const Traffic& traffic = state_.GetAllocationTraffic(id);
     if (!record->awaits_first_use()) {
-      if (IsIdleFor(id, ttl)) DeleteIdleAllocation(*record);
+      if (IsIdleFor(id, ttl) && AreShardsIdleFor(*record, ttl)) DeleteIdleAllocation(*record);
     } else if (traffic.sample_time == context_.now && traffic.was_used) {
       Record used_record = *record;
       used_record.clear_awaits_first_use();
@@ -47,7 +57,8 @@ void Maintenance::DeleteIdleAllocation(Record record) {
   context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", record.id(),
                        record.spec().ttl_s());
   BeginDeletion(record);
-  state_.StoreAllocation(std::move(record));
+  state_.StoreAllocation(record);
+  AdvanceShardSet(state_, record);
 }
 
 void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {

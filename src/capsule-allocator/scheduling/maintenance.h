@@ -26,6 +26,8 @@ class Maintenance {
 
  private:
   bool IsIdleFor(AllocationId id, Duration duration) const;
+  // True for a record that is not a shard.
+  bool AreShardsIdleFor(const Record& record, Duration duration) const;
   void DeleteExpiredAllocations(SwitchId switch_id);
   void DeleteIdleAllocation(Record record);
   void RebalanceSwitch(SwitchId switch_id);

@@ -104,6 +104,7 @@ placement::Demand MakeDemandWithoutAffinity(const LedgerState& state, const Reco
   demand.packets_per_s = state.GetPacketRate(record);
   const auto& allowed_racks = record.spec().racks().allowed_racks();
   demand.racks.allowed.assign(allowed_racks.begin(), allowed_racks.end());
+  demand.racks.shard_set_id = GetShardSetId(record);
   ApplyAntiAffinity(state, record, demand.racks);
   return demand;
 }
@@ -211,7 +212,7 @@ bool MoveForResizeInTwoSteps(LedgerState& state, const Record& record,
                              const placement::RackFilter& racks, const Tables& tables) {
   for (const auto& [switch_id, host] : state.memory().switches()) {
     if (switch_id == record.primary().host().switch_id() || !host.accepts_placements ||
-        !racks.Accepts(host.rack))
+        !host.Accepts(racks))
       continue;
     const auto layout =
         placement::FitLayout(host.free_blocks, CountArrayBlocks(record.spec().tables()), {});

@@ -230,7 +230,7 @@ absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
   for (const SwitchId switch_id : preferred_ids) {
     if (!AcceptsPlacements(state_, switch_id)) continue;
     const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
-    if (const auto former = FindFormerBlocks(record); former && demand.racks.Accepts(host.rack)) {
+    if (const auto former = FindFormerBlocks(record); former && host.Accepts(demand.racks)) {
       if (auto layout = placement::FitSameStages(host.free_blocks, *former))
         return placement::Plan{switch_id, *std::move(layout), std::nullopt};
     }

@@ -97,10 +97,10 @@ bool SwitchFiller::StartMoveTo(SwitchId destination, std::vector<SwitchId> servi
 }
 
 bool SwitchFiller::StartMoveBetween(SwitchId source, SwitchId destination, int64_t max_word_count) {
-  const uint32_t rack = state_.memory().switches().at(destination).rack;
+  const placement::SwitchMemory& target = state_.memory().switches().at(destination);
   std::vector<std::pair<int64_t, AllocationId>> candidates;
   for (const auto& [id, resident] : state_.memory().switches().at(source).residents) {
-    if (!resident.racks.Accepts(rack) || moved_ids_.contains(id)) continue;
+    if (!target.Accepts(resident.racks) || moved_ids_.contains(id)) continue;
     const RecordPointer record = state_.allocations().Find(id);
     const int64_t word_count = CountWords(record->spec().tables());
     if (word_count > max_word_count) continue;

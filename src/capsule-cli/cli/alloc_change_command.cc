@@ -99,6 +99,8 @@ void AddCreateCommand(CLI::App& alloc, Context& context) {
       ->transform(MakeUnsignedTransform());
   command.add_option("--ttl", spec.ttl_s, "Delete after this many idle seconds (default: never)")
       ->transform(MakeUnsignedTransform());
+  command.add_option("--shards", spec.shard_count, "Create this many, on distinct switches")
+      ->transform(MakeUnsignedTransform());
   AddRequestOptions(command, options->call, /*may_queue=*/true);
   context.SetAction(command, [&context, options]() -> absl::Status {
     Program program;
@@ -186,6 +188,7 @@ void AddUpdateCommand(CLI::App& alloc, Context& context) {
 void AddDeleteCommand(CLI::App& alloc, Context& context) {
   auto options = std::make_shared<AllocationArgument>();
   CLI::App& command = *alloc.add_subcommand("delete", "Free an allocation and its contents");
+  options->accepts_shard_set = true;
   options->AddTo(command);
   SetAllocationAction(command, context, *options, [&, options](Client& client, const auto& info) {
     CAPSULE_RETURN_IF_ERROR(client.DeleteAllocation(info.id));

@@ -149,12 +149,23 @@ void AllocationArgument::AddTo(CLI::App& command) {
   command.add_option("--tenant", call.tenant, "Tenant in which to look up the name");
 }
 
+absl::Status CheckSingleShard(const std::string& reference, const AllocationInfo& info) {
+  if (info.spec.shard_count <= 1 || reference != info.spec.name) return absl::OkStatus();
+  return MakeInvalidArgument(
+      "\"{}\" has {} shards, and this command applies to one; pass an ID from {} to {}", reference,
+      info.spec.shard_count, FormatAllocationId(info.id),
+      FormatAllocationId(info.id + info.spec.shard_count - 1));
+}
+
 void SetAllocationAction(CLI::App& command, Context& context, const AllocationArgument& argument,
                          std::function<absl::Status(Client&, const AllocationInfo&)> action) {
   context.SetAction(command, [&context, &argument, action = std::move(action)]() -> absl::Status {
     CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
     CAPSULE_ASSIGN_OR_RETURN(const AllocationInfo info,
                              FindAllocation(*client, argument.reference, argument.call));
+    if (!argument.accepts_shard_set) {
+      CAPSULE_RETURN_IF_ERROR(CheckSingleShard(argument.reference, info));
+    }
     return action(*client, info);
   });
 }

@@ -56,7 +56,12 @@ struct AllocationArgument {
 
   std::string reference;
   CallOptions call;
+  // The command accepts the name of a sharded allocation.
+  bool accepts_shard_set = false;
 };
+
+// Fails if `reference`, which found `info`, is the name of several shards.
+absl::Status CheckSingleShard(const std::string& reference, const AllocationInfo& info);
 
 // Gives `command` an action that connects, finds the allocation and calls `action`.
 void SetAllocationAction(CLI::App& command, Context& context, const AllocationArgument& argument,

@@ -73,6 +73,10 @@ Json ToJson(const AllocationInfo& info) {
   if (info.state == AllocationState::kMoving) {
     object["move_destination_switch_id"] = info.move_destination_switch_id;
   }
+  if (info.spec.shard_count > 0) {
+    object["shard_count"] = info.spec.shard_count;
+    object["shard_index"] = info.spec.shard_index;
+  }
   if (!info.array_blocks.empty()) object["array_blocks"] = info.array_blocks;
   return object;
 }
@@ -131,11 +135,14 @@ std::string FormatAllocations(const std::vector<AllocationInfo>& allocations) {
   std::vector<std::vector<std::string>> rows = {
       {"ID", "NAME", "TENANT", "STATE", "SWITCH", "EPOCH", "VERSION", "WORDS", "CAPSULES/S"}};
   for (const AllocationInfo& info : allocations) {
-    rows.push_back({FormatAllocationId(info.id), info.spec.name.empty() ? "-" : info.spec.name,
-                    info.tenant, std::string(GetStateName(info.state)),
-                    info.switch_address.port == 0 ? "-" : to_string(info.switch_id),
-                    to_string(info.epoch), to_string(info.version),
-                    to_string(CountWords(info.spec.tables)), FormatRate(info)});
+    std::string name = info.spec.name.empty() ? "-" : info.spec.name;
+    if (info.spec.shard_count > 0) {
+      name += fmt::format("[{}/{}]", info.spec.shard_index, info.spec.shard_count);
+    }
+    rows.push_back(
+        {FormatAllocationId(info.id), name, info.tenant, std::string(GetStateName(info.state)),
+         info.switch_address.port == 0 ? "-" : to_string(info.switch_id), to_string(info.epoch),
+         to_string(info.version), to_string(CountWords(info.spec.tables)), FormatRate(info)});
   }
   return FormatColumns(rows);
 }

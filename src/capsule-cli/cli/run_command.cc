@@ -158,6 +158,7 @@ absl::Status RunOnCluster(Context& context, const Program& program, std::span<co
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   CAPSULE_ASSIGN_OR_RETURN(const AllocationInfo info,
                            FindAllocation(*client, options.reference, options.call));
+  CAPSULE_RETURN_IF_ERROR(CheckSingleShard(options.reference, info));
   const Allocation allocation = client->OpenAllocation(info);
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
   for (uint32_t i = 0; i < options.count; ++i) {

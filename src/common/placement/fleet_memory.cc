@@ -19,6 +19,11 @@ bool RackFilter::Accepts(uint32_t rack) const {
          std::ranges::count(excluded, rack) == 0;
 }
 
+bool SwitchMemory::Accepts(const RackFilter& filter) const {
+  return filter.Accepts(rack) &&
+         (filter.shard_set_id == 0 || std::ranges::count(shard_set_ids, filter.shard_set_id) == 0);
+}
+
 void FleetMemory::SetSwitch(SwitchId switch_id, uint32_t rack, bool accepts_placements) {
   SwitchMemory& memory = switches_.FindOrInsert(switch_id);
   memory.rack = rack;
@@ -69,6 +74,7 @@ void FleetMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Re
   AddLoad(memory, resident, 1);
   memory.unsettled_count += resident.IsSettled() ? 0 : 1;
   resident.stage_counts = CountByStage(resident.layout.blocks());
+  if (resident.racks.shard_set_id != 0) memory.shard_set_ids.push_back(resident.racks.shard_set_id);
   memory.residents[allocation_id] = std::move(resident);
   ApplyReservations(switch_id);
 }
@@ -107,6 +113,7 @@ uint32_t FleetMemory::RemoveResident(SwitchId switch_id, AllocationId allocation
   AddLoad(*memory, resident, -1);
   memory->unsettled_count -= resident.IsSettled() ? 0 : 1;
   resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
+  std::erase(memory->shard_set_ids, resident.racks.shard_set_id);
   memory->residents.erase(entry);
   ApplyReservations(switch_id);
   return block_count;
@@ -243,7 +250,8 @@ FleetMemory FleetMemory::CopyWithoutResidents() const {
                                        {},
                                        memory.free_blocks,
                                        0,
-                                       memory.indexed_used_count};
+                                       memory.indexed_used_count,
+                                       memory.shard_set_ids};
   }
   return copy;
 }

@@ -20,6 +20,8 @@ struct RackFilter {
   // Empty: any rack.
   std::vector<uint32_t> allowed;
   std::vector<uint32_t> excluded;
+  // Not 0: also excludes the switches that hold a shard of this set. See SwitchMemory::Accepts.
+  AllocationId shard_set_id = 0;
 
   bool Accepts(uint32_t rack) const;
 };
@@ -68,6 +70,10 @@ struct SwitchMemory {
   uint32_t unsettled_count = 0;
   // Its key in FleetMemory::accepting_switches(), if it is there.
   std::optional<uint32_t> indexed_used_count = std::nullopt;
+  // The RackFilter::shard_set_id of each resident that has one.
+  std::vector<AllocationId> shard_set_ids = {};
+
+  bool Accepts(const RackFilter& filter) const;
 };
 
 // The blocks of a switch that no plan can use, and its ID.

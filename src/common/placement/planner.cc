@@ -48,8 +48,9 @@ Demand GetCurrentDemand(const Resident& resident) {
 }
 
 bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
-  return candidate.accepts_placements && demand.racks.Accepts(candidate.rack) &&
-         demand.switch_id.value_or(id) == id;
+  return candidate.accepts_placements && candidate.Accepts(demand.racks) &&
+         demand.switch_id.value_or(id) == id &&
+         std::ranges::count(demand.excluded_switch_ids, id) == 0;
 }
 
 bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
@@ -364,6 +365,8 @@ absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
       problem = "already holds the allocation";
     } else if (!racks.Accepts(target->rack)) {
       problem = "is in a rack that the allocation's constraints exclude";
+    } else if (!target->Accepts(racks)) {
+      problem = "holds another shard of the allocation";
     } else if (!CanReceive(*destination, *target, demand)) {
       problem = "has too little free memory for the allocation";
     }

@@ -18,6 +18,8 @@ struct Demand {
   RackFilter racks;
   // Present: no other switch will do.
   std::optional<SwitchId> switch_id = std::nullopt;
+  // The switches planned for the other shards of a new set.
+  std::vector<SwitchId> excluded_switch_ids = {};
   double packets_per_s = 0;
   // False when this request has already moved a neighbor.
   bool may_move_neighbor = true;

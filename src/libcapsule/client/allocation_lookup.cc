@@ -30,7 +30,9 @@ absl::StatusOr<AllocationInfo> FindAllocation(Client& client, const std::string&
     if (info.ok() ? info->tenant == options.tenant : !absl::IsNotFound(info.status())) return info;
   }
   CAPSULE_ASSIGN_OR_RETURN(auto matches, client.ListAllocations({.tenant = options.tenant}));
-  std::erase_if(matches, [&](const AllocationInfo& info) { return info.spec.name != reference; });
+  std::erase_if(matches, [&](const AllocationInfo& info) {
+    return info.spec.name != reference || info.spec.shard_index != 0;
+  });
   if (matches.empty() || reference.empty()) {
     return MakeError(absl::StatusCode::kNotFound,
                      "no allocation has the name or {}-digit ID \"{}\"; see `capsule alloc list`",

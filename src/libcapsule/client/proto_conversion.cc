@@ -42,7 +42,9 @@ AllocationSpec ConvertSpec(const proto::AllocationSpec& spec) {
           .metadata_version = spec.metadata_version(),
           .is_managed = spec.is_managed(),
           .origin_generation = spec.origin_generation(),
-          .origin_socket_id = spec.origin_socket_id()};
+          .origin_socket_id = spec.origin_socket_id(),
+          .shard_count = spec.shard_count(),
+          .shard_index = spec.shard_index()};
 }
 
 CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
@@ -114,6 +116,7 @@ proto::AllocationSpec ToProto(const AllocationSpec& spec) {
   message.set_expected_packets_per_s(spec.expected_packets_per_s);
   message.set_ttl_s(spec.ttl_s);
   message.set_metadata(spec.metadata);
+  message.set_shard_count(spec.shard_count);
   message.set_is_managed(spec.is_managed ||
                          std::ranges::any_of(spec.tables, &TableSpec::is_managed));
   return message;

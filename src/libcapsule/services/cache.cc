@@ -4,6 +4,7 @@
 #include <sodium/randombytes.h>
 
 #include "base/status.h"
+#include "capsule/services/shards.h"
 #include "services/admission_policy.h"
 #include "services/cache_protocol.h"
 #include "services/cache_steps.h"
@@ -17,6 +18,17 @@ constexpr uint32_t kMaxRepeatWindow = 1 << 24;
 [[gnu::cold, gnu::noinline]] absl::Status MakeKeySizeError(size_t key_size, uint32_t key_bytes) {
   return MakeInvalidArgument("the key has {} bytes, but the cache has key_bytes {}", key_size,
                              key_bytes);
+}
+
+// A key that two shards held could be stale in one of them.
+[[gnu::noinline]] absl::Status CheckShard(std::string_view key, uint32_t shard_index,
+                                          uint32_t shard_count) {
+  const uint32_t key_index = GetShardIndex(key, shard_count);
+  if (key_index == shard_index) return absl::OkStatus();
+  return MakeInvalidArgument(
+      "the key belongs to shard {} of {}, but this cache is shard {}; open all shards and select "
+      "one by the key",
+      key_index, shard_count, shard_index);
 }
 
 absl::Status SubmitCapsule(const CacheCapsule& capsule, Channel& channel,
@@ -44,9 +56,13 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
     return MakeInvalidArgument("repeat_window is {}, but the limit is {}", *options.repeat_window,
                                kMaxRepeatWindow);
   }
-  const std::optional<CacheLayout> layout = FindCacheLayout(allocation.GetInfo().spec.tables);
+  const AllocationSpec spec = allocation.GetInfo().spec;
+  const std::optional<CacheLayout> layout = FindCacheLayout(spec.tables);
   if (!layout) return MakeWrongTablesError(allocation, "Cache");
-  return Cache(allocation, CachePrograms::Get(*layout), options);
+  Cache cache(allocation, CachePrograms::Get(*layout), options);
+  cache.shard_count_ = spec.shard_count;
+  cache.shard_index_ = spec.shard_index;
+  return cache;
 }
 
 Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options)
@@ -72,7 +88,7 @@ CacheShape Cache::GetShape() const { return programs_->GetShape(); }
 
 absl::Status Cache::CheckKey(std::string_view key) const {
   if (key.size() <= programs_->GetShape().key_bytes) [[likely]] {
-    return absl::OkStatus();
+    return shard_count_ == 0 ? absl::OkStatus() : CheckShard(key, shard_index_, shard_count_);
   }
   return MakeKeySizeError(key.size(), programs_->GetShape().key_bytes);
 }

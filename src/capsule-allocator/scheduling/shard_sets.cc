@@ -1,0 +1,108 @@
+#include "scheduling/shard_sets.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "scheduling/placer.h"
+
+namespace capsule::allocator {
+namespace {
+
+bool IsCompleteSet(const Record& record, const std::vector<RecordPointer>& shards) {
+  return shards.size() == record.spec().shard_count() &&
+         std::ranges::all_of(shards, [](const auto& shard) { return IsVisible(*shard); });
+}
+
+// Why the create of an incomplete set fails.
+absl::Status DescribeIncompleteSet(const std::vector<RecordPointer>& shards) {
+  for (const RecordPointer& shard : shards) {
+    const proto::Operation& operation = shard->operation();
+    if (operation.status_code() == 0) continue;
+    return {static_cast<absl::StatusCode>(operation.status_code()), operation.status_message()};
+  }
+  return absl::ResourceExhaustedError("a shard lost its switch during the create");
+}
+
+}  // namespace
+
+std::vector<RecordPointer> ListShards(const LedgerState& state, const Record& record) {
+  std::vector<RecordPointer> shards;
+  for (uint32_t index = 0; index < record.spec().shard_count(); ++index) {
+    if (RecordPointer shard = state.allocations().Find(GetShardSetId(record) + index)) {
+      shards.push_back(std::move(shard));
+    }
+  }
+  return shards;
+}
+
+std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record& record) {
+  for (const RecordPointer& shard : ListShards(state, record)) {
+    if (IsBusy(*shard)) return shard->id();
+  }
+  return std::nullopt;
+}
+
+void StoreNewShards(Context& context, LedgerState& state, const Record& record,
+                    const std::vector<placement::Plan>& plans) {
+  std::vector<Record> shards(plans.size(), record);
+  for (uint32_t index = 0; index < shards.size(); ++index) {
+    Record& shard = shards[index];
+    shard.set_id(state.IssueAllocationId());
+    shard.set_token(context.GenerateToken());
+    shard.mutable_spec()->set_shard_index(index);
+    if (index > 0) shard.mutable_operation()->clear_request_key();
+    AssignPrimary(state, shard, plans[index]);
+  }
+  std::reverse(shards.begin(), shards.end());
+  for (Record& shard : shards) state.StoreAllocation(std::move(shard));
+}
+
+bool AwaitsOtherShards(const LedgerState& state, const Record& record) {
+  if (record.spec().shard_count() == 0 || record.spec().shard_index() != 0) return false;
+  const std::vector<RecordPointer> shards = ListShards(state, record);
+  if (!IsVisible(record)) return shards.size() > 1;
+  const auto is_installing = [](const auto& shard) { return IsCreate(shard->operation()); };
+  return IsCreate(record.operation()) &&
+         (!IsCompleteSet(record, shards) || std::ranges::count_if(shards, is_installing) > 1);
+}
+
+void AdvanceShardSet(LedgerState& state, const Record& record) {
+  if (record.spec().shard_count() == 0) return;
+  if (record.spec().shard_index() != 0) state.Wake(GetShardSetId(record));
+  const std::vector<RecordPointer> shards = ListShards(state, record);
+  if (IsCompleteSet(record, shards)) return;
+  for (const RecordPointer& shard : shards) {
+    const bool is_installing = IsCreate(shard->operation());
+    // The end of any other change calls this again.
+    if (!IsVisible(*shard) || (IsBusy(*shard) && !is_installing)) continue;
+    Record deleted = *shard;
+    if (is_installing) FailOperation(deleted, DescribeIncompleteSet(shards));
+    BeginDeletion(deleted);
+    state.StoreAllocation(std::move(deleted));
+  }
+}
+
+void WakeIncompleteShardSets(LedgerState& state, const std::vector<RecordPointer>& records) {
+  for (const RecordPointer& record : records) {
+    const proto::AllocationSpec& spec = record->spec();
+    if (spec.shard_count() == 0) continue;
+    const RecordPointer next = state.allocations().Find(
+        GetShardSetId(*record) + (spec.shard_index() + 1) % spec.shard_count());
+    if (!next || !IsVisible(*next)) state.Wake(record->id());
+  }
+}
+
+Duration GetCommonIdleTime(const LedgerState& state, const Record& record, TimePoint start_time) {
+  TimePoint end_time = TimePoint::max();
+  for (const RecordPointer& shard : ListShards(state, record)) {
+    const Traffic& traffic = state.GetAllocationTraffic(shard->id());
+    if (IsBusy(*shard) || !shard->has_primary() || !traffic.is_idle_time_current) return {};
+    start_time =
+        std::max({start_time, traffic.activity_time, traffic.sample_time - traffic.idle_time});
+    end_time = std::min(end_time, traffic.sample_time);
+  }
+  return end_time - start_time;
+}
+
+}  // namespace capsule::allocator
