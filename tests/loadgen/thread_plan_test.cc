@@ -48,8 +48,8 @@ TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
 TEST(ThreadPlanTest, PollsOnSeparateCoresAtEveryRateThatSleepingCannotCarry) {
   Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
   const ThreadPlan peak_plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);
-  EXPECT_EQ(peak_plan.worker_count, 18);
-  EXPECT_EQ(peak_plan.cluster.switch_core_count, 10);
+  EXPECT_EQ(peak_plan.worker_count, 16);
+  EXPECT_EQ(peak_plan.cluster.switch_core_count, 12);
   for (const double rate : {1000, 3000, 5000, 12'500, 50'000, 150'000}) {
     workload.phases[0].traffic.rate_per_switch = rate;
     const ThreadPlan plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);

@@ -238,10 +238,7 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   const uint32_t usable_count =
       fixed_count > 0 ? free_count - std::min(fixed_count, free_count) + 1 : free_count;
   const double worker_fraction = load / (load + switch_load + kIdleSwitchLoad * switch_count);
-  // With lanes the workers saturate first, so they give up no core for an even number of switches.
-  const uint32_t share_count =
-      uses_lanes ? std::max<uint32_t>(std::lround(free_count * worker_fraction), 1)
-                 : CountWorkerCores(free_count, worker_fraction, switch_count);
+  const uint32_t share_count = CountWorkerCores(free_count, worker_fraction, switch_count);
   const uint32_t core_limit = fixed_count > 0 ? std::max(usable_count - 1, 1U) : share_count;
   plan.worker_count = CountWorkers(workload, load, core_limit, free_count);
   // Workers on cores of their own poll, and would then pay for a wake-up of a switch each time.
