@@ -411,16 +411,12 @@ void BindCache(py::module_& module) {
       .def(
           "put",
           [](Self& self, const std::string& key, const std::string& value,
-             std::optional<double> ttl_s) {
-            self.WriteMany({{key, value}}, ConvertTtl(ttl_s));
-          },
+             std::optional<double> ttl_s) { self.WriteMany({{key, value}}, ConvertTtl(ttl_s)); },
           "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
           "The key expires after `ttl` seconds.")
       .def(
           "delete",
-          [](Self& self, const std::string& key) {
-            self.WriteMany({{key, std::nullopt}});
-          },
+          [](Self& self, const std::string& key) { self.WriteMany({{key, std::nullopt}}); },
           "key"_a)
       .def("get_many", &Self::GetMany, "keys"_a, "Returns the values in the order of `keys`.")
       .def("put_many", PutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),

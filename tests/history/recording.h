@@ -88,7 +88,7 @@ class Recording {
   std::mt19937_64 MakeRandom();
 
   template <typename Event>
-  void Append(std::vector<Event> History::*list, Event event) {
+  void Append(std::vector<Event> History::* list, Event event) {
     const std::lock_guard lock(mutex_);
     (history_.*list).push_back(std::move(event));
   }

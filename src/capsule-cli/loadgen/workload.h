@@ -195,14 +195,14 @@ absl::StatusOr<Workload> ParseWorkload(std::string_view text, const std::string&
 
 // The largest or smallest value of a traffic key over the phases.
 template <typename Value>
-Value GetMaxOverPhases(const Workload& workload, Value TrafficConfig::*key) {
+Value GetMaxOverPhases(const Workload& workload, Value TrafficConfig::* key) {
   Value result = workload.phases.front().traffic.*key;
   for (const Phase& phase : workload.phases) result = std::max(result, phase.traffic.*key);
   return result;
 }
 
 template <typename Value>
-Value GetMinOverPhases(const Workload& workload, Value TrafficConfig::*key) {
+Value GetMinOverPhases(const Workload& workload, Value TrafficConfig::* key) {
   Value result = workload.phases.front().traffic.*key;
   for (const Phase& phase : workload.phases) result = std::min(result, phase.traffic.*key);
   return result;

@@ -53,8 +53,7 @@ class Batch final : private wire::DatagramSink {
   void PrefetchInput() const;
   // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.
   // `submit_frames` is for Pipeline::ProcessInto. Returns the start time.
-  TimePoint Execute(
-      pipeline::Pipeline& pipeline, absl::FunctionRef<void()> submit_frames = [] {});
+  TimePoint Execute(pipeline::Pipeline& pipeline, absl::FunctionRef<void()> submit_frames = [] {});
   // The capsules that the last Execute throttled.
   uint64_t throttled_count() const { return throttled_count_; }
   void SendOutput() { outbox_.Flush(); }
