@@ -40,7 +40,7 @@ struct HotAllocator {
     return static_cast<Element*>(AllocateHotMemory(count * sizeof(Element)));
   }
   void deallocate(Element* elements, size_t count) {
-    FreeHotMemory(elements, count * sizeof(Element));
+    FreeHotMemory(static_cast<void*>(elements), count * sizeof(Element));
   }
   // NOLINTEND(readability-identifier-naming,bugprone-sizeof-expression)
 
