@@ -5,7 +5,9 @@ add_compile_options(-Wall -Wextra -g1 -fno-semantic-interposition)
 # GCC takes those sources for headers, and would warn about their anonymous namespaces.
 set(CMAKE_UNITY_BUILD ON CACHE BOOL "Compile several sources as one translation unit")
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
-add_link_options(-fuse-ld=mold -Wl,--as-needed)
+# Without separate-code, mold 1.10 starts RELRO in an unmapped page if the code ends just before a
+# page boundary, and the program does not load. See journal/bugs/B620-program-does-not-load.md.
+add_link_options(-fuse-ld=mold -Wl,--as-needed -Wl,-z,separate-code)
 if(CAPSULE_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${CAPSULE_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
