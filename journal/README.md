@@ -57,6 +57,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Storms of resizes](resize-storms.md)
 - [Placement: block size, switch choice and the one neighbor move](placement.md)
 - [Sharded allocations](sharded-allocations.md)
+- [Consolidation: spare switches for large requests](consolidation.md)
 - [Drains and lost allocations in a full fleet](drains.md)
 - [Rebalancing a surge within a second](rebalancing.md)
 - [Usage totals](usage-totals.md)

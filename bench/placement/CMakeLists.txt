@@ -1,7 +1,10 @@
 capsule_add_library(capsule_placement_comparison
-  SOURCES block_map_allocator.cc contiguous_allocator.cc replay.cc trace.cc
+  SOURCES block_map_allocator.cc contiguous_allocator.cc growth.cc replay.cc trace.cc
   DEPENDS capsule_placement)
 target_include_directories(capsule_placement_comparison PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 capsule_add_executable(placement_benchmark
   SOURCES main.cc
+  DEPENDS capsule_placement_comparison CLI11::CLI11)
+capsule_add_executable(consolidation_benchmark
+  SOURCES consolidation_main.cc
   DEPENDS capsule_placement_comparison CLI11::CLI11)

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "placement/fleet_memory.h"
+#include "placement/consolidation.h"
 
 namespace capsule::placement {
 
@@ -23,6 +23,8 @@ class Allocator {
   // Creates or resizes. A refusal changes nothing.
   virtual Outcome SetSize(AllocationId id, const std::vector<uint32_t>& block_counts) = 0;
   virtual void Remove(AllocationId id) = 0;
+  // Makes at most one background move. Returns the number of blocks copied.
+  virtual uint64_t Consolidate(const ConsolidationPolicy& /*policy*/) { return 0; }
 };
 
 using RefusalObserver = std::function<void(const FleetMemory&, AllocationId,

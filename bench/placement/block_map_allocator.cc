@@ -41,6 +41,12 @@ class BlockMapAllocator final : public Allocator {
     hosts_.erase(id);
   }
 
+  uint64_t Consolidate(const ConsolidationPolicy& policy) override {
+    memory_.SetSpareCount(ChooseSpareCount(memory_, policy));
+    const std::optional<Move> move = PlanConsolidation(memory_, policy);
+    return move ? Install(move->allocation_id, move->destination, move->layout) : 0;
+  }
+
  private:
   absl::StatusOr<Plan> PlanRequest(AllocationId id, const Demand& demand) const {
     return hosts_.contains(id) ? PlanResize(memory_, hosts_.at(id), id, demand)

@@ -23,6 +23,7 @@ Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
       relocator_(context, state_, requests_),
       scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_, scheduler_),
+      consolidator_(context, state_),
       filler_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
                       lifecycle_),
@@ -54,6 +55,7 @@ void Leader::Tick() {
   administration_.Tick();
   relocator_.Tick();
   maintenance_.Tick();
+  consolidator_.Tick();
   filler_.Tick();
   usage_.Tick();
   moves_.Tick();

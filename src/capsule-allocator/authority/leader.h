@@ -11,6 +11,7 @@
 #include "ledger/follower.h"
 #include "liveness/policy_barrier.h"
 #include "request_handling/usage_meter.h"
+#include "scheduling/consolidator.h"
 #include "scheduling/maintenance.h"
 #include "scheduling/move_coordinator.h"
 #include "scheduling/relocator.h"
@@ -92,6 +93,7 @@ class Leader {
   Relocator relocator_;
   Scheduler scheduler_;
   Maintenance maintenance_;
+  Consolidator consolidator_;
   SwitchFiller filler_;
   Administration administration_;
   Verifier verifier_;

@@ -115,6 +115,7 @@ class LedgerState {
   // A switch gets new allocations only while it is healthy.
   void SetHealthy(SwitchId switch_id, bool is_healthy);
   bool IsHealthy(SwitchId switch_id) const { return healthy_switch_ids_.contains(switch_id); }
+  void SetSpareCount(uint32_t spare_count) { memory_.SetSpareCount(spare_count); }
   // The reservation lasts while `neighbor_id` moves. Removing an absent one does nothing.
   void AddReservation(AllocationId neighbor_id, const placement::Reservation& reservation) {
     memory_.AddReservation(neighbor_id, reservation);

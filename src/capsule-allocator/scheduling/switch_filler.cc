@@ -36,6 +36,7 @@ void SwitchFiller::Tick() {
   const SwitchId emptiest_id =
       std::ranges::min(filling_ids, {}, std::bind_front(&SwitchFiller::GetWordCount, this));
   const AllocationId awaited_id = std::exchange(awaited_id_, 0);
+  if (state_.memory().IsSpare(emptiest_id)) return FinishFill(emptiest_id);
   if (StartMoveTo(emptiest_id, std::move(serving_ids))) {
     awaited_id_ = 0;
   } else if (awaited_id_ == 0 && HasSilentSource(emptiest_id)) {

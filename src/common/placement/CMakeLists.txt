@@ -1,3 +1,3 @@
 capsule_add_library(capsule_placement
-  SOURCES block_layout.cc fleet_memory.cc planner.cc stage_fit.cc
+  SOURCES block_layout.cc consolidation.cc fleet_memory.cc planner.cc stage_fit.cc
   DEPENDS capsule_base absl::btree)

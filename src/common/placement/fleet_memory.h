@@ -6,7 +6,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <vector>
@@ -142,6 +144,15 @@ class FleetMemory {
   const absl::btree_set<SwitchFullness>& accepting_switches() const { return accepting_switches_; }
   // The most free blocks on one of those, other than `excluded`.
   uint32_t FindMaxFreeCount(std::optional<SwitchId> excluded = std::nullopt) const;
+  // The first `spare_count` of those are spares: they receive only what fits no other switch.
+  void SetSpareCount(uint32_t spare_count) { spare_count_ = spare_count; }
+  absl::btree_set<SwitchFullness>::const_iterator FindSparesEnd() const {
+    return std::ranges::next(accepting_switches_.begin(), spare_count_, accepting_switches_.end());
+  }
+  bool IsSpare(SwitchId switch_id) const {
+    return std::any_of(accepting_switches_.begin(), FindSparesEnd(),
+                       [&](const SwitchFullness& entry) { return entry.second == switch_id; });
+  }
   const Load& total_load() const { return total_load_; }
   // By the ID of the neighbor.
   const std::map<AllocationId, Reservation>& reservations() const { return reservations_; }
@@ -155,6 +166,7 @@ class FleetMemory {
 
   SwitchTable<SwitchMemory> switches_;
   absl::btree_set<SwitchFullness> accepting_switches_;
+  uint32_t spare_count_ = 0;
   Load total_load_;
   std::map<AllocationId, Reservation> reservations_;
   // Those of ReserveLostBlocks, and their sums. A copy for planning has only the sums.

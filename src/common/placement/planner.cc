@@ -37,25 +37,10 @@ uint32_t SumBlocks(const Demand& demand) {
   return std::accumulate(demand.block_counts.begin(), demand.block_counts.end(), 0U);
 }
 
-Demand GetCurrentDemand(const Resident& resident) {
-  Demand demand{.block_counts = {}, .racks = resident.racks};
-  demand.packets_per_s = resident.packets_per_s;
-  demand.block_counts.reserve(resident.layout.size());
-  for (size_t array = 0; array < resident.layout.size(); ++array) {
-    demand.block_counts.push_back(resident.layout[array].size());
-  }
-  return demand;
-}
-
 bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
   return candidate.accepts_placements && candidate.Accepts(demand.racks) &&
          demand.switch_id.value_or(id) == id &&
          std::ranges::count(demand.excluded_switch_ids, id) == 0;
-}
-
-bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
-  return IsEligible(id, candidate, demand) &&
-         CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
 }
 
 // Of the fleet, a switch or a resident.
@@ -109,22 +94,32 @@ std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& de
                : switches.upper_bound(
                      {static_cast<uint32_t>(kBlocksPerSwitch - free_count), UINT32_MAX});
   };
-  const auto spread_end = find_first_below(uint64_t{block_count} + demand.spread_min_free_blocks);
+  const auto spares_end = memory.FindSparesEnd();
+  const auto is_spare = [&](auto entry) {
+    return entry != switches.end() && (spares_end == switches.end() || *entry < *spares_end);
+  };
+  auto spread_end = find_first_below(uint64_t{block_count} + demand.spread_min_free_blocks);
+  if (is_spare(spread_end)) spread_end = spares_end;
   const auto get_spread_cost = [&](uint32_t free_count, double packets_per_s) {
     return rate_weight * packets_per_s / rate_unit - get_free_share(free_count);
   };
-  if (const auto id =
-          FindCheapestSwitch(memory, demand, excluded,
-                             std::ranges::subrange(switches.begin(), spread_end), get_spread_cost))
+  if (const auto id = FindCheapestSwitch(
+          memory, demand, excluded, std::ranges::subrange(spares_end, spread_end), get_spread_cost))
     return id;
   // Packing ignores the rate of a switch until it is overloaded.
   const auto get_packing_cost = [&](uint32_t free_count, double packets_per_s) {
     return get_free_share(free_count) +
            rate_weight * std::max(0.0, packets_per_s / rate_unit - kRebalanceThreshold);
   };
-  const std::ranges::subrange fullest_first(std::reverse_iterator(find_first_below(block_count)),
-                                            std::reverse_iterator(spread_end));
-  return FindCheapestSwitch(memory, demand, excluded, fullest_first, get_packing_cost);
+  const auto pack = [&](auto begin, auto end) {
+    return FindCheapestSwitch(memory, demand, excluded,
+                              std::ranges::subrange(begin, end) | std::views::reverse,
+                              get_packing_cost);
+  };
+  const auto room_end = find_first_below(block_count);
+  if (is_spare(room_end)) return pack(switches.begin(), room_end);
+  const std::optional<SwitchId> id = pack(spread_end, room_end);
+  return id ? id : pack(switches.begin(), spares_end);
 }
 
 // `demand` must fit on the switch.
@@ -320,6 +315,21 @@ std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, Switch
 }
 
 }  // namespace
+
+Demand GetCurrentDemand(const Resident& resident) {
+  Demand demand{.block_counts = {}, .racks = resident.racks};
+  demand.packets_per_s = resident.packets_per_s;
+  demand.block_counts.reserve(resident.layout.size());
+  for (size_t array = 0; array < resident.layout.size(); ++array) {
+    demand.block_counts.push_back(resident.layout[array].size());
+  }
+  return demand;
+}
+
+bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
+  return IsEligible(id, candidate, demand) &&
+         CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
+}
 
 absl::StatusOr<Plan> PlanCreate(const FleetMemory& memory, const Demand& demand) {
   return PlanOnAnySwitch(memory, demand, std::nullopt);

@@ -49,6 +49,11 @@ struct Plan {
   Reservation reservation = {};
 };
 
+// What `resident` needs on another switch.
+Demand GetCurrentDemand(const Resident& resident);
+// Whether the constraints of `demand` allow `candidate`, and it has room.
+bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand);
+
 absl::StatusOr<Plan> PlanCreate(const FleetMemory& memory, const Demand& demand);
 
 // Tries in order: adding blocks, relocating the requester's own blocks, moving the requester, and

@@ -1,0 +1,52 @@
+# Consolidation: spare switches for large requests
+
+**Problem.** Placement spreads allocations, and a request moves at most one neighbor. At 70% full no switch has room for a large
+request, although the fleet has 14 switches' worth of free memory. `growth.toml` had its first refusal at 71-75% full.
+
+**Design.** The spares are defined as the emptiest switches, so nothing is stored and a new leader needs no state. Placement uses them
+last. A background move always goes from an emptier switch to a fuller one, which raises the sum of squares of the used blocks, so
+moves end. A destination stays below the loads at which rebalancing starts.
+
+## Policies in simulation
+
+`consolidation_benchmark`, seeds 1 to 3, each with three size distributions and about 13,500 joins and growths for each utilization.
+Copies are words for each word granted, by requests plus in the background.
+
+| Spares | Sources | Requests for each move | Refused at 80% | Refused at 90% | Copies at 80% | Copies at 90% |
+|---|---|---|---|---|---|---|
+| 0 | | | 0.71-0.83% | 1.63-2.28% | 0.28 | 0.68 |
+| 1 | 1 | 2 | 0.12-0.19% | 0.66-1.00% | 0.39 + 0.22 | 0.85 + 0.48 |
+| 2 | 2 | 2 | 0-0.01% | 0.09-0.14% | 0.45 + 0.29 | 0.94 + 0.71 |
+| **2** | **8** | **2** | **0** | **0** | 0.47 + 0.43 | 0.98 + 1.31 |
+| 2 | 8 | 8 | 0.01-0.02% | 0.25-0.47% | 0.46 + 0.37 | 0.88 + 0.63 |
+| 4 | 4 | 2 | 0 | 0-0.01% | 0.58 + 0.39 | 1.12 + 1.39 |
+
+Two spares and eight sources is the only row without a refusal. With seed 1, four spares with 16 or 48 sources only copied more
+(1.20 + 1.88 at 90%). The simulation has one request at a time and instant moves. It does not reproduce the 23% of refusals that an
+earlier study saw at 86-91% with many changes in flight.
+
+## Real processes
+
+`growth.toml`, 1656e0c5 against this change, side by side on the same 8 cores.
+
+| Seed | First refusal, before | After | Refused in the run, before | After | Utilization at the end, before | After |
+|---|---|---|---|---|---|---|
+| 1 | 71.4% | 90.2% | 29 | 21 | 89.3% | 92.9% |
+| 2, overloaded | 73.4% | 81.7% | 56 | 73 | 89.6% | 91.0% |
+| 3, overloaded | 74.8% | 85.1% | 60 | 66 | 91.5% | 91.6% |
+
+Seeds 2 and 3 ran as four fleets at once. All four runs failed as too overloaded to judge P4, and they refused more requests in total
+with consolidation than without. They made 244 and 186 consolidation moves, against 722 with seed 1. The likely cause is that a switch
+with delays is no destination. No run had a wrong answer.
+
+**What failed.** With 3,000 unpaced ageing changes in a few seconds, and then traffic on an overloaded machine, the first refusal
+stayed at 69%: 20 moves a second cannot follow 1,000 changes a second.
+
+## Open
+
+- The effect on the main job is not measured. Its fleet is 70% full, so it gets spares while its tenants are created. Its traffic then
+  exceeds the load limits, which ends consolidation but leaves the allocations on fewer switches.
+- A fleet that is small, less than half full or busy has no spares, and refuses large requests as before.
+- The number of spares and the rate of moves do not grow with the fleet.
+- The fleet simulator has at most 12 switches, so it does not consolidate. With the thresholds lowered to 3 switches, any utilization and
+  one spare, seeds 1 to 80 passed, with 808 consolidation moves in 58 of them.
