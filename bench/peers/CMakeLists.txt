@@ -1,0 +1,1 @@
+capsule_add_executable(peer-load SOURCES client.cc main.cc servers.cc DEPENDS capsule_services)
