@@ -56,6 +56,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The tail of a resize](resize-tail.md)
 - [Storms of resizes](resize-storms.md)
 - [Placement: block size, switch choice and the one neighbor move](placement.md)
+- [Batched cache reads against Valkey and memcached](peers.md)
 - [Sharded allocations](sharded-allocations.md)
 - [Consolidation: spare switches for large requests](consolidation.md)
 - [Drains and lost allocations in a full fleet](drains.md)
