@@ -8,8 +8,19 @@ credentials, 60,000 watching clients and 2,000 changes/s?
 One machine cannot answer it. Each allocator needs a descriptor for every client, and the machine allows a process 20,000. A sixteenth of the
 site, with real clients, took 7 cores and 6 GiB there, so the whole needs about 100 cores.
 
-**It is still open: the site has not run.** The other machines at hand have the same limit. With 2,048 switches an allocator reserves 9,216
+**It is still open.** The other machines at hand have the same limit. With 2,048 switches an allocator reserves 9,216
 descriptors, which leaves room for 10,784 clients.
+
+## One attempt on 67 hosts
+
+Commit 4e78a491: three allocators with 8 vCPUs, and 32 switch hosts and 32 load hosts with 4. It had 30,000 tenants, about 9,000 of them with clients of their own.
+
+- All 2,048 switches had joined about 10 s after their start. A minute into the set-up the fleet was 60% full.
+- The hypervisors then withheld 30 to 57% of the CPU time of the allocators and of the sampled switch host for seconds at a time. The bare round trip was 3 to 5 ms, with a p99 of 24 to 91 ms and single probes of 0.4 to 1 s.
+- **29 of the 32 load generators gave up during the set-up,** on a timeout of a control call or a capsule. So there is no figure for 2,000 changes/s, or for a failover under load.
+  Whether the allocators would have answered on hosts without steal is unknown.
+
+The generator should repeat a set-up call that times out, and a run should be checked before its start time: this one idled for ten minutes.
 
 ## On one machine
 
