@@ -27,6 +27,19 @@ earlier study saw at 86-91% with many changes in flight.
 
 ## Real processes
 
+On a quiet 32-vCPU machine, `growth.toml` for 55 s, without and with consolidation in turn. Every run passed its checks, P4 included.
+
+| Seed | First refusal, without | With | Refused joins and growths, without | With | Utilization, without | With |
+|---|---|---|---|---|---|---|
+| 1 | 71% | 85% | 16 of 1,311 | 3 | 79% | 80% |
+| 2 | 73% | 82% | 52 of 1,337 | 38 | 84% | 86% |
+| 3 | 75% | 92% | 39 of 1,330 | 34 | 84% | 87% |
+
+In three alternating runs of `tenants.toml`, the p99 at 10.8 M/s was 0.52 to 0.77 ms without and 0.55 to 1.36 ms with it, and saturation 21 to 25 against 17 to 25 M/s.
+The worse runs of both were those with steal, so that neither shows nor excludes a cost.
+
+Earlier, on a busy machine:
+
 `growth.toml`, 1656e0c5 against this change, side by side on the same 8 cores.
 
 | Seed | First refusal, before | After | Refused in the run, before | After | Utilization at the end, before | After |
