@@ -42,3 +42,8 @@ The hints raised the services' instructions from 443 to 540, so their budget ros
 - The profile is now flat: 36 instructions have 28% of the samples. The largest, 4%, is the writer's load of the line after its frame, probably at a new chunk.
 - A capsule costs twice as much with all 32 vCPUs busy as with 8. The cause was not found. Shared physical cores and transfers between dies are the suspects.
 - A poller call that returns all completions in one pass was not built.
+
+## The split of the cores
+
+With 48 switches on 10 cores, eight cores have five switches and two have four. At 14.4 M/s, 12 switch cores, 3 control cores and 17 workers had a p99 of 97, 5.1 and 1.3 ms, against
+128, 23 and 2.3 ms with 10, 4 and 18, in the same three runs. The default is now 12, 4 and 16, which the general rule for an even number of switches gives. It was not timed against 10 in one run.
