@@ -69,6 +69,7 @@ class PacketThread::Loop {
     pipeline_.memory().MakeResident();
     socket_->EnableArrivalTimes();
     thread_ = std::thread([this] { Run(); });
+    pthread_setname_np(thread_.native_handle(), "packet");
   }
 
   ~Loop() {
@@ -83,7 +84,6 @@ class PacketThread::Loop {
   friend class PacketThread;
 
   void Run() {
-    pthread_setname_np(pthread_self(), "packet");
     if (device_ != nullptr) device_->AttachThread();
     TimePoint yield_time;
     while (!is_stopping_.load(std::memory_order_relaxed)) {

@@ -39,8 +39,12 @@ void LivenessThread::Start(MessageBus& bus, LivenessRecord* record) {
   bus_ = &bus;
   record_ = record;
   WakePacketThread();
-  // Refused unless RLIMIT_NICE allows it, as under the systemd unit.
-  asio::post(loop_.io_context(), [] { setpriority(PRIO_PROCESS, 0, PRIO_MIN); });
+  asio::post(loop_.io_context(), [this] {
+    // Refused unless RLIMIT_NICE allows it, as under the systemd unit.
+    setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+    // The starvation monitor warms up after this, without waiting for the first probe.
+    if (record_ != nullptr) record_->poll_time = Clock::now();
+  });
   loop_.Start();
 }
 

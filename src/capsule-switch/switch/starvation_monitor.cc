@@ -168,8 +168,8 @@ class ReportSender {
 };
 
 // Returns false once the switch has ended: this process gets another parent after its last thread.
-bool WaitForNextCheck(pid_t switch_pid) {
-  std::this_thread::sleep_for(kStarvationCheckInterval);
+bool WaitForNextCheck(pid_t switch_pid, Duration interval) {
+  std::this_thread::sleep_for(interval);
   return getppid() == switch_pid;
 }
 
@@ -177,7 +177,7 @@ bool WaitForNextCheck(pid_t switch_pid) {
 void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSender& sender) {
   // The threads have their names after that.
   while (record.incarnation == 0 || record.poll_time.load() == TimePoint()) {
-    if (!WaitForNextCheck(switch_pid)) return;
+    if (!WaitForNextCheck(switch_pid, kSwitchStartCheckInterval)) return;
   }
   StarvationCheck check(switch_pid);
   proto::ProbeRequest request;
@@ -186,7 +186,7 @@ void ReportStarvation(pid_t switch_pid, LivenessRecord& record, const ReportSend
   // On a starved core, each millisecond of this process's CPU time can cost it a second.
   check.WarmUp();
   sender.WarmUp(request);
-  while (WaitForNextCheck(switch_pid)) {
+  while (WaitForNextCheck(switch_pid, kStarvationCheckInterval)) {
     const TimePoint poll_time = record.poll_time;
     const TimePoint check_time = Clock::now();
     if (check_time - poll_time < kLeaseRequestInterval ||

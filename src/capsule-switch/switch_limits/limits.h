@@ -35,6 +35,8 @@ inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
 inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
 // The starvation monitor's first report follows two checks, well within kMaxPauseDuration.
 inline constexpr Duration kStarvationCheckInterval = std::chrono::milliseconds(200);
+// Until the switch has started. The monitor must warm up before the switch holds any state.
+inline constexpr Duration kSwitchStartCheckInterval = std::chrono::milliseconds(5);
 // The monitor repeats the report of its switch's end for this long, which covers a failover.
 inline constexpr Duration kEndReportDuration = std::chrono::seconds(3);
 // A short slice puts a thread that wakes ahead of busy ones.
