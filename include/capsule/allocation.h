@@ -82,6 +82,12 @@ struct AllocationSpec {
   uint32_t shard_count = 0;
   // A create call ignores it.
   uint32_t shard_index = 0;
+  // Not 0: the allocation is elastic. The allocator resizes its tables that are not direct, in
+  // proportion, between their size at creation and this total. Final.
+  uint64_t max_word_count = 0;
+  // The row counts at the creation of an elastic allocation. A create call ignores both.
+  std::vector<uint32_t> min_row_counts{};
+  uint64_t desired_word_count = 0;
 };
 
 enum class AllocationState : uint8_t {

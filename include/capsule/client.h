@@ -95,6 +95,9 @@ struct AllocationUpdate {
   // Sets AllocationSpec::is_managed. No load takes effect after the call has returned.
   bool marks_managed = false;
   std::optional<OriginChange> origin{};
+  // For an elastic allocation: the size beyond which its owner gains nothing, up to max_word_count.
+  // A cache's origin sends it itself.
+  std::optional<uint64_t> desired_word_count{};
 };
 
 // Reads or replaces the contents of an allocation at one point of its capsule order.

@@ -210,6 +210,7 @@ void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& upda
     request.set_expected_metadata_version(*update.expected_metadata_version);
   }
   request.set_marks_managed(update.marks_managed);
+  if (update.desired_word_count) request.set_desired_word_count(*update.desired_word_count);
   if (update.origin) {
     proto::OriginChange& origin = *request.mutable_origin();
     origin.set_expected_generation(update.origin->expected_generation);

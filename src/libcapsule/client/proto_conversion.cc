@@ -44,7 +44,10 @@ AllocationSpec ConvertSpec(const proto::AllocationSpec& spec) {
           .origin_generation = spec.origin_generation(),
           .origin_socket_id = spec.origin_socket_id(),
           .shard_count = spec.shard_count(),
-          .shard_index = spec.shard_index()};
+          .shard_index = spec.shard_index(),
+          .max_word_count = spec.max_word_count(),
+          .min_row_counts = CopyToVector(spec.min_row_counts()),
+          .desired_word_count = spec.desired_word_count()};
 }
 
 CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
@@ -117,6 +120,7 @@ proto::AllocationSpec ToProto(const AllocationSpec& spec) {
   message.set_ttl_s(spec.ttl_s);
   message.set_metadata(spec.metadata);
   message.set_shard_count(spec.shard_count);
+  message.set_max_word_count(spec.max_word_count);
   message.set_is_managed(spec.is_managed ||
                          std::ranges::any_of(spec.tables, &TableSpec::is_managed));
   return message;
