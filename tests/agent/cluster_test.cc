@@ -230,6 +230,16 @@ TEST_F(AgentClusterTest, StaysOnUdpWhenAFirewallBlocksTheAgent) {
   for (int round = 0; round < 10; ++round) ExpectIncrements(500);
 }
 
+TEST_F(ContainerClusterTest, AgentRelaysNothingToAPortThatOnlyItsHostReaches) {
+  AddFirewallRule(kClientHost, "meta l4proto tcp drop");
+  for (int round = 0; round < 100; ++round) {
+    const HostScope scope(GetHost(kClientHost));
+    const std::string earlier_count = ReadReceivedDatagramCount();
+    ExpectIncrements(64);
+    ASSERT_NE(ReadReceivedDatagramCount(), earlier_count);
+  }
+}
+
 TEST_F(AgentClusterTest, FleetRunStartsAnAgent) {
   GetAgent(kClientHost).SendSignal(SIGTERM);
   ASSERT_EQ(GetAgent(kClientHost).WaitForExit(std::chrono::seconds(20)), 0);

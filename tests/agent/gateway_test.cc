@@ -10,6 +10,7 @@
 #include "lane/socket_directory.h"
 #include "lane/tenant_lane.h"
 #include "relay/link.h"
+#include "relay/reach_proof.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
@@ -158,6 +159,27 @@ TEST_F(GatewayTest, KeepsALaneWhoseFirstRelayEndsBeforeItsStart) {
   ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
   next.Start(mirror_, {});
   EXPECT_EQ(ReadReply(next), 1);
+}
+
+TEST_F(GatewayTest, AnswersAChallengeBeforeOrAfterTheAgentSendsItsSecret) {
+  TestRelay agent(thread_->local_address());
+  TestRelay early_tenant(thread_->local_address());
+  const relay::ReachSecret secret = {1};
+  const relay::Challenge challenge = relay::ComputeChallenge(secret);
+  early_tenant.link().AddRecord(RecordType::kChallenge, 0, challenge);
+  // The refusal follows the challenge, and shows that the switch has read it.
+  ASSERT_EQ(early_tenant.Open({}, /*generation=*/2), RecordType::kEnd);
+  agent.link().AddRecord(RecordType::kSecret, 0, secret);
+  agent.link().AddRecord(RecordType::kSecret, 0, relay::ReachSecret{2});
+  ASSERT_EQ(agent.Open({}, /*generation=*/2), RecordType::kEnd);
+  EXPECT_EQ(early_tenant.AwaitRecord(), RecordType::kSecret);
+
+  const FileDescriptor connection =
+      relay::ConnectLinkSocket(wire::PackAddress(thread_->local_address()));
+  std::optional<relay::ReachSecret> answer;
+  agent.ServeUntil(
+      [&] { return (answer = relay::FetchReachSecret(connection, challenge)).has_value(); });
+  EXPECT_EQ(answer, secret);
 }
 
 TEST_F(GatewayTest, RefusesATicketThatItHasNotIssued) {

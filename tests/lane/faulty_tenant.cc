@@ -57,9 +57,13 @@ class FaultyTenant {
                                             no_epoll_);
       }
       if (lane_ == nullptr) continue;
-      pollfd grant{lane_->connection_descriptor(), POLLIN, 0};
-      poll(&grant, 1, /*timeout=*/-1);
-      if (lane_->Attach() != TenantLane::AttachResult::kAttached) lane_.reset();
+      auto result = TenantLane::AttachResult::kPending;
+      while (result == TenantLane::AttachResult::kPending) {
+        pollfd answer{lane_->connection_descriptor(), POLLIN, 0};
+        if (poll(&answer, 1, /*timeout=*/2000) <= 0) break;
+        result = lane_->Attach();
+      }
+      if (result != TenantLane::AttachResult::kAttached) lane_.reset();
     }
     writer_ = RingWriter(lane_->to_switch());
     lane_->AddProgram(program_.bytes());

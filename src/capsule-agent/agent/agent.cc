@@ -97,15 +97,19 @@ void Agent::AcceptClient() {
 
 void Agent::HandleRequest(PendingClient pending) {
   relay::LaneClient& client = pending.client;
-  const auto request = lane::PeekMessage<relay::LaneRequest>(client.connection);
-  const Address address = wire::UnpackAddress(request ? request->switch_address : 0);
+  const auto request = lane::PeekMessage<relay::AgentRequest>(client.connection);
+  const Address address = wire::UnpackAddress(request ? request->lane.switch_address : 0);
   const auto has_address = [&](const Network& network) { return network.Contains(address.ip); };
   if (!request || std::ranges::none_of(options_.switch_networks, has_address) ||
       std::cmp_greater(client.reservation.use_count(), max_lane_count_ / kOwnerShareDivisor)) {
     return Discard(std::move(client));
   }
-  client.request = *request;
+  client.request = request->lane;
   client.request.switch_address = wire::PackAddress(address);
+  if (const TimePoint now = Clock::now();
+      !secret_source_.IsValid(request->secret, client.request.switch_address, now)) {
+    client.required_secret = secret_source_.DeriveSecret(client.request.switch_address, now);
+  }
   if (thread_indexes_.size() == kMaxRememberedSwitchCount) thread_indexes_.clear();
   const auto [entry, is_new] = thread_indexes_.try_emplace(
       client.request.switch_address, thread_indexes_.size() % threads_.size());

@@ -11,6 +11,7 @@
 #include <stop_token>
 
 #include "lane/socket_directory.h"
+#include "relay/reach_proof.h"
 #include "relay/relay_thread.h"
 
 namespace capsule::agent {
@@ -51,6 +52,7 @@ class Agent {
   const Options options_;
   const FileDescriptor listener_;
   const size_t max_lane_count_;
+  const relay::ReachSecretSource secret_source_;
   // Each connection holds a reference to the entry of its owner, until its files are closed.
   absl::flat_hash_map<Owner, std::weak_ptr<void>> reservations_;
   // Those that have sent nothing yet, oldest first.

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "dataplane/lane_server.h"
+#include "relay/reach_proof.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
@@ -20,6 +21,8 @@ constexpr size_t kMaxUnprovenLinkCount = 128;
 constexpr size_t kMaxUnprovenRecordCount = 1024;
 // For each link. A request costs the packet thread about 20 us.
 constexpr uint32_t kMaxNewLanesPerS = 2000;
+// For each link. Each of them takes a scan of all links.
+constexpr uint32_t kMaxSecretRecordsPerS = 100;
 // Includes the lanes that the switch has closed and whose tenants have yet to read that.
 constexpr uint32_t kMaxRemoteLanesPerTenant = 2 * LaneServer::kMaxLanesPerTenant;
 
@@ -28,12 +31,25 @@ constexpr uint32_t kMaxRemoteLanesPerTenant = 2 * LaneServer::kMaxLanesPerTenant
 struct Gateway::RelayLink {
   explicit RelayLink(FileDescriptor socket) : link(std::move(socket)) {}
 
+  void AnswerChallenge(const RelayLink& agent) {
+    for (const auto& [challenge, secret] : agent.secrets) {
+      if (challenge != open_challenge) continue;
+      open_challenge.reset();
+      link.AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
+    }
+  }
+
   relay::Link link;
+  // Of an agent: its last two, which it accepts.
+  std::vector<std::pair<relay::Challenge, relay::ReachSecret>> secrets;
+  // Of a tenant.
+  std::optional<relay::Challenge> open_challenge;
   // By stream ID.
   absl::flat_hash_map<uint32_t, RemoteLane*> lanes;
   bool has_had_lane = false;
   size_t record_count = 0;
   pipeline::RateLimiter request_limiter;
+  pipeline::RateLimiter secret_limiter;
 };
 
 struct Gateway::RemoteLane {
@@ -115,6 +131,8 @@ void Gateway::AcceptLink() {
 
 bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
                            TimePoint now) {
+  if (header.type == RecordType::kSecret || header.type == RecordType::kChallenge)
+    return MatchChallenges(link, header.type, body, now);
   const auto entry = link.lanes.find(header.stream_id);
   RemoteLane* lane = entry == link.lanes.end() ? nullptr : entry->second;
   if (header.type == RecordType::kOpen) {
@@ -146,6 +164,23 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
   lane->mirror.StartOutput(*position);
   lane->mirror.mapping().memory().to_tenant_control.is_attached = 1;
   link.link.AddLane(lane->mirror);
+  return true;
+}
+
+bool Gateway::MatchChallenges(RelayLink& link, RecordType type, std::span<const Word> body,
+                              TimePoint now) {
+  if (!link.secret_limiter.TryAcquire(now, kMaxSecretRecordsPerS)) return false;
+  if (type == RecordType::kChallenge) {
+    link.open_challenge = relay::ParseBody<relay::Challenge>(body);
+    if (!link.open_challenge) return false;
+    for (const auto& agent : links_) link.AnswerChallenge(*agent);
+    return true;
+  }
+  const auto secret = relay::ParseBody<relay::ReachSecret>(body);
+  if (!secret) return false;
+  if (link.secrets.size() == 2) link.secrets.erase(link.secrets.begin());
+  link.secrets.emplace_back(relay::ComputeChallenge(*secret), *secret);
+  for (const auto& tenant : links_) tenant->AnswerChallenge(link);
   return true;
 }
 

@@ -45,6 +45,9 @@ class Gateway {
   void AcceptLink();
   bool HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
                     TimePoint now);
+  // Takes kSecret from an agent or kChallenge from a tenant, which may come in either order.
+  bool MatchChallenges(RelayLink& link, relay::RecordType type, std::span<const Word> body,
+                       TimePoint now);
   // Returns null to refuse the request.
   RemoteLane* FindOrAddLane(RelayLink& link, const relay::LaneRequest& request, TimePoint now);
   void HandleLaneEvent(RemoteLane& lane, TimePoint now);

@@ -8,7 +8,7 @@
 
 namespace capsule::relay {
 
-// From a tenant to its relay. It is also the body of RecordType::kOpen.
+// What a tenant asks of its relay. It is also the body of RecordType::kOpen.
 struct LaneRequest {
   // A result of wire::PackAddress.
   Word switch_address = 0;
@@ -18,11 +18,25 @@ struct LaneRequest {
   uint64_t generation = 1;
 };
 
+// See reach_proof.h.
+using ReachSecret = std::array<unsigned char, 16>;
+
+// From a tenant to the agent.
+struct AgentRequest {
+  LaneRequest lane;
+  ReachSecret secret = {};
+};
+
+// The agent's answer to a request without a valid secret. It has no descriptors.
+enum class Challenge : uint64_t {};
+
 // The relay's answer, once the switch has accepted. It has the descriptors of the memory file, the
 // doorbell and the watchdog timer.
 struct LaneGrant {
   static constexpr size_t kDescriptorCount = 3;
   uint64_t generation = 0;
+  // Its size tells the message from a Challenge.
+  uint64_t reserved = 0;
 };
 
 // Every memory file of a lane has the same layout, so that one can replace another.
@@ -56,6 +70,10 @@ enum class RecordType : uint8_t {
   kClosing = 8,
   // Without a body: the sender has forgotten the stream.
   kEnd = 9,
+  // From the agent, and from the switch in answer to kChallenge: a ReachSecret.
+  kSecret = 10,
+  // From a tenant, on a connection of its own: a Challenge.
+  kChallenge = 11,
 };
 
 struct RecordHeader {

@@ -32,6 +32,8 @@ inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(20);
 inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(60);
 // A lane that its own process relays looks for the agent this often.
 inline constexpr Duration kAgentSearchInterval = std::chrono::seconds(1);
+// A secret of the agent is valid for one to two of these.
+inline constexpr Duration kReachSecretInterval = kLinkTimeout;
 // A relay polls only after an interval with this many frames.
 inline constexpr Duration kPollingRateInterval = std::chrono::milliseconds(10);
 inline constexpr size_t kMinPollingFrameCount = 1000;

@@ -48,6 +48,13 @@ FileDescriptor OpenLinkSocket() {
   return result;
 }
 
+FileDescriptor ConnectLinkSocket(Word address) {
+  FileDescriptor result = OpenLinkSocket();
+  const sockaddr_in name = wire::UnpackAddress(address).ToSockaddr();
+  std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
+  return result;
+}
+
 void Link::AddLane(MirroredLane& lane) {
   lanes_[lane.stream_id()] = &lane;
   cursors_.push_back({lane.output_frame(), &lane, 0, 0, lane.output_stamp()});

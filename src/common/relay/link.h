@@ -18,6 +18,8 @@ namespace capsule::relay {
 
 // Returns a nonblocking TCP socket with the options of a link. Accepted sockets inherit them.
 FileDescriptor OpenLinkSocket();
+// `address` is a result of wire::PackAddress. A failure to connect makes the socket readable.
+FileDescriptor ConnectLinkSocket(Word address);
 
 // Returns nothing unless `body` has the size of a `Value`.
 template <typename Value>

@@ -8,6 +8,7 @@
 #include "lane/doorbell.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
+#include "relay/reach_proof.h"
 
 namespace capsule::relay {
 namespace {
@@ -30,6 +31,7 @@ struct Relay::SwitchLink {
   TimePoint connect_deadline;
   Duration connect_timeout = kFirstConnectTimeout / 2;
   uint32_t last_stream_id = 0;
+  std::optional<ReachSecret> sent_secret;
   absl::flat_hash_map<uint32_t, Stream*> streams;
 };
 
@@ -86,13 +88,10 @@ Relay::SwitchLink& Relay::GetLink(Word switch_address, TimePoint now) {
 
 void Relay::Connect(SwitchLink& link, TimePoint now) {
   UnwatchLink(link);
-  link.link.ReplaceSocket(OpenLinkSocket());
+  link.link.ReplaceSocket(ConnectLinkSocket(link.address));
   link.connect_deadline = now + (link.connect_timeout *= 2);
   next_check_time_ = std::min(next_check_time_, link.connect_deadline);
   const int descriptor = link.link.descriptor();
-  const sockaddr_in address = wire::UnpackAddress(link.address).ToSockaddr();
-  // A failure makes the socket readable, or else the deadline passes.
-  std::ignore = connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
 }
 
@@ -108,8 +107,20 @@ void Relay::AddClient(LaneClient client, TimePoint now) {
     return release_queue_.Add(std::make_shared<LaneClient>(std::move(client)));
   SwitchLink& link = GetLink(client.request.switch_address, now);
   Stream& stream = *(streams_[descriptor] = std::make_shared<Stream>(std::move(client), link));
+  if (stream.client.required_secret) return ChallengeTenant(stream, now);
   link.streams[stream.lane.stream_id()] = &stream;
   link.link.AddRecord(RecordType::kOpen, stream.lane.stream_id(), stream.client.request);
+}
+
+// The stream never joins its link, so no event of the link reaches the tenant.
+void Relay::ChallengeTenant(Stream& stream, TimePoint now) {
+  stream.state = Stream::State::kEnded;
+  SwitchLink& link = *std::exchange(stream.link, nullptr);
+  const ReachSecret& secret = *stream.client.required_secret;
+  if (std::exchange(link.sent_secret, secret) != secret)
+    link.link.AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
+  if (link.has_greeting) link.deadline = now + kLinkIdleTimeout;
+  lane::SendMessage(stream.client.connection, ComputeChallenge(secret));
 }
 
 size_t Relay::ServeTurn(TimePoint now) {
@@ -248,14 +259,13 @@ void Relay::RemoveStream(Stream& stream) {
 void Relay::CheckLinks(TimePoint now) {
   std::erase_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
     if (link->has_greeting && !link->streams.empty()) link->deadline = now + kLinkIdleTimeout;
-    const bool may_fail_early = link->has_greeting || kind_ == Kind::kInProcess;
-    if (now < link->deadline && !(link->link.has_failed() && may_fail_early)) return false;
+    if (now < link->deadline && !link->link.has_failed()) return false;
     while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
     UnwatchLink(*link);
     return true;
   });
   for (const auto& link : links_) {
-    if (link->has_greeting || link->link.has_failed()) continue;
+    if (link->has_greeting) continue;
     if (now >= link->connect_deadline) Connect(*link, now);
     next_check_time_ = std::min(next_check_time_, link->connect_deadline);
   }

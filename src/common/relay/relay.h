@@ -19,13 +19,15 @@ struct LaneClient {
   LaneRequest request;
   // Released after the lane's files, so that the caller can count them.
   std::shared_ptr<void> reservation = nullptr;
+  // Set if the tenant has yet to prove that it can reach the switch. The switch then gets this
+  // instead of the request, and the tenant gets its challenge.
+  std::optional<ReachSecret> required_secret = std::nullopt;
 };
 
 // No method blocks. Not thread-safe.
 class Relay {
  public:
-  // The agent keeps each lane's watchdog timer from expiring. It also refuses a lane only after
-  // kLinkTimeout if no switch answers, so that a tenant learns nothing about that address.
+  // The agent keeps each lane's watchdog timer from expiring.
   enum class Kind : uint8_t { kAgent, kInProcess };
 
   explicit Relay(Kind kind);
@@ -49,6 +51,7 @@ class Relay {
   void Connect(SwitchLink& link, TimePoint now);
   void UnwatchLink(const SwitchLink& link);
   bool Watch(int descriptor, uint32_t events) const;
+  void ChallengeTenant(Stream& stream, TimePoint now);
   size_t ReadEvents(TimePoint now);
   bool HandleRecord(SwitchLink& link, RecordHeader header, std::span<const Word> body);
   void GrantLane(Stream& stream, const Acceptance& acceptance);

@@ -11,6 +11,7 @@
 #include "lane/socket_directory.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
+#include "relay/reach_proof.h"
 #include "relay/watchdog.h"
 
 namespace capsule::relay {
@@ -19,6 +20,17 @@ namespace {
 bool IsReadable(const FileDescriptor& descriptor) {
   pollfd request{descriptor.get(), POLLIN, 0};
   return poll(&request, 1, /*timeout=*/0) > 0;
+}
+
+FileDescriptor SendAgentRequest(const AgentRequest& request) {
+  return lane::ConnectAndSend(lane::GetAgentSocketPath(), request);
+}
+
+// Leaves any other message in the socket.
+std::optional<Challenge> PeekChallenge(const FileDescriptor& connection) {
+  Challenge challenge{};
+  const ssize_t size = recv(connection.get(), &challenge, sizeof(challenge), MSG_PEEK | MSG_TRUNC);
+  return size == sizeof(challenge) ? std::optional(challenge) : std::nullopt;
 }
 
 // One for each thread, whose network namespace it inherits.
@@ -41,7 +53,7 @@ std::shared_ptr<RelayThread> GetRelayThread() {
 std::unique_ptr<RelayedLane> RelayedLane::Connect(Word switch_address, const lane::Ticket& ticket,
                                                   const FileDescriptor& epoll) {
   const LaneRequest request{switch_address, ticket};
-  FileDescriptor connection = lane::ConnectAndSend(lane::GetAgentSocketPath(), request);
+  FileDescriptor connection = SendAgentRequest({request});
   if (!connection.is_open()) return nullptr;
   return std::unique_ptr<RelayedLane>(new RelayedLane(std::move(connection), request, epoll));
 }
@@ -68,7 +80,24 @@ void RelayedLane::ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor r
   epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event);
 }
 
-RelayedLane::AttachResult RelayedLane::Attach() { return AdoptGrant(connection_, {}); }
+RelayedLane::AttachResult RelayedLane::Attach() { return ContinueRequest(connection_, {}); }
+
+RelayedLane::AttachResult RelayedLane::ContinueRequest(FileDescriptor& connection,
+                                                       lane::RingPosition read_position) {
+  // A message that arrived between the two reads below would be taken for a grant.
+  if (!IsReadable(connection)) return AttachResult::kPending;
+  if (!challenge_) {
+    challenge_ = PeekChallenge(connection);
+    if (!challenge_) return AdoptGrant(connection, read_position);
+    ReplaceDescriptor(connection, ConnectLinkSocket(request_.switch_address), EPOLLIN);
+  } else if (const std::optional<ReachSecret> secret = FetchReachSecret(connection, *challenge_)) {
+    challenge_.reset();
+    ReplaceDescriptor(connection, SendAgentRequest({request_, *secret}), EPOLLIN);
+  } else if (errno != EAGAIN) {
+    return AttachResult::kFailed;
+  }
+  return connection.is_open() ? AttachResult::kPending : AttachResult::kFailed;
+}
 
 RelayedLane::AttachResult RelayedLane::AdoptGrant(const FileDescriptor& connection,
                                                   lane::RingPosition read_position) {
@@ -118,7 +147,7 @@ bool RelayedLane::IsInterrupted() const {
 
 bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
   const AttachResult result = pending_connection_.is_open()
-                                  ? AdoptGrant(pending_connection_, read_position)
+                                  ? ContinueRequest(pending_connection_, read_position)
                                   : AttachResult::kPending;
   if (result == AttachResult::kAttached) {
     Unwatch(pending_connection_);
@@ -146,6 +175,9 @@ bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
       if (IsReadable(connection_)) {
         state_ = State::kAwaitingAgent;
         Unwatch(connection_);
+      } else if (has_expired && challenge_) {
+        // The switch never answers if the agent's secret does not reach it.
+        AskAgent();
       }
       RestartWatchdog(watchdog_,
                       state_ == State::kAwaitingAgent ? kWatchdogTimeout : kAgentSearchInterval);
@@ -161,9 +193,9 @@ bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
 void RelayedLane::AskAgent() {
   RestartWatchdog(watchdog_, kAgentSearchInterval);
   ++request_.generation;
-  ReplaceDescriptor(pending_connection_, lane::ConnectAndSend(lane::GetAgentSocketPath(), request_),
-                    EPOLLIN);
-  if (pending_connection_.is_open()) state_ = State::kAskingAgent;
+  challenge_.reset();
+  ReplaceDescriptor(pending_connection_, SendAgentRequest({request_}), EPOLLIN);
+  state_ = pending_connection_.is_open() ? State::kAskingAgent : State::kInProcess;
 }
 
 bool RelayedLane::AskThread() {
@@ -174,6 +206,7 @@ bool RelayedLane::AskThread() {
   Unwatch(connection_);
   Unwatch(watchdog_);
   ++request_.generation;
+  challenge_.reset();
   ReplaceDescriptor(pending_connection_, FileDescriptor(pair[0]), EPOLLIN);
   if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread();
   relay_thread_->AddClient({FileDescriptor(pair[1]), request_});

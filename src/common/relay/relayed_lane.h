@@ -48,7 +48,10 @@ class RelayedLane final : public lane::TenantLane {
   RelayedLane(FileDescriptor connection, const LaneRequest& request, const FileDescriptor& epoll)
       : TenantLane(std::move(connection), /*proof=*/0), epoll_(epoll), request_(request) {}
 
-  // Receives the grant of the latest request from `connection`, and starts to use its memory.
+  // Takes the next answer to the latest request. For the proof of reach it replaces `connection`
+  // with one to the switch, and then with a new one to the agent.
+  AttachResult ContinueRequest(FileDescriptor& connection, lane::RingPosition read_position);
+  // Receives the grant from `connection`, and starts to use its memory.
   AttachResult AdoptGrant(const FileDescriptor& connection, lane::RingPosition read_position);
   void AdoptWatchdog(FileDescriptor watchdog);
   void AskAgent();
@@ -61,6 +64,8 @@ class RelayedLane final : public lane::TenantLane {
   const FileDescriptor& epoll_;
   // The latest.
   LaneRequest request_;
+  // Set while the connection of `request_` leads to the switch.
+  std::optional<Challenge> challenge_;
   State state_ = State::kOnAgent;
   // That of the relay thread. Closed in State::kOnAgent.
   FileDescriptor watchdog_;
