@@ -100,6 +100,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [One origin generation in the allocation's record](cache-origin-generation.md)
 - [Letting the origin choose a key's row](cache-seeds.md)
 - [Cache admission](cache-admission.md)
+- [Estimating a cache's hit ratio at other sizes](cache-hit-ratios.md)
 - [Replacing a cache origin without a time limit](cache-takeover.md)
 - [The memcached front end against plain memcached](memcached-front-end.md)
 - [The load balancer's flow table](flow-table.md)

@@ -153,11 +153,19 @@ class Endpoint(_native.Endpoint):
 
 class Cache(ChannelUser):
     def __init__(
-        self, allocation: Allocation, *, admission_probability: float = 0.0, timeout: float = 1.0
+        self,
+        allocation: Allocation,
+        *,
+        admission_probability: float = 0.0,
+        sample_reads: bool = False,
+        timeout: float = 1.0,
     ) -> None:
         super().__init__(timeout)
         self._cache = _native.Cache(
-            allocation, admission_probability=admission_probability, timeout=timeout
+            allocation,
+            admission_probability=admission_probability,
+            sample_reads=sample_reads,
+            timeout=timeout,
         )
 
     @property

@@ -19,6 +19,7 @@ void BindAsyncChannel(py::module_& module);
 void BindChannel(py::module_& module);
 void BindEndpoint(py::module_& module);
 void BindCache(py::module_& module);
+void BindCacheServer(py::module_& module);
 void BindLoadBalancer(py::module_& module);
 void BindHeavyHitters(py::module_& module);
 

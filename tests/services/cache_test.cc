@@ -54,6 +54,26 @@ TEST(CacheTablesTest, RowCountsFollowTheBudgetAndShape) {
   EXPECT_THAT(GetMessage(Cache::MakeTables(UINT64_MAX).status()), HasSubstr("word_count"));
 }
 
+TEST(CacheSamplingTest, SingleCapsuleReadsAreSampledWithoutAFurtherCompletion) {
+  const auto server = CacheServer::Start(kAnyLoopbackPort).value();
+  SimulatedSwitch simulated(Cache::MakeTables(5000).value(), {server->GetAddress()});
+  ASSERT_OK(server->Serve(simulated.allocation(), std::make_shared<MemoryStore>()));
+  Cache cache = Cache::Open(simulated.allocation(), {.sample_reads = true}).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(30)}).value();
+  EXPECT_THAT(GetMessage(cache.EstimateHitRatios(*channel).status()), HasSubstr("no samples"));
+  EXPECT_FALSE(cache.SubmitRead(*channel, std::string(251, 'k'), 1).ok());
+  EXPECT_TRUE(WaitUntil([&] {
+    for (int index = 0; index < 64; ++index) EXPECT_OK(cache.SubmitRead(*channel, "key", 1));
+    size_t completion_count = 0;
+    while (channel->GetPendingCount() > 0) {
+      completion_count += channel->Poll(std::chrono::seconds(1)).size();
+    }
+    EXPECT_EQ(completion_count, 64);
+    const auto estimates = cache.EstimateHitRatios(*channel);
+    return estimates.ok() && estimates->front().hit_ratio > 0.9;
+  }));
+}
+
 TEST(RowPlannerTest, AdmitsOnlyAKeyThatIsReadMoreOftenAlsoAfterGrowth) {
   constexpr Word kResidentHash = Word{1} << 50;
   constexpr Word kOtherHash = Word{2} << 50;

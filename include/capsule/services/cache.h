@@ -52,6 +52,17 @@ struct CacheOptions {
   // A read is admitted when its key is among about this many that were read last. One byte each, at
   // most 2^24. 0 disables it. The default is 4,096, or one for each 64 words of a larger cache.
   std::optional<uint32_t> repeat_window{};
+  // Reports each read to the origin, for Cache::EstimateHitRatios. It is off because it costs a
+  // socket, a capsule for every 128 reads, and time and memory at the origin. Turn it on to choose
+  // a size. See journal/cache-hit-ratios.md.
+  bool sample_reads = false;
+};
+
+struct HitRatioEstimate {
+  // As for Cache::MakeTables.
+  uint64_t word_count = 0;
+  // The share of recent reads that a cache of that size would have answered.
+  double hit_ratio = 0;
 };
 
 // `value` is valid as long as the Completion or CacheOperation that it came from.
@@ -66,6 +77,7 @@ enum class Admission : uint8_t;
 class AdmissionPolicy;
 class CachePrograms;
 class CacheSteps;
+class ReadSampler;
 
 // A read or write of any size, for a caller with an event loop. It runs in steps: submit each
 // capsule of the current step, pass their completions to HandleCompletion, and repeat until no
@@ -118,6 +130,10 @@ class Cache {
   // store's new value. Repeat it after an error.
   absl::Status Invalidate(Channel& channel, std::string_view key) const;
 
+  // Asks the origin, in ascending order of size. kFailedPrecondition until a client with
+  // CacheOptions::sample_reads has read from that origin.
+  absl::StatusOr<std::vector<HitRatioEstimate>> EstimateHitRatios(Channel& channel) const;
+
   // Get without waiting. The key is copied.
   absl::StatusOr<CacheOperation> PrepareRead(std::string_view key);
   // Put or, for an absent `value`, Delete without waiting. Both are copied.
@@ -152,6 +168,7 @@ class Cache {
   absl::Status CheckKey(std::string_view key) const;
   // Also returns the hash of the previous key, if the origin admits keys.
   std::pair<Admission, Word> ChooseAdmission(Word key_hash);
+  absl::Status SubmitCheckedRead(Channel& channel, std::string_view key, uint64_t tag);
   absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value,
                      std::chrono::milliseconds ttl) const;
 
@@ -160,12 +177,16 @@ class Cache {
   AllocationId allocation_id_;
   const CachePrograms* programs_;
   // As in AllocationSpec.
-  uint32_t shard_count_ = 0;
-  uint32_t shard_index_ = 0;
+  uint16_t shard_count_ = 0;
+  uint16_t shard_index_ = 0;
+  // A read of a shorter key needs neither CheckKey nor a sample.
+  uint32_t plain_key_limit_ = 0;
   // Null if the origin admits keys.
   std::shared_ptr<AdmissionPolicy> admission_policy_;
   // The random state of the policy, or without one the hash of the last key that was read.
   uint64_t admission_state_;
+  // Null without CacheOptions::sample_reads.
+  std::shared_ptr<ReadSampler> sampler_;
 };
 
 }  // namespace capsule::services

@@ -24,6 +24,7 @@ void AddLedgerCommands(CLI::App& app, Context& context);
 
 // Services.
 void AddBalancerCommands(CLI::App& app, Context& context);
+void AddCacheCommands(CLI::App& app, Context& context);
 void AddMemcachedCommand(CLI::App& app, Context& context);
 
 // Load generation.

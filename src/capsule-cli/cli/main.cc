@@ -30,6 +30,7 @@ void AddCommands(CLI::App& app, Context& context) {
 
   // Services.
   AddBalancerCommands(app, context);
+  AddCacheCommands(app, context);
   AddMemcachedCommand(app, context);
 
   // Load generation.

@@ -142,6 +142,14 @@ inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
 // Clock rates may be 5% off.
 inline constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
 
+// ---- Cache sizing ----
+
+// A read sends the samples before it once they are this old, although they do not fill a capsule.
+inline constexpr std::chrono::milliseconds kSampleSendInterval{250};
+// An origin drops samples beyond this many each second, after a burst of this duration's worth.
+inline constexpr int64_t kMaxSampleRate = 50'000;
+inline constexpr Duration kSampleBurstDuration = std::chrono::seconds(10);
+
 }  // namespace capsule::services
 
 namespace capsule {

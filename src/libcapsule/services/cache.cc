@@ -5,8 +5,10 @@
 
 #include "base/status.h"
 #include "capsule/services/shards.h"
+#include "client_limits/limits.h"
 #include "services/admission_policy.h"
 #include "services/cache_protocol.h"
+#include "services/cache_read_sampler.h"
 #include "services/cache_steps.h"
 #include "services/tables.h"
 
@@ -62,6 +64,13 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
   Cache cache(allocation, CachePrograms::Get(*layout), options);
   cache.shard_count_ = spec.shard_count;
   cache.shard_index_ = spec.shard_index;
+  if (options.sample_reads) {
+    CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.max_pending = kMaxPendingCapsules}));
+    cache.sampler_ = std::make_shared<ReadSampler>(allocation, std::move(channel));
+  }
+  if (spec.shard_count == 0 && cache.sampler_ == nullptr) {
+    cache.plain_key_limit_ = layout->key_bytes + 1;
+  }
   return cache;
 }
 
@@ -121,6 +130,7 @@ absl::StatusOr<CacheOperation> Cache::PrepareRead(std::string_view key) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
   const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
+  if (sampler_ != nullptr) sampler_->RecordRead({encoded.hash, admission, ReadMode::kHead});
   return CacheOperation(allocation_, std::make_unique<ReadSteps>(*programs_, key, encoded,
                                                                  admission, previous_key_hash));
 }
@@ -146,6 +156,23 @@ absl::Status Cache::Invalidate(Channel& channel, std::string_view key) const {
   return ToStatus(programs_->MakeInvalidation(encoded).Call(channel, allocation_));
 }
 
+absl::StatusOr<std::vector<HitRatioEstimate>> Cache::EstimateHitRatios(Channel& channel) const {
+  const auto kind = static_cast<char>(SizingKind::kQuery);
+  const Completion completion =
+      channel.Call(allocation_, GetSizingProgram(), {.payload = {&kind, 1}, .idempotent = true});
+  if (GetOriginCode(completion) != kOriginOk) return MakeOriginError(completion);
+  std::vector<HitRatioEstimate> estimates(completion.payload.size() / sizeof(HitRatioEstimate));
+  if (estimates.empty()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the origin of allocation {} has no samples; read from the cache with the "
+                     "option sample_reads",
+                     FormatAllocationId(allocation_id_));
+  }
+  completion.payload.copy(reinterpret_cast<char*>(estimates.data()),
+                          std::span(estimates).size_bytes());
+  return estimates;
+}
+
 absl::Status Cache::SubmitInvalidation(Channel& channel, std::string_view key, uint64_t tag) const {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
@@ -163,12 +190,26 @@ void Cache::PrefetchRead(std::string_view key) const {
 
 [[gnu::flatten]] absl::Status Cache::SubmitRead(Channel& channel, std::string_view key,
                                                 uint64_t tag) {
-  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  if (key.size() >= plain_key_limit_) [[unlikely]] {
+    return SubmitCheckedRead(channel, key, tag);
+  }
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
   const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
   return SubmitCapsule(programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admission,
                                            previous_key_hash, channel.GetTimeout()),
                        channel, allocation_, tag);
+}
+
+[[gnu::noinline]] absl::Status Cache::SubmitCheckedRead(Channel& channel, std::string_view key,
+                                                        uint64_t tag) {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
+  const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
+  const CacheCapsule capsule = programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admission,
+                                                   previous_key_hash, channel.GetTimeout());
+  if (!capsule.Submit(channel, allocation_, tag)) return MakeChannelFullError();
+  if (sampler_ != nullptr) sampler_->RecordRead({encoded.hash, admission, ReadMode::kSingleRow});
+  return absl::OkStatus();
 }
 
 absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,

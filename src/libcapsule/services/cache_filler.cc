@@ -28,6 +28,9 @@ Word CacheFiller::FindLease(const CacheMiss& miss) const {
 }
 
 ReadCounter CacheFiller::RecordMiss(const CacheMiss& miss, std::optional<std::string_view> value) {
+  if (miss_sizes_ != nullptr) [[unlikely]] {
+    miss_sizes_->RecordSize(miss.key.hash, value.value_or("").size());
+  }
   if (miss.source == CacheMiss::Source::kBypass) return &CacheOriginCounters::direct_reads;
   if (miss.words[kMissGeneration] != ownership_.generation()) {
     return &CacheOriginCounters::takeover_reads;
@@ -38,6 +41,13 @@ ReadCounter CacheFiller::RecordMiss(const CacheMiss& miss, std::optional<std::st
     PlanAdmission(miss, value.value_or("").size());
   }
   return FindLease(miss) == 0 ? &CacheOriginCounters::unadmitted_reads : nullptr;
+}
+
+size_t CacheFiller::EstimateValueSize(Word key_hash) const {
+  if (const std::optional<size_t> size = miss_sizes_->FindSize(key_hash)) return *size;
+  const uint32_t row_count = planned_revision_ ? row_planner_.CountPlacedRows(key_hash) : 0;
+  // The smallest value with that many rows.
+  return row_count <= 1 ? 0 : (row_count - 1) * programs_.GetShape().GetRowBytes() + 1;
 }
 
 // Two keys could be mistaken for each other only if both of their words differed by the difference

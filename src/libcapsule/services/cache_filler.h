@@ -2,6 +2,7 @@
 #pragma once
 
 #include "services/cache_miss.h"
+#include "services/cache_miss_sizes.h"
 #include "services/cache_origin_io.h"
 #include "services/cache_ownership.h"
 #include "services/cache_row_planner.h"
@@ -50,6 +51,11 @@ class CacheFiller {
     if (ownership_.has_earlier_writes()) value_digests_.Erase(key);
   }
   void HandleCompletion(const Completion& completion);
+
+  void StartRecordingSizes() { miss_sizes_ = std::make_unique<MissSizes>(); }
+  // From a recent miss of the key, or from its rows. Otherwise 0. Requires StartRecordingSizes.
+  size_t EstimateValueSize(Word key_hash) const;
+
   const void* GetLastHotField() const { return &planned_revision_; }
 
  private:
@@ -62,6 +68,8 @@ class CacheFiller {
   const CacheOwnership& ownership_;
   const uint64_t tag_prefix_;
   const std::chrono::milliseconds max_age_;
+  // Null unless a client samples its reads.
+  std::unique_ptr<MissSizes> miss_sizes_;
   // Of the allocation, when row_planner_ got its row count. Absent while no client has used it.
   std::optional<uint64_t> planned_revision_;
   RowPlanner row_planner_;

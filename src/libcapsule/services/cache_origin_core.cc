@@ -17,7 +17,7 @@ void OriginCore::HandleForward(const Forward& forward) {
   } else {
     is_valid = IsCachePart(forward) ? transfers_.HandlePart(forward, io_) : HandleRead(forward);
   }
-  if (!is_valid) ++counters_.malformed_forwards;
+  if (!is_valid && !sizer_.HandleForward(forward)) ++counters_.malformed_forwards;
 }
 
 std::optional<std::string_view> OriginCore::FindReadKey(const Forward& forward,

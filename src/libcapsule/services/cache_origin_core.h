@@ -12,6 +12,7 @@
 #include "services/cache_filler.h"
 #include "services/cache_ownership.h"
 #include "services/cache_pending_operations.h"
+#include "services/cache_sizer.h"
 
 namespace capsule::services {
 
@@ -131,6 +132,7 @@ class OriginCore {
   std::deque<uint32_t> waiting_indexes_;
   CacheTransfers transfers_{ownership_.generation()};
   FenceState fence_state_ = FenceState::kUnfenced;
+  CacheSizer sizer_{io_, ownership_.allocation(), programs_.GetShape(), filler_};
 };
 
 }  // namespace capsule::services

@@ -138,6 +138,11 @@ uint32_t RowPlanner::GetReadCount(Word key_hash) const {
   return 0;
 }
 
+uint32_t RowPlanner::CountPlacedRows(Word key_hash) const {
+  const Item& item = rows_[GetHeadIndex(key_hash)].item;
+  return item.key_hash == key_hash ? item.row_count : 0;
+}
+
 RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size, Word seed) const {
   Item best = {key_hash, static_cast<uint32_t>(seed), CountItemRows(value_size, row_bytes_), 0,
                std::numeric_limits<float>::infinity()};

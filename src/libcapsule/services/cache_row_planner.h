@@ -27,6 +27,8 @@ class RowPlanner {
   // Returns false, and does nothing, unless the key has been placed.
   bool RecordHits(Word key_hash, uint32_t hit_count);
   uint32_t GetReadCount(Word key_hash) const;
+  // 0 unless the key has been placed.
+  uint32_t CountPlacedRows(Word key_hash) const;
   bool ShouldAdmit(Word key_hash, size_t value_size) const;
   // Records a fill, and returns the placement of its chunks (cache_chunks.h).
   uint32_t PlaceItem(Word key_hash, size_t value_size);

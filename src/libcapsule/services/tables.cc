@@ -28,6 +28,10 @@ constexpr uint32_t kWordsPerRowOfBothWays = 8;
 
 uint32_t CountWords(uint32_t byte_count) { return (byte_count + sizeof(Word) - 1) / sizeof(Word); }
 
+uint32_t CountKeyWords(const CacheShape& shape) {
+  return shape.value_bytes > kMaxCacheRowBytes || shape.key_bytes > sizeof(Word) ? 2 : 1;
+}
+
 // Rows of `words_per_row` words within `word_count`, after `fixed_word_count`.
 absl::StatusOr<uint32_t> CountRows(uint64_t word_count, uint32_t fixed_word_count,
                                    uint32_t words_per_row) {
@@ -99,6 +103,10 @@ absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<Table
 
 }  // namespace
 
+uint32_t CacheLayout::CountRowWords() const {
+  return CountKeyWords(*this) + 1 + services::CountWords(GetRowBytes()) + (has_seeds ? 1 : 0);
+}
+
 absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
                                                          const CacheShape& shape) {
   return MakeCacheTables(word_count, {shape, /*has_seeds=*/shape.value_bytes > kMaxCacheRowBytes});
@@ -115,13 +123,11 @@ absl::StatusOr<std::vector<TableSpec>> MakeCacheTables(uint64_t word_count,
                                kMaxCacheValueBytes);
   }
   const bool has_chunks = layout.value_bytes > kMaxCacheRowBytes;
-  const uint32_t key_word_count = has_chunks || layout.key_bytes > sizeof(Word) ? 2 : 1;
-  const uint32_t array_count = key_word_count + 1 + CountWords(layout.GetRowBytes());
-  CAPSULE_ASSIGN_OR_RETURN(
-      const uint32_t row_count,
-      CountRows(word_count, kCacheControlWordCount, array_count + (layout.has_seeds ? 1 : 0)));
+  const uint32_t array_count = layout.CountRowWords() - (layout.has_seeds ? 1 : 0);
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
+                           CountRows(word_count, kCacheControlWordCount, layout.CountRowWords()));
   const std::string name =
-      fmt::format("cache{}{}", key_word_count * sizeof(Word), has_chunks ? "_chunked" : "");
+      fmt::format("cache{}{}", CountKeyWords(layout) * sizeof(Word), has_chunks ? "_chunked" : "");
   std::vector<TableSpec> tables = {
       {"control", TablePolicy::kDirect, kCacheControlWordCount, 1, /*is_managed=*/true},
       {name, TablePolicy::kKeyed, row_count, array_count}};

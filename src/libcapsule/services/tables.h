@@ -26,6 +26,12 @@ struct CacheLayout : CacheShape {
     return std::min<uint32_t>(value_bytes, kMaxCacheRowBytes - (has_seeds ? sizeof(Word) : 0));
   }
 
+  // With the seed.
+  uint32_t CountRowWords() const;
+  uint64_t CountWords(uint32_t row_count) const {
+    return kCacheControlWordCount + uint64_t{row_count} * CountRowWords();
+  }
+
   // Whether the table "seeds" lets the origin choose the rows of keys. Its stage is that of the
   // last value word. Requires value_bytes > kMaxCacheRowBytes.
   bool has_seeds = false;
