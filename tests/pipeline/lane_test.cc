@@ -34,6 +34,15 @@ class PipelineLaneTest : public testing::Test {
     } while (channel_.Serve() == FrameResult::kConsumed);
     return GetCount();
   }
+  lane::EndpointFrame SendForward(TestLane& endpoint) {
+    channel_.WriteCapsule(target_, forward_, {0});
+    channel_.Serve();
+    return endpoint.ReceiveOnlyFrame().fields;
+  }
+  bool IsClosingAfter(TestLane& lane, Duration idle_duration) {
+    pipeline_.lanes().CloseIfUnused(lane.switch_lane(), now_, now_ + idle_duration);
+    return lane.writer().IsClosing();
+  }
 
   const Program count_ =
       AssembleOrAbort(".array a\n.argument row\n.result total\nadd_fetch total, a[row], 1");
@@ -283,6 +292,90 @@ TEST_F(PipelineLaneTest, ClosesTheLaneOfAReplacedOrRemovedEndpoint) {
   ChangeAccess([](Access& access) { access.endpoints = {}; });
   EXPECT_TRUE(second.writer().IsClosing());
   EXPECT_TRUE(TestLane(pipeline_, bounds_, Role::kEndpoint).writer().IsClosing());
+}
+
+TEST_F(PipelineLaneTest, NoChangeOfTheAllocationClosesALaneThatOwesAReply) {
+  const Bounds original = bounds_;
+  const std::vector<std::function<void()>> changes = {
+      [&] { pipeline_.Remove(bounds_.allocation_id); },
+      [&] {
+        pipeline_.Remove(bounds_.allocation_id);
+        bounds_.state = ServingState::kMoved;
+        pipeline_.Publish(bounds_);
+      },
+      [&] { ChangeAccess([](Access& access) { access.endpoints = {kClient}; }); },
+      [&] { ChangeAccess([](Access& access) { ++access.token[0]; }); },
+      [&] {
+        ++bounds_.version;
+        pipeline_.Publish(bounds_);
+      }};
+  for (const std::function<void()>& change : changes) {
+    SCOPED_TRACE(&change - changes.data());
+    pipeline_.Publish(bounds_ = original);
+    TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
+    const lane::EndpointFrame fields = SendForward(endpoint);
+    change();
+    ASSERT_FALSE(endpoint.writer().IsClosing());
+    endpoint.WriteReply(fields, {8});
+    endpoint.Serve();
+    EXPECT_THAT(channel_.ReceiveOnlyFrame().results, ElementsAre(8));
+  }
+}
+
+TEST_F(PipelineLaneTest, RetiredLaneClosesAfterItsLastReplyOrATimeout) {
+  for (const bool replies : {true, false}) {
+    pipeline_.Publish(bounds_);
+    TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
+    const std::array fields = {SendForward(endpoint), SendForward(endpoint)};
+    pipeline_.Remove(bounds_.allocation_id);
+    endpoint.WriteReply(fields[0], {});
+    endpoint.Serve();
+    EXPECT_FALSE(IsClosingAfter(endpoint, LaneTable::kOutstandingForwardTimeout - Duration(1)));
+    if (replies) endpoint.WriteReply(fields[1], {});
+    endpoint.Serve();
+    EXPECT_TRUE(
+        IsClosingAfter(endpoint, replies ? Duration(0) : LaneTable::kOutstandingForwardTimeout));
+    EXPECT_THAT(channel_.Receive(), SizeIs(replies ? 2 : 1));
+  }
+}
+
+TEST_F(PipelineLaneTest, RetiredLaneStaysForAReplyThatWasReturnedForARetry) {
+  TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
+  const lane::EndpointFrame fields = SendForward(endpoint);
+  ServeUntilBlocked(count_);
+  pipeline_.Remove(bounds_.allocation_id);
+  endpoint.WriteReply(fields, {});
+  endpoint.Serve();
+  ASSERT_EQ(endpoint.ReceiveOnlyFrame().flags, lane::kRetryFlag);
+  EXPECT_FALSE(IsClosingAfter(endpoint, Duration(0)));
+}
+
+TEST_F(PipelineLaneTest, RetiredLaneGetsForwardsOnlyOnceItsAllocationReturns) {
+  TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
+  SendForward(endpoint);
+  ChangeAccess([](Access& access) { access.endpoints = {kClient}; });
+  EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kNeedsUdp);
+  pipeline_.Remove(bounds_.allocation_id);
+  ChangeAccess([](Access& access) { access.endpoints = {kEndpoint}; });
+  SendForward(endpoint);
+  EXPECT_FALSE(IsClosingAfter(endpoint, LaneTable::kOutstandingForwardTimeout));
+  pipeline_.Remove(bounds_.allocation_id);
+  ++bounds_.tenant_id;
+  pipeline_.Publish(bounds_);
+  EXPECT_TRUE(endpoint.writer().IsClosing());
+}
+
+TEST_F(PipelineLaneTest, IdleChannelKeepsItsLaneForAReplyAndThenForwardsNothing) {
+  TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
+  const lane::EndpointFrame fields = SendForward(endpoint);
+  EXPECT_FALSE(IsClosingAfter(channel_, LaneTable::kIdleTimeout));
+  endpoint.WriteReply(fields, {});
+  endpoint.Serve();
+  EXPECT_THAT(channel_.Receive(), SizeIs(1));
+  EXPECT_FALSE(IsClosingAfter(channel_, LaneTable::kIdleTimeout - Duration(1)));
+  EXPECT_TRUE(IsClosingAfter(channel_, LaneTable::kIdleTimeout));
+  EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kNeedsUdp);
+  EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(2));
 }
 
 TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {

@@ -306,12 +306,8 @@ void LanePort::CheckIdleLanes(TimePoint now) {
     lane->schedule = Schedule::kIdle;
     return true;
   });
-  for (const std::unique_ptr<Lane>& lane : lanes_) {
-    // An endpoint's lane stays, because a channel's lane cannot be used without it.
-    if (lane->role == lane::Role::kChannel && now >= lane->activity_time + kLaneIdleTimeout) {
-      table_.StartClosing(*lane);
-    }
-  }
+  for (const std::unique_ptr<Lane>& lane : lanes_)
+    table_.CloseIfUnused(*lane, lane->activity_time, now);
 }
 
 void LanePort::FinishClosing(TimePoint now) {

@@ -160,7 +160,6 @@ inline constexpr Duration kLaneEventInterval = std::chrono::microseconds(50);
 inline constexpr Duration kLaneReleaseInterval = std::chrono::milliseconds(4);
 // A lane without a frame from one check to the next is no longer polled.
 inline constexpr Duration kLaneIdleCheckInterval = std::chrono::milliseconds(50);
-inline constexpr Duration kLaneIdleTimeout = std::chrono::seconds(10);
 // For a lane whose next frame waits for room.
 inline constexpr Duration kMinLaneRetryInterval = std::chrono::microseconds(50);
 inline constexpr Duration kMaxLaneRetryInterval = std::chrono::milliseconds(4);

@@ -117,6 +117,8 @@ bool Pipeline::EmitLaneForward(const AdmittedRequest& request, const Capsules& c
                lane::FrameHeader(lane::FrameType::kForward, /*flags=*/0, header.argument_count,
                                  result_count, header.payload_size),
                end - frame);
+  ++endpoint->outstanding_forward_count;
+  ++request.origin.lane->outstanding_forward_count;
   if (!endpoint->writer.HasRoom(LaneTable::kMinForwardRoom)) [[unlikely]] {
     request.entry->are_endpoints_ready = false;
   }

@@ -182,9 +182,9 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
   origin_ = origin;
   if (AllocationEntry* entry = Authenticate(request, lane.peer())) [[likely]] {
     ReplyStatus status = CheckServing(*request.target, entry->bounds);
-    if (status == ReplyStatus::kOk && known->summary.has_forward && !entry->are_endpoints_ready)
-        [[unlikely]] {
-      const auto verdict = CheckEndpoints(*entry, (header.flags() & lane::kOneWayFlag) != 0);
+    if (status == ReplyStatus::kOk && known->summary.has_forward &&
+        (!entry->are_endpoints_ready || lane.has_expired)) [[unlikely]] {
+      const auto verdict = CheckEndpoints(*entry, lane, (header.flags() & lane::kOneWayFlag) != 0);
       if (!verdict) return FrameResult::kBlocked;
       status = *verdict;
     }
@@ -201,7 +201,9 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
 }
 
 [[gnu::noinline]] std::optional<ReplyStatus> Pipeline::CheckEndpoints(AllocationEntry& entry,
+                                                                      const SwitchLane& lane,
                                                                       bool is_one_way) {
+  if (lane.has_expired && !is_one_way) return ReplyStatus::kNeedsUdp;
   const LaneTable::EndpointState state = lanes_.UpdateEndpointLanes(entry, now_);
   if (state == LaneTable::EndpointState::kFull) return std::nullopt;
   if (state == LaneTable::EndpointState::kReady) return ReplyStatus::kOk;

@@ -10,6 +10,15 @@ namespace capsule::pipeline {
 using lane::FrameType;
 using State = SwitchLane::State;
 
+namespace {
+
+// An endpoint may reply twice, or to a forward of another lane.
+void CountEndpointReply(SwitchLane& lane) {
+  lane.outstanding_forward_count -= lane.outstanding_forward_count > 0 ? 1 : 0;
+}
+
+}  // namespace
+
 SwitchLane::SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory)
     : reader({memory.to_switch.data(), &memory.to_switch_control}),
       memory(memory),
@@ -51,6 +60,17 @@ void LaneTable::StartClosing(SwitchLane& lane) {
   siblings.erase(std::ranges::find(siblings, &lane));
   if (siblings.empty()) endpoint_lanes_.erase(lane.allocation_id);
   ForgetEndpointLanes(lane.allocation_id);
+}
+
+void LaneTable::CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoint now) {
+  const bool is_channel = lane.role == lane::Role::kChannel;
+  const std::optional<TimePoint> start_time = is_channel ? activity_time : lane.retirement_time;
+  const Duration timeout = lane.outstanding_forward_count > 0 ? kOutstandingForwardTimeout
+                           : is_channel                       ? kIdleTimeout
+                                                              : Duration::zero();
+  if (!start_time || now < *start_time + timeout) return;
+  lane.has_expired = true;
+  StartClosing(lane);
 }
 
 void LaneTable::Close(SwitchLane& lane) {
@@ -100,14 +120,23 @@ void LaneTable::CloseHeldLanes(uint32_t tenant_id) {
   }
 }
 
-void LaneTable::RetainEndpoints(AllocationId allocation_id, std::span<const Address> endpoints) {
-  ForgetEndpointLanes(allocation_id);
-  const auto found = endpoint_lanes_.find(allocation_id);
+void LaneTable::RetainEndpoints(const Bounds& bounds, std::span<const Address> endpoints,
+                                TimePoint now) {
+  ForgetEndpointLanes(bounds.allocation_id);
+  const auto found = endpoint_lanes_.find(bounds.allocation_id);
   if (found == endpoint_lanes_.end()) return;
   // Backward, because StartClosing removes the element, and with the last one the list.
   SwitchLane* const* lanes = found->second.data();
   for (size_t index = found->second.size(); index-- > 0;) {
-    if (std::ranges::count(endpoints, lanes[index]->peer()) == 0) StartClosing(*lanes[index]);
+    SwitchLane& lane = *lanes[index];
+    if (lane.tenant_id != bounds.tenant_id) {
+      StartClosing(lane);
+    } else if (std::ranges::count(endpoints, lane.peer()) > 0) {
+      lane.retirement_time.reset();
+    } else {
+      lane.retirement_time = lane.retirement_time.value_or(now);
+      CloseIfUnused(lane, now, now);
+    }
   }
 }
 
@@ -173,11 +202,14 @@ LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, 
     const Word* const end = lane::CopyPayload(view->payload, CopyWords(view->results, results));
     channel->writer.Publish(lane::FrameHeader(FrameType::kReply), end - frame);
     RecordWrite(*channel);
+    CountEndpointReply(*channel);
+    CountEndpointReply(source);
   } else {
     lane::WriteEndpointReply(source.writer, FrameType::kReturnedReply,
                              flags | (is_open ? lane::kRetryFlag : 0), *view->frame, view->results,
                              view->payload);
     RecordWrite(source);
+    if (!is_open) CountEndpointReply(source);
     ForgetEndpointLanes(source.allocation_id);
   }
   source.reader.Consume(header);

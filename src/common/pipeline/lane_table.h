@@ -6,6 +6,8 @@
 //    capsules in flight, of which there are at most kMaxInFlight. So no output is ever dropped.
 // 2. The output of a batch is visible to no tenant before Commit.
 // 3. Lanes are added, closed and removed only while no capsule is in flight.
+// 4. A lane with outstanding forwards closes only if its tenant or its lease fails, or after
+//    kOutstandingForwardTimeout. The reply would otherwise go by UDP, and nobody would repeat it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -59,6 +61,10 @@ struct alignas(lane::kLineBytes) SwitchLane {
   // It has staged output of a batch whose lease has ended.
   bool is_held = false;
   bool was_attached = false;
+  // A channel's lane that is closing because it was idle. Its last capsules must not forward.
+  bool has_expired = false;
+  // The forwards from or to this lane, less the endpoints' replies. Not every forward gets one.
+  uint32_t outstanding_forward_count = 0;
 
   alignas(lane::kLineBytes) lane::RingWriter writer;
   // The first frame that waits for Commit, or null. It hides all later ones from the tenant.
@@ -73,6 +79,8 @@ struct alignas(lane::kLineBytes) SwitchLane {
   // has had that value.
   uint32_t full_released_count = 0;
   std::optional<TimePoint> full_time;
+  // Of an endpoint's lane: since when its allocation is absent or lacks its address.
+  std::optional<TimePoint> retirement_time;
   // Of a channel's lane, for the forwards that it sends by UDP. 0 before the first.
   uint64_t stream_id = 0;
   uint64_t udp_forward_count = 0;
@@ -97,6 +105,9 @@ class LaneTable {
   static constexpr uint32_t kMinForwardRoom = kMinRoom + kMaxInFlight / 2;
   // Capsules wait for an endpoint with a full ring only while it reads at least this often.
   static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(20);
+  // For a channel's lane without outstanding forwards.
+  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+  static constexpr Duration kOutstandingForwardTimeout = std::chrono::seconds(60);
 
   // `allocations` must outlive the table.
   explicit LaneTable(AllocationTable& allocations) : allocations_(allocations) {}
@@ -108,6 +119,9 @@ class LaneTable {
   void Add(SwitchLane& lane);
   // Enters State::kClosing, unless the lane has left State::kOpen.
   void StartClosing(SwitchLane& lane);
+  // Starts to close a retired endpoint's lane, or a channel's that has had no frame since
+  // `activity_time`, unless invariant 4 keeps it.
+  void CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoint now);
   // Enters State::kClosed. It tells the tenant which frames are unread, unless the lane is held,
   // which leaves the outcome of all its capsules unknown.
   void Close(SwitchLane& lane);
@@ -158,8 +172,9 @@ class LaneTable {
   // Passes an endpoint's reply to its channel, or returns it. Requires CanRead(source).
   FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
 
-  // Closes the allocation's lanes that do not lead to one of `endpoints`.
-  void RetainEndpoints(AllocationId allocation_id, std::span<const Address> endpoints);
+  // Retires the allocation's lanes that do not lead to one of `endpoints`: they get no forward,
+  // but still carry replies. The others are in use, also if they were retired.
+  void RetainEndpoints(const Bounds& bounds, std::span<const Address> endpoints, TimePoint now);
   // An epoch of the tenant has ended on this switch, so its held output must never be seen.
   void CloseHeldLanes(uint32_t tenant_id);
 

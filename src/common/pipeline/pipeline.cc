@@ -84,7 +84,7 @@ void Pipeline::Publish(const Bounds& bounds) {
   }
   if (entry.bounds.epoch != bounds.epoch) lanes_.CloseHeldLanes(entry.bounds.tenant_id);
   entry.bounds = PublishedBounds(bounds);
-  lanes_.RetainEndpoints(bounds.allocation_id, entry.bounds.endpoints);
+  lanes_.RetainEndpoints(bounds, entry.bounds.endpoints, now_);
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {
@@ -93,7 +93,7 @@ void Pipeline::Remove(AllocationId allocation_id) {
   tenant_limiters_.Release(bounds->tenant_id);
   Drain();
   lanes_.CloseHeldLanes(bounds->tenant_id);
-  lanes_.RetainEndpoints(allocation_id, {});
+  lanes_.RetainEndpoints(*bounds, {}, now_);
   allocations_.Erase(allocation_id);
 }
 

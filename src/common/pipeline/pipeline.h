@@ -247,7 +247,8 @@ class Pipeline {
   FrameResult ParseCapsuleFrame(SwitchLane& lane, lane::FrameHeader header);
   wire::RequestView CopyFrame(lane::FrameHeader header, const lane::CapsuleView& view);
   // Returns kOk or kNeedsUdp, or nothing if the frame must wait.
-  std::optional<ReplyStatus> CheckEndpoints(AllocationEntry& entry, bool is_one_way);
+  std::optional<ReplyStatus> CheckEndpoints(AllocationEntry& entry, const SwitchLane& lane,
+                                            bool is_one_way);
   // `program` is null if the request names none. Returns the entry if the request is a capsule
   // that the caller must execute.
   AllocationEntry* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
