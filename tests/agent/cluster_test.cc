@@ -121,14 +121,18 @@ class AgentClusterTest : public testing::Test {
   // Calls `inject_fault` while some of them are in flight.
   void ExpectIncrements(size_t count, std::string_view payload = {},
                         std::function<void()> inject_fault = nullptr) {
-    const HostScope scope(GetHost(kClientHost));
     std::set<Word> values;
     for (size_t submitted_count = 0; values.size() < count;) {
+      std::optional<HostScope> scope(GetHost(kClientHost));
       while (submitted_count < count && submitted_count < values.size() + 256 &&
              channel_->Submit(allocation_, increment_, {.payload = payload})) {
         ++submitted_count;
       }
-      if (inject_fault != nullptr && !values.empty()) std::exchange(inject_fault, nullptr)();
+      if (inject_fault != nullptr && !values.empty()) {
+        scope.reset();
+        std::exchange(inject_fault, nullptr)();
+        scope.emplace(GetHost(kClientHost));
+      }
       for (const Completion& completion : channel_->Poll(std::chrono::seconds(1))) {
         ASSERT_OK(ToStatus(completion));
         ASSERT_THAT(
@@ -171,6 +175,17 @@ class AgentClusterTest : public testing::Test {
         }));
       }
     }
+  }
+
+  void ExpectIncrementsWhileTcpIsBlocked(const std::string& verdict) {
+    for (const HostIndex index : {kClientHost, kEndpointHost}) {
+      ASSERT_TRUE(WaitForLanes());
+      ASSERT_NO_FATAL_FAILURE(ExpectIncrements(
+          3000, {}, [&] { AddFirewallRule(index, "meta l4proto tcp " + verdict); }));
+      ASSERT_NO_FATAL_FAILURE(ExpectIncrements(500));
+      ASSERT_OK(RunNftScript("delete table ip test\n", GetHost(index).network_namespace));
+    }
+    EXPECT_TRUE(WaitForLanes());
   }
 
   const TemporaryDirectory directory_;
@@ -225,6 +240,23 @@ TEST_F(AgentClusterTest, EachCapsuleExecutesOnceOnALossyPathWhileAnAgentIsKilled
     ExpectIncrements(3000, {}, [&] { GetAgent(index).SendSignal(SIGKILL); });
 }
 
+TEST_F(AgentClusterTest, EachCapsuleExecutesOnceWhenAFirewallBlocksTcpInMidFlight) {
+  ExpectIncrementsWhileTcpIsBlocked("drop");
+}
+
+TEST_F(ContainerClusterTest, EachCapsuleExecutesOnceWhenAFirewallRejectsTcpInMidFlight) {
+  ExpectIncrementsWhileTcpIsBlocked("reject with tcp reset");
+}
+
+TEST_F(AgentClusterTest, EachCapsuleExecutesOnceWhenTcpIsBlockedOnAnIdleAndLossyPath) {
+  ASSERT_TRUE(WaitForLanes());
+  for (const HostIndex index : {kClientHost, kEndpointHost}) {
+    AddFirewallRule(index, "meta l4proto tcp drop");
+    AddFirewallRule(index, "meta l4proto udp numgen inc mod 10 0 drop");
+  }
+  ExpectIncrements(500, std::string(kMaxPayloadBytes, 'p'));
+}
+
 TEST_F(AgentClusterTest, StaysOnUdpWhenAFirewallBlocksTheAgent) {
   AddFirewallRule(kClientHost, "meta l4proto tcp drop");
   for (int round = 0; round < 10; ++round) ExpectIncrements(500);
@@ -258,29 +290,48 @@ TEST_F(AgentClusterTest, FleetRunStartsAnAgent) {
 }
 
 TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
-  const Program program = Program::Assemble(".array a\nwrite a[0], 1\ndrop").value();
-  ASSERT_TRUE(WaitForLanes());
-  for (const bool is_allowed : {false, true}) {
-    ClientOptions options = ClientOptions::FromProfile(profile_path_).value();
-    const TenantLimits limits{.allowed_networks = {is_allowed ? "172.16.0.2" : "172.16.0.3"}};
-    options.credential =
-        client_->CreateTenant(is_allowed ? "inside" : "outside", limits).value().credential;
-    const std::unique_ptr<Client> tenant = Client::Connect(options).value();
-    const Allocation allocation = tenant->CreateAllocation({.tables = {{.row_count = 1}}}).value();
-    {
+  const Program add = Program::Assemble(".array a\n.local x\nadd_fetch x, a[0], 1\ndrop").value();
+  const TenantLimits outside{.allowed_networks = {"172.16.0.3"}};
+  ClientOptions options = ClientOptions::FromProfile(profile_path_).value();
+  options.credential = client_->CreateTenant("second", outside).value().credential;
+  const std::unique_ptr<Client> tenant = Client::Connect(options).value();
+  const Allocation allocation = tenant->CreateAllocation({.tables = {{.row_count = 1}}}).value();
+  const auto channel = [&] {
+    const HostScope scope(GetHost(kClientHost));
+    return Channel::Open({.timeout = std::chrono::milliseconds(100)}).value();
+  }();
+  const auto read_word = [&] {
+    return tenant->AccessMemory(allocation.GetId(), {.epoch = 1, .snapshot = true})
+        .value()
+        .arrays[0][0];
+  };
+  // Enough to ask for a lane. The round trips of the first tenant follow them through the agent.
+  constexpr Word kCount = 12;
+  const auto count_executed_capsules = [&] {
+    const Word earlier_word = read_word();
+    for (Word count = 0; count < kCount; ++count) {
       const HostScope scope(GetHost(kClientHost));
-      const auto channel = Channel::Open({.timeout = std::chrono::milliseconds(100)}).value();
-      // Enough to ask for a lane.
-      for (int count = 0; count < 12; ++count)
-        channel->Call(allocation, program, {.expect_reply = false});
+      channel->Call(allocation, add, {.expect_reply = false});
     }
-    const auto read_word = [&] {
-      return tenant->AccessMemory(allocation.GetId(), {.epoch = 1, .snapshot = true})
-          .value()
-          .arrays[0][0];
-    };
-    EXPECT_TRUE(WaitUntil([&] { return read_word() == (is_allowed ? 1 : 0); }));
-  }
+    EXPECT_TRUE(WaitForLanes());
+    return read_word() - earlier_word;
+  };
+  EXPECT_EQ(count_executed_capsules(), 0);
+
+  ASSERT_OK(client_->UpdateTenant("second", {.limits = {.allowed_networks = {"172.16.0.2"}}}));
+  const Program reply = Program::Assemble("reply").value();
+  ASSERT_TRUE(WaitUntil([&] {
+    const HostScope scope(GetHost(kClientHost));
+    const std::string earlier_count = ReadReceivedDatagramCount();
+    return channel->Call(allocation, reply, {}).outcome == Outcome::kReplied &&
+           ReadReceivedDatagramCount() == earlier_count;
+  })) << "the second tenant has no lane";
+  EXPECT_EQ(count_executed_capsules(), kCount);
+
+  // The lane stays open. The switch learns of the update a little later.
+  ASSERT_OK(client_->UpdateTenant("second", {.limits = outside}));
+  ASSERT_TRUE(WaitUntil([&] { return count_executed_capsules() < kCount; }));
+  EXPECT_EQ(count_executed_capsules(), 0);
 }
 
 TEST_F(AgentClusterTest, OneWayCapsulesOfAChannelThatNeverPollsSurviveItsAgent) {

@@ -11,6 +11,7 @@
 #include "lane/tenant_lane.h"
 #include "relay/link.h"
 #include "relay/reach_proof.h"
+#include "relay/tunnel.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
@@ -26,6 +27,17 @@ class TestRelay {
     std::ignore =
         connect(link_.descriptor(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
     EXPECT_EQ(AwaitRecord(), RecordType::kGreeting);
+  }
+
+  // Through a tunnel.
+  TestRelay(Address address, const lane::Ticket& ticket) : link_(FileDescriptor()) {
+    FileDescriptor socket;
+    tunnel_.emplace(
+        relay::TunnelClient::Options{wire::PackAddress(address), {{1, 2}, ticket.secret}}, socket,
+        Clock::now());
+    link_.ReplaceSocket(std::move(socket));
+    ServeUntil([&] { return type_.has_value() || link_.has_failed(); });
+    type_.reset();
   }
 
   RecordType Open(const lane::Ticket& ticket, uint64_t generation) {
@@ -45,6 +57,7 @@ class TestRelay {
   void ServeUntil(absl::FunctionRef<bool()> is_done) {
     for (const TimePoint deadline = Clock::now() + kTimeout; !is_done();) {
       ASSERT_LT(Clock::now(), deadline);
+      if (tunnel_) tunnel_->Serve(Clock::now());
       pollfd request{link_.descriptor(), POLLIN, 0};
       if (poll(&request, 1, /*timeout=*/1) <= 0) continue;
       link_.Receive(buffer_, [&](relay::RecordHeader header, std::span<const Word> body) {
@@ -64,6 +77,7 @@ class TestRelay {
 
  private:
   relay::Link link_;
+  std::optional<relay::TunnelClient> tunnel_;
   relay::Link::ReceiveBuffer buffer_ = {};
   std::optional<RecordType> type_;
   relay::Acceptance acceptance_ = {};
@@ -180,6 +194,54 @@ TEST_F(GatewayTest, AnswersAChallengeBeforeOrAfterTheAgentSendsItsSecret) {
   agent.ServeUntil(
       [&] { return (answer = relay::FetchReachSecret(connection, challenge)).has_value(); });
   EXPECT_EQ(answer, secret);
+}
+
+TEST_F(GatewayTest, KeepsALaneWhoseTenantAbandonsALaterRequest) {
+  const lane::Ticket ticket = RequestOffer().ticket;
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  TestRelay abandoned(thread_->local_address());
+  ASSERT_EQ(abandoned.Open(ticket, 2), RecordType::kAccept);
+  abandoned.link().AddRecord(RecordType::kEnd, 1);
+  abandoned.link().SendNow();
+  ASSERT_EQ(abandoned.AwaitRecord(), RecordType::kEnd);
+  EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 3), RecordType::kAccept);
+}
+
+TEST_F(GatewayTest, LaneContinuesThroughATunnel) {
+  const lane::Ticket ticket = RequestOffer().ticket;
+  EXPECT_TRUE(TestRelay(thread_->local_address(), ticket).link().has_failed()) << "without a lane";
+  TestRelay blocked(thread_->local_address());
+  ASSERT_EQ(blocked.Open(ticket, 1), RecordType::kAccept);
+  blocked.Start(mirror_, {});
+  WriteIncrement();
+  ASSERT_EQ(ReadReply(blocked), 1);
+  for (int count = 0; count < 100; ++count) WriteIncrement();
+  blocked.link().SendNow();
+
+  TestRelay next(thread_->local_address(), ticket);
+  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  next.Start(mirror_, reader_.GetPosition());
+  for (int count = 0; count < 100; ++count) WriteIncrement();
+  for (Word value = 2; value <= 201; ++value) ASSERT_EQ(ReadReply(next), value);
+  EXPECT_EQ(Increment().results[0], 202);
+}
+
+TEST_F(GatewayTest, TunnelNeedsTheSwitchIdAndSendsOneDatagramForEachRequestUntilThen) {
+  const lane::Ticket ticket = RequestOffer().ticket;
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  struct {
+    relay::TunnelHeader header;
+    relay::TicketSecret secret;
+  } request{{.type = relay::TunnelHeader::Type::kRequest, .relay_id = 7}, ticket.secret};
+  const wire::Datagram datagram{thread_->local_address(), std::as_bytes(std::span(&request, 1))};
+  client_->SendDatagram(datagram);
+  request.header.type = relay::TunnelHeader::Type::kSegment;
+  client_->SendDatagram(datagram);
+  ASSERT_TRUE(client_->WaitUntilReadable(kTimeout));
+  const std::span<const wire::Datagram> answers = client_->Receive(receive_buffer_);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_LE(answers[0].bytes.size(), datagram.bytes.size());
+  EXPECT_FALSE(client_->WaitUntilReadable(std::chrono::milliseconds(100)));
 }
 
 TEST_F(GatewayTest, RefusesATicketThatItHasNotIssued) {

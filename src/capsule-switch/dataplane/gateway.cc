@@ -21,6 +21,8 @@ constexpr size_t kMaxUnprovenLinkCount = 128;
 constexpr size_t kMaxUnprovenRecordCount = 1024;
 // For each link. A request costs the packet thread about 20 us.
 constexpr uint32_t kMaxNewLanesPerS = 2000;
+// For each tenant. A tunnel costs about as much.
+constexpr uint32_t kMaxNewTunnelsPerS = 500;
 // For each link. Each of them takes a scan of all links.
 constexpr uint32_t kMaxSecretRecordsPerS = 100;
 // Includes the lanes that the switch has closed and whose tenants have yet to read that.
@@ -66,18 +68,19 @@ struct Gateway::RemoteLane {
   RelayLink* link = nullptr;
   // Of the latest request.
   uint64_t generation = 0;
-  // The present stream has had its RecordType::kStart, and any has.
+  // The present stream has had its RecordType::kStart.
   bool is_started = false;
-  bool was_started = false;
   TimePoint detach_time;
   // When the switch released its side.
   std::optional<TimePoint> close_time;
 };
 
-Gateway::Gateway(Address data_address, uint64_t socket_name)
+Gateway::Gateway(wire::UdpSocket& data_socket, uint64_t socket_name)
     : epoll_(epoll_create1(EPOLL_CLOEXEC)),
       listener_(relay::OpenLinkSocket()),
-      socket_name_(socket_name) {
+      socket_name_(socket_name),
+      tunnels_(data_socket, epoll_) {
+  const Address data_address = data_socket.local_address();
   const sockaddr_in address = data_address.ToSockaddr();
   if (bind(listener_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
       listen(listener_.get(), SOMAXCONN) != 0 || !Watch(listener_)) {
@@ -114,15 +117,43 @@ void Gateway::ReadEvents(TimePoint now) {
                lane != lanes_by_descriptor_.end()) {
       HandleLaneEvent(*lane->second, now);
     } else if (event.data.fd == listener_.get()) {
-      AcceptLink();
+      AddLink(
+          FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+    } else {
+      tunnels_.HandleEvent(event.data.fd);
     }
   }
   if (count > 0) RemoveFailedLinks(now);
   next_event_time_ = now + kLinkAcceptInterval;
 }
 
-void Gateway::AcceptLink() {
-  FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+void Gateway::ReceiveTunnelDatagram(const relay::TunnelDatagram& datagram, Address source,
+                                    absl::FunctionRef<bool()> may_refuse) {
+  using Type = relay::TunnelHeader::Type;
+  const relay::TunnelHeader& header = datagram.header;
+  const TimePoint now = Clock::now();
+  if (header.type == Type::kRefusal || tunnels_.Receive(datagram, source, now)) return;
+  const RemoteLane* lane = header.type == Type::kRequest ? FindListedLane(datagram.body) : nullptr;
+  if (lane == nullptr) {
+    if (may_refuse()) tunnels_.Refuse(header.relay_id, source);
+  } else if (tenants_.at(lane->ticket.tenant_id)
+                 .tunnel_limiter.TryAcquire(now, kMaxNewTunnelsPerS)) {
+    AddLink(tunnels_.Open(header.relay_id, source, now));
+    RemoveFailedLinks(now);
+  }
+}
+
+const Gateway::RemoteLane* Gateway::FindListedLane(std::span<const std::byte> secrets) const {
+  for (relay::TicketSecret secret; secrets.size() >= sizeof(secret);
+       secrets = secrets.subspan(sizeof(secret))) {
+    std::memcpy(secret.data(), secrets.data(), sizeof(secret));
+    const auto entry = lanes_.find(secret);
+    if (entry != lanes_.end() && entry->second->is_granted()) return entry->second.get();
+  }
+  return nullptr;
+}
+
+void Gateway::AddLink(FileDescriptor socket) {
   if (!Watch(socket)) return;
   RelayLink& link = *links_.emplace_back(std::make_unique<RelayLink>(std::move(socket)));
   links_by_descriptor_[link.link.descriptor()] = &link;
@@ -133,6 +164,7 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
                            TimePoint now) {
   if (header.type == RecordType::kSecret || header.type == RecordType::kChallenge)
     return MatchChallenges(link, header.type, body, now);
+  if (header.type == RecordType::kHeartbeat) return true;
   const auto entry = link.lanes.find(header.stream_id);
   RemoteLane* lane = entry == link.lanes.end() ? nullptr : entry->second;
   if (header.type == RecordType::kOpen) {
@@ -154,13 +186,13 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
   if (lane == nullptr) return header.type == RecordType::kStart || header.type == RecordType::kEnd;
   if (header.type == RecordType::kEnd) {
     // A tenant that abandons a request for a lane in use asks another relay.
-    lane->was_started && !lane->is_started ? DetachLane(*lane, now) : RemoveLane(*lane, now);
+    lane->generation > 1 && !lane->is_started ? DetachLane(*lane, now) : RemoveLane(*lane, now);
     return true;
   }
   const auto position = relay::ParseBody<lane::RingPosition>(body);
   if (header.type != RecordType::kStart || !position || !lane->is_granted() || lane->is_started)
     return false;
-  lane->is_started = lane->was_started = true;
+  lane->is_started = true;
   lane->mirror.StartOutput(*position);
   lane->mirror.mapping().memory().to_tenant_control.is_attached = 1;
   link.link.AddLane(lane->mirror);
@@ -208,12 +240,13 @@ void Gateway::HandleLaneEvent(RemoteLane& lane, TimePoint now) {
   if (!received && errno == EAGAIN) return;
   // A grant shows that the ticket is authentic.
   const uint32_t tenant_id = lane.ticket.tenant_id;
-  const auto count = lane_counts_.find(tenant_id);
+  const auto tenant = tenants_.find(tenant_id);
   lane::Mapping mapping;
-  if (received && (count == lane_counts_.end() || count->second < kMaxRemoteLanesPerTenant))
+  if (received &&
+      (tenant == tenants_.end() || tenant->second.lane_count < kMaxRemoteLanesPerTenant))
     mapping = lane::Mapping(received->file, received->grant.offset_index);
   if (!received || !mapping.is_mapped() || lane.link == nullptr) return RemoveLane(lane, now);
-  ++lane_counts_[tenant_id];
+  ++tenants_[tenant_id].lane_count;
   lane.mirror.SetMemory(std::move(mapping), std::move(received->doorbell), tenant_id);
   // An endpoint would send its next replies by UDP, which may lose them.
   lane.mirror.set_reports_closing(lane.ticket.role == lane::Role::kChannel);
@@ -239,8 +272,8 @@ void Gateway::DetachLane(RemoteLane& lane, TimePoint now) {
 
 void Gateway::RemoveLane(RemoteLane& lane, TimePoint now) {
   DetachLane(lane, now);
-  if (lane.is_granted() && --lane_counts_[lane.ticket.tenant_id] == 0)
-    lane_counts_.erase(lane.ticket.tenant_id);
+  if (lane.is_granted() && --tenants_[lane.ticket.tenant_id].lane_count == 0)
+    tenants_.erase(lane.ticket.tenant_id);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, lane.connection.get(), nullptr);
   lanes_by_descriptor_.erase(lane.connection.get());
   lanes_.erase(lanes_.find(lane.ticket.secret));
@@ -283,10 +316,11 @@ void Gateway::Send(TimePoint now) {
   send_time_ = now;
   if (now >= next_expiry_time_) RemoveExpiredLanes(now);
   for (const auto& link : links_) link->link.Send(now);
+  tunnels_.Send(now);
 }
 
 TimePoint Gateway::GetWakeTime() const {
-  TimePoint wake_time = next_expiry_time_;
+  TimePoint wake_time = std::min(next_expiry_time_, tunnels_.send_time());
   for (const auto& link : links_) wake_time = std::min(wake_time, link->link.GetSendTime());
   return wake_time;
 }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "dataplane/tunnel_server.h"
 #include "pipeline/rate_limiter.h"
 #include "relay/link.h"
 
@@ -16,8 +17,9 @@ namespace capsule::dataplane {
 // For the packet thread. No method blocks. Not thread-safe.
 class Gateway {
  public:
-  // Listens on the TCP port with the number of `data_address`. `socket_name` is the LaneServer's.
-  Gateway(Address data_address, uint64_t socket_name);
+  // Listens on the TCP port with the number of `data_socket`, which must outlive the gateway.
+  // `socket_name` is the LaneServer's.
+  Gateway(wire::UdpSocket& data_socket, uint64_t socket_name);
   // Sends the lanes' last frames.
   ~Gateway();
 
@@ -25,6 +27,9 @@ class Gateway {
   void Receive() {
     if (!links_.empty() || send_time_ >= next_event_time_) ReadEvents(Clock::now());
   }
+  // Takes a datagram of the data port. `may_refuse` limits the answers to unknown senders.
+  void ReceiveTunnelDatagram(const relay::TunnelDatagram& datagram, Address source,
+                             absl::FunctionRef<bool()> may_refuse);
   // Copies the lanes' output to the links.
   void Send(TimePoint now);
 
@@ -39,10 +44,18 @@ class Gateway {
  private:
   struct RelayLink;
   struct RemoteLane;
+  struct Tenant {
+    // Those that the LaneServer has granted.
+    uint32_t lane_count = 0;
+    pipeline::RateLimiter tunnel_limiter;
+  };
 
   bool Watch(const FileDescriptor& descriptor) const;
   void ReadEvents(TimePoint now);
-  void AcceptLink();
+  // Ignores a closed socket.
+  void AddLink(FileDescriptor socket);
+  // Returns the first granted lane among the TicketSecrets in `secrets`, or null.
+  const RemoteLane* FindListedLane(std::span<const std::byte> secrets) const;
   bool HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
                     TimePoint now);
   // Takes kSecret from an agent or kChallenge from a tenant, which may come in either order.
@@ -67,8 +80,9 @@ class Gateway {
   // By the secret of the ticket.
   absl::flat_hash_map<std::array<uint64_t, 2>, std::unique_ptr<RemoteLane>> lanes_;
   absl::flat_hash_map<int, RemoteLane*> lanes_by_descriptor_;
-  // By tenant ID: the lanes that the LaneServer has granted.
-  absl::flat_hash_map<uint32_t, uint32_t> lane_counts_;
+  // By ID: those with a lane.
+  absl::flat_hash_map<uint32_t, Tenant> tenants_;
+  TunnelServer tunnels_;
   // Of the last Send.
   TimePoint send_time_;
   // While there is no link.

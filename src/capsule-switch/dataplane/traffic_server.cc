@@ -20,7 +20,7 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
     : pipeline_(pipeline),
       socket_(socket),
       device_(device),
-      gateway_(socket.local_address(), lane_server.socket_name()),
+      gateway_(socket, lane_server.socket_name()),
       lanes_(pipeline, lane_server, scheduler_, lease_deadline, residence_histogram_),
       shared_batch_(lease_deadline, sink_),
       slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),
@@ -147,7 +147,8 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
   const wire::RequestHeader* header = request ? request->header : nullptr;
   const bool is_fragment = !request && wire::IsFragment(datagram.bytes);
   if (is_fragment) header = wire::FindRequestInFragment(datagram.bytes);
-  if (header == nullptr) return !is_fragment || AdmitSecondFragment(datagram);
+  if (header == nullptr)
+    return is_fragment ? AdmitSecondFragment(datagram) : !PassToGateway(datagram);
   uint32_t tenant_id = kUnauthenticatedTenantId;
   if (pipeline_.IsAuthentic(*header)) {
     tenant_id = header->target().tenant_id;
@@ -167,6 +168,15 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
     queued_fragments_[id % queued_fragments_.size()] = {id, tenant_id};
   }
   return false;
+}
+
+bool TrafficServer::PassToGateway(const wire::Datagram& datagram) {
+  const std::optional<relay::TunnelDatagram> parsed = relay::ParseTunnelDatagram(datagram.bytes);
+  if (!parsed) return false;
+  gateway_.ReceiveTunnelDatagram(*parsed, datagram.peer, [this] {
+    return pipeline_.TryAcquireUnauthenticatedReply(Clock::now());
+  });
+  return true;
 }
 
 // Ahead of a queued first fragment it would wait in the reassembler, and displace those of others.

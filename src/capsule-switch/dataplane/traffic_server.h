@@ -54,9 +54,11 @@ class TrafficServer {
 
   // Removes the datagrams that must wait for their tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
-  // These return false if the datagram has been queued for a slice.
+  // These return false if the datagram has been queued for a slice or passed on.
   bool AdmitDatagram(const wire::Datagram& datagram, Admission admission);
   bool AdmitSecondFragment(const wire::Datagram& fragment);
+  // Returns false unless `datagram` is one of a tunnel.
+  bool PassToGateway(const wire::Datagram& datagram);
   // Returns the time without that of the sends, which the ports charge.
   Duration MeasureExecution(Batch& batch, absl::FunctionRef<void()> submit_frames);
   Duration GetChargedSendTime() const {

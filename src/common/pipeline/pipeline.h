@@ -125,6 +125,9 @@ class Pipeline {
       std::span<const wire::Datagram> datagrams, wire::Outbox& outbox,
       absl::FunctionRef<void()> submit_frames = [] {});
   LaneTable& lanes() { return lanes_; }
+  bool TryAcquireUnauthenticatedReply(TimePoint now) {
+    return error_limiter_.TryAcquire(now, kMaxUnauthenticatedRepliesPerS);
+  }
 
   // Control. Both changes first complete the capsules in flight.
 

@@ -37,7 +37,7 @@ bool IsAccessCurrent(const Bounds& bounds, TimePoint now) {
 }  // namespace
 
 bool Pipeline::TryAcquireOverhead(AllocationEntry* entry) {
-  if (entry == nullptr) return error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS);
+  if (entry == nullptr) return TryAcquireUnauthenticatedReply(now_);
   const uint32_t rate_per_s = entry->bounds.max_packets_per_s;
   return rate_per_s == 0 ||
          entry->rate_limiter->overhead.TryAcquire(now_, std::max(rate_per_s, kMinOverheadPerS));

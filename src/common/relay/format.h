@@ -74,6 +74,8 @@ enum class RecordType : uint8_t {
   kSecret = 10,
   // From a tenant, on a connection of its own: a Challenge.
   kChallenge = 11,
+  // From the relay, without a body, for the switch's kernel to acknowledge.
+  kHeartbeat = 12,
 };
 
 struct RecordHeader {

@@ -16,7 +16,11 @@ inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
 inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
-inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(200);
+// A relay sends a heartbeat on a link that was silent for the first time, and ends a link whose
+// bytes are unacknowledged for the second. So its lanes continue within a channel's default
+// timeout.
+inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(100);
+inline constexpr Duration kLinkStallTimeout = 2 * kLinkCheckInterval;
 // Up to kMaxSendBurst sends, and then this mean interval, no frame waits for its link.
 inline constexpr Duration kSendInterval = std::chrono::microseconds(50);
 inline constexpr int kMaxSendBurst = 4;
@@ -24,6 +28,14 @@ inline constexpr int kMaxSendBurst = 4;
 // second.
 inline constexpr Duration kMinReleaseInterval = std::chrono::milliseconds(1);
 inline constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(4);
+
+// ---- Tunnels ----
+
+// It doubles up to this many times.
+inline constexpr Duration kTunnelRetransmissionTimeout = std::chrono::milliseconds(10);
+inline constexpr int kMaxTunnelBackoffCount = 4;
+// A relay that ends waits this long for the switch to acknowledge its last bytes.
+inline constexpr Duration kTunnelLingerTimeout = std::chrono::milliseconds(200);
 
 // ---- Relay ----
 
@@ -34,6 +46,9 @@ inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(60);
 inline constexpr Duration kAgentSearchInterval = std::chrono::seconds(1);
 // A secret of the agent is valid for one to two of these.
 inline constexpr Duration kReachSecretInterval = kLinkTimeout;
+// A lane ends after this many failed requests to its own process's relay in a row. Each takes up to
+// kLinkTimeout.
+inline constexpr int kMaxThreadRequestCount = 5;
 // A relay polls only after an interval with this many frames.
 inline constexpr Duration kPollingRateInterval = std::chrono::milliseconds(10);
 inline constexpr size_t kMinPollingFrameCount = 1000;

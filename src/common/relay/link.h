@@ -44,6 +44,7 @@ class Link {
   void ReplaceSocket(FileDescriptor socket) {
     socket_ = std::move(socket);
     partial_record_.clear();
+    has_failed_ = false;
   }
 
   // Requires MirroredLane::StartOutput. `lane` must stay alive until RemoveLane.

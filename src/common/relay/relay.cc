@@ -9,12 +9,16 @@
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
 #include "relay/reach_proof.h"
+#include "relay/stall_detector.h"
+#include "relay/tunnel.h"
 
 namespace capsule::relay {
 namespace {
 
 // Input waits for at most this many sends.
 constexpr size_t kSendsPerTurn = 2;
+// A tenant's own relay tries TCP this often, and then a tunnel and TCP in turn.
+constexpr int kFirstTcpAttemptCount = 2;
 
 }  // namespace
 
@@ -30,6 +34,14 @@ struct Relay::SwitchLink {
   // Of the present attempt to connect.
   TimePoint connect_deadline;
   Duration connect_timeout = kFirstConnectTimeout / 2;
+  // Before the next tunnel.
+  int remaining_tcp_attempt_count = kFirstTcpAttemptCount;
+  // Null while the link uses TCP.
+  std::unique_ptr<TunnelClient> tunnel;
+  // Since the last check, and when the next is due.
+  bool has_input = false;
+  TimePoint check_time;
+  StallDetector stall_detector;
   uint32_t last_stream_id = 0;
   std::optional<ReachSecret> sent_secret;
   absl::flat_hash_map<uint32_t, Stream*> streams;
@@ -70,6 +82,10 @@ Relay::~Relay() {
   for (const auto& link : links_) {
     if (link->has_greeting) link->link.SendNow();
   }
+  const TimePoint deadline = Clock::now() + kTunnelLingerTimeout;
+  for (const auto& link : links_) {
+    if (link->has_greeting && link->tunnel != nullptr) link->tunnel->Linger(deadline);
+  }
 }
 
 bool Relay::Watch(int descriptor, uint32_t events) const {
@@ -88,17 +104,37 @@ Relay::SwitchLink& Relay::GetLink(Word switch_address, TimePoint now) {
 
 void Relay::Connect(SwitchLink& link, TimePoint now) {
   UnwatchLink(link);
-  link.link.ReplaceSocket(ConnectLinkSocket(link.address));
+  link.tunnel.reset();
+  if (kind_ == Kind::kInProcess &&
+      (link.link.has_failed() || link.remaining_tcp_attempt_count-- == 0)) {
+    OpenTunnel(link, now);
+  } else {
+    link.link.ReplaceSocket(ConnectLinkSocket(link.address));
+  }
   link.connect_deadline = now + (link.connect_timeout *= 2);
   next_check_time_ = std::min(next_check_time_, link.connect_deadline);
   const int descriptor = link.link.descriptor();
   if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
 }
 
+void Relay::OpenTunnel(SwitchLink& link, TimePoint now) {
+  // A firewall may refuse one of the two protocols. If both are refused, the switch has ended.
+  TunnelClient::Options options{link.address, {}, /*closes_if_unreachable=*/link.link.has_failed()};
+  for (const auto& [id, stream] : link.streams)
+    options.secrets.push_back(stream->client.request.ticket.secret);
+  FileDescriptor socket;
+  link.tunnel = std::make_unique<TunnelClient>(std::move(options), socket, now);
+  link.link.ReplaceSocket(std::move(socket));
+  link.remaining_tcp_attempt_count = 1;
+  Watch(link.tunnel->descriptor(), EPOLLIN);
+}
+
 // A forked process may hold the descriptor open, so closing it would not end its events.
 void Relay::UnwatchLink(const SwitchLink& link) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link.link.descriptor(), nullptr);
   links_by_descriptor_.erase(link.link.descriptor());
+  if (link.tunnel != nullptr)
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link.tunnel->descriptor(), nullptr);
 }
 
 void Relay::AddClient(LaneClient client, TimePoint now) {
@@ -139,7 +175,14 @@ size_t Relay::ServeTurn(TimePoint now) {
     next_check_time_ = now + kLinkCheckInterval;
     CheckLinks(now);
   }
+  if (kind_ == Kind::kInProcess) ServeTunnels(now);
   return frame_count;
+}
+
+void Relay::ServeTunnels(TimePoint now) {
+  for (const auto& link : links_) {
+    if (link->tunnel != nullptr) link->tunnel->Serve(now);
+  }
 }
 
 size_t Relay::ReadEvents(TimePoint now) {
@@ -151,6 +194,7 @@ size_t Relay::ReadEvents(TimePoint now) {
     if (const auto entry = links_by_descriptor_.find(descriptor);
         entry != links_by_descriptor_.end()) {
       SwitchLink& link = *entry->second;
+      link.has_input = true;
       record_count += link.link.Receive(receive_buffer_, [&](RecordHeader header, auto body) {
         return HandleRecord(link, header, body);
       });
@@ -257,18 +301,47 @@ void Relay::RemoveStream(Stream& stream) {
 }
 
 void Relay::CheckLinks(TimePoint now) {
+  size_t heartbeat_count = 0;
   std::erase_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
-    if (link->has_greeting && !link->streams.empty()) link->deadline = now + kLinkIdleTimeout;
-    if (now < link->deadline && !link->link.has_failed()) return false;
+    if (link->has_greeting ? CheckOpenLink(*link, heartbeat_count, now)
+                           : CheckConnectingLink(*link, now)) {
+      return false;
+    }
     while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
     UnwatchLink(*link);
     return true;
   });
-  for (const auto& link : links_) {
-    if (link->has_greeting) continue;
-    if (now >= link->connect_deadline) Connect(*link, now);
-    next_check_time_ = std::min(next_check_time_, link->connect_deadline);
+}
+
+bool Relay::CheckConnectingLink(SwitchLink& link, TimePoint now) {
+  const bool has_failed = link.link.has_failed();
+  if (now >= link.deadline || (has_failed && (kind_ == Kind::kAgent || link.tunnel != nullptr)))
+    return false;
+  if (has_failed || now >= link.connect_deadline) Connect(link, now);
+  next_check_time_ = std::min(next_check_time_, link.connect_deadline);
+  return true;
+}
+
+bool Relay::CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint now) {
+  if (link.link.has_failed()) return false;
+  if (link.streams.empty()) {
+    link.stall_detector = {};
+    return now < link.deadline;
   }
+  link.deadline = now + kLinkIdleTimeout;
+  if (now >= link.check_time && heartbeat_count < kSendsPerTurn) {
+    link.check_time = now + kLinkCheckInterval;
+    if (std::exchange(link.has_input, false)) {
+      link.stall_detector = {};
+    } else {
+      if (link.stall_detector.IsStalled(link.link.descriptor(), now)) return false;
+      link.link.AddRecord(RecordType::kHeartbeat, /*stream_id=*/0);
+      link.link.SendNow();
+      ++heartbeat_count;
+    }
+  }
+  next_check_time_ = std::min(next_check_time_, link.check_time);
+  return true;
 }
 
 TimePoint Relay::PrepareToSleep() {
@@ -278,6 +351,7 @@ TimePoint Relay::PrepareToSleep() {
                                  links_.empty() ? TimePoint::max() : next_check_time_);
   for (const auto& link : links_) {
     if (link->has_greeting) wake_time = std::min(wake_time, link->link.GetSendTime());
+    if (link->tunnel != nullptr) wake_time = std::min(wake_time, link->tunnel->GetSendTime());
   }
   return wake_time;
 }

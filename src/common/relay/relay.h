@@ -49,6 +49,8 @@ class Relay {
 
   SwitchLink& GetLink(Word switch_address, TimePoint now);
   void Connect(SwitchLink& link, TimePoint now);
+  void OpenTunnel(SwitchLink& link, TimePoint now);
+  void ServeTunnels(TimePoint now);
   void UnwatchLink(const SwitchLink& link);
   bool Watch(int descriptor, uint32_t events) const;
   void ChallengeTenant(Stream& stream, TimePoint now);
@@ -63,6 +65,9 @@ class Relay {
   void RemoveStream(Stream& stream);
   void RemoveClosingStreams();
   void CheckLinks(TimePoint now);
+  // These two return false if the link must end.
+  bool CheckConnectingLink(SwitchLink& link, TimePoint now);
+  bool CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint now);
 
   const Kind kind_;
   const FileDescriptor epoll_;

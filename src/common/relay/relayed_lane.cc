@@ -154,10 +154,12 @@ bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
     ReplaceDescriptor(connection_, std::exchange(pending_connection_, FileDescriptor()), EPOLLIN);
     state_ = state_ == State::kAwaitingThread ? State::kInProcess : State::kOnAgent;
     if (state_ == State::kOnAgent) relay_thread_.reset();
+    failed_request_count_ = 0;
     return true;
   }
   if (result == AttachResult::kFailed) {
-    if (state_ == State::kAwaitingThread) return false;
+    if (state_ == State::kAwaitingThread)
+      return ++failed_request_count_ < kMaxThreadRequestCount && AskThread();
     if (state_ == State::kAwaitingAgent) return AskThread();
     ReplaceDescriptor(pending_connection_, FileDescriptor(), 0);
     state_ = State::kInProcess;

@@ -67,6 +67,8 @@ class RelayedLane final : public lane::TenantLane {
   // Set while the connection of `request_` leads to the switch.
   std::optional<Challenge> challenge_;
   State state_ = State::kOnAgent;
+  // Those to the thread since the last grant.
+  int failed_request_count_ = 0;
   // That of the relay thread. Closed in State::kOnAgent.
   FileDescriptor watchdog_;
   FileDescriptor pending_connection_;

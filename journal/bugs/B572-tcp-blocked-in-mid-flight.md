@@ -1,0 +1,25 @@
+# B572: capsules in a lane had an unknown outcome when TCP was blocked
+
+**Found** by comparing tests: the former agent fell back to UDP when a firewall blocked it in mid-flight, and the test of lanes blocked TCP only before they existed.
+
+**Cause.** A tenant's own relay needed TCP too. An idle link also failed only after 6 s, by keepalive, and the switch had removed an endpoint's lane by then.
+
+| Design | Verdict |
+|---|---|
+| A sender ID and a number in each remote frame, and a repeat by plain UDP | A second kind of capsule in both hot paths, and stored forwards in endpoints. See [remote-lanes.md](../remote-lanes.md) |
+| A datagram protocol for each lane, which repeats frames from the ring | No buffers, but a frame can need three datagrams, and the relay and the gateway would each get a second handshake |
+| The link's bytes over UDP, behind a Unix socket pair | Chosen. `Link`, the records, the generations and their model stay as they are. It costs a copy, on a path that is otherwise unused |
+
+**Noticing the block** within a channel's default timeout of 1 s was the other half.
+
+| Evidence | Verdict |
+|---|---|
+| A shorter `TCP_USER_TIMEOUT` | It also expires on a closed window, so a slow switch would send every lane to its tenant's relay |
+| Heartbeats from the switch | The same, and a sleeping switch would need a timer for each link |
+| Keepalive | Its unit is 1 s |
+| The relay sends a heartbeat after silence, and reads from `TCP_INFO` whether the peer's kernel acknowledges | Chosen. A busy link costs nothing, and an idle one ten sends a second |
+
+A tenant now also asks its own relay five times instead of once, because a link may fail between its greeting and the acceptance.
+Writing `spec/relays.pml` showed that the end of an abandoned request removed a lane whose first stream had never started. Only the first generation's does so now.
+
+**Tests.** `AgentClusterTest.EachCapsuleExecutesOnceWhenAFirewallBlocksTcpInMidFlight` and the two after it, `GatewayTest`, `SegmentStreamTest` and `StallDetectorTest`.

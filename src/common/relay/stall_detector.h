@@ -1,0 +1,23 @@
+// Notices a TCP connection whose packets are being dropped, long before the kernel ends it. The
+// peer's kernel sends the acknowledgements, so a slow or stopped peer is no stall.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/timing.h"
+
+namespace capsule::relay {
+
+class StallDetector {
+ public:
+  // Whether the peer has had room and has acknowledged nothing for kLinkStallTimeout. Requires a
+  // send after each call. Always false for another kind of socket, and before Linux 5.4.
+  bool IsStalled(int descriptor, TimePoint now);
+
+ private:
+  std::optional<uint64_t> acknowledged_byte_count_;
+  TimePoint progress_time_;
+};
+
+}  // namespace capsule::relay
