@@ -19,4 +19,7 @@ The capsule of the last row gets `needs_udp`.
 
 An earlier attempt kept the lane only while the switch redirects. That covers the first row alone, and not the second move of an allocation. Its runs had no control.
 
+With an origin that also pauses for 250 ms twice a second, three alternating runs of 10 s had 81, 12 and 38 timeouts before the fix, and none after it.
+Without the pauses, on cores of their own, neither had any: the switch waited 100 ms before a close frame.
+
 **Tests.** `PipelineLaneTest.NoChangeOfTheAllocationClosesALaneThatOwesAReply` failed without the fix. The four tests after it cover the timeouts.
