@@ -48,16 +48,19 @@ Churn::Churn(RunState& state, Population& population, const TenantSizer& sizer, 
   }
 }
 
+ChangeKind Churn::SteerChange(ChangeKind kind, double utilization) const {
+  if (kind == ChangeKind::kMove) return kind;
+  if (kind == ChangeKind::kJoin || kind == ChangeKind::kLeave) {
+    return population_.GetTenantCount() < state_.tenant_count ? ChangeKind::kJoin
+                                                              : ChangeKind::kLeave;
+  }
+  return population_.GetUtilization() < utilization ? ChangeKind::kGrow : ChangeKind::kShrink;
+}
+
 void Churn::PerformAgeingChange(uint64_t index, double utilization) {
   Random random(state_.workload.seed, kFirstAgeingStream + index);
-  auto kind = static_cast<ChangeKind>(
-      WeightedSampler(state_.workload.phases[0].churn.mix).DrawIndex(random));
-  if (kind == ChangeKind::kJoin || kind == ChangeKind::kLeave) {
-    kind =
-        population_.GetTenantCount() < state_.tenant_count ? ChangeKind::kJoin : ChangeKind::kLeave;
-  } else if (kind != ChangeKind::kMove) {
-    kind = population_.GetUtilization() < utilization ? ChangeKind::kGrow : ChangeKind::kShrink;
-  }
+  const size_t kind_index = WeightedSampler(state_.workload.phases[0].churn.mix).DrawIndex(random);
+  const ChangeKind kind = SteerChange(static_cast<ChangeKind>(kind_index), utilization);
   ScheduledChange change = {0, 0, kind, random};
   if (const auto result = RequestChange(change)) {
     const std::lock_guard lock(mutex_);
@@ -175,6 +178,8 @@ void Churn::ReplaceTenant(ScheduledChange& change) {
 }
 
 void Churn::PerformChange(ScheduledChange& change) {
+  if (const auto target = state_.workload.phases[change.phase_index].churn.target_utilization)
+    change.kind = SteerChange(change.kind, *target);
   const std::optional<absl::StatusOr<AllocationChange>> result = RequestChange(change);
   if (!result) return;
   const int64_t latency_ns = change.acknowledged_ns.value_or(state_.GetNowNs()) - change.time_ns;

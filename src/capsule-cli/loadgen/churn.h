@@ -42,6 +42,8 @@ class Churn {
     std::optional<int64_t> acknowledged_ns = std::nullopt;
   };
 
+  // `kind` or its inverse, whichever leads toward the workload's tenant count and `utilization`.
+  ChangeKind SteerChange(ChangeKind kind, double utilization) const;
   void RunThread();
   std::optional<ScheduledChange> TakeNextChange();
   void ReplaceTenant(ScheduledChange& change);

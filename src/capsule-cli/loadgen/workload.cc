@@ -148,6 +148,8 @@ void ReadChurn(const TomlReader& table, const FleetConfig& fleet, ChurnConfig& c
   churn.tenant_zipf = table.GetDouble("tenant_zipf", churn.tenant_zipf, 0, kMaxZipfExponent);
   churn.interleave = table.GetBool("interleave", churn.interleave);
   if (table.Has("rack")) churn.rack = table.GetInteger("rack", 0U, 0, fleet.rack_count - 1);
+  if (table.Has("target_utilization"))
+    churn.target_utilization = table.GetDouble("target_utilization", 0, 0, 1);
   if (!table.Has("resize_factor")) return;
   const std::vector<double> range = table.GetDoubles("resize_factor");
   if (range.size() != 2 || !(range[0] >= 1 && range[0] <= range[1] && range[1] <= kStageWords)) {
@@ -246,10 +248,12 @@ void CheckProcessWorkload(const TomlReader& generator, const Workload& workload)
   if (workload.sockets.AreShared()) generator.Fail("processes", "needs traffic.clients_per_tenant");
   if (!workload.faults.empty() || workload.flood.rate > 0 ||
       workload.tenants.ageing_change_count > 0 ||
-      std::ranges::any_of(workload.phases,
-                          [](const Phase& phase) { return phase.churn.rack.has_value(); })) {
+      std::ranges::any_of(workload.phases, [](const Phase& phase) {
+        return phase.churn.rack || phase.churn.target_utilization;
+      })) {
     generator.Fail("processes",
-                   "cannot be combined with faults, flood, ageing_changes or churn.rack");
+                   "cannot be combined with faults, flood, ageing_changes or churn.rack, nor with "
+                   "churn.target_utilization");
   }
 }
 

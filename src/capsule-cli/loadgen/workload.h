@@ -122,6 +122,8 @@ struct ChurnConfig {
   double max_resize_factor = 2;
   double tenant_zipf = 0;
   std::optional<uint32_t> rack;
+  // Present: the changes steer toward it, and toward the workload's tenant count.
+  std::optional<double> target_utilization;
   // Confines the changes to half of the time, so that bystanders can be compared with the rest.
   bool interleave = true;
 };
