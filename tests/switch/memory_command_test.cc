@@ -290,6 +290,48 @@ TEST_F(MemoryCommandTest, HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove) {
   EXPECT_EQ(result->arrays(0).words(0), 1U);
 }
 
+// Holds 48 snapshots of 16 kB, and starts a move.
+class SnapshotMoveTest : public MemoryCommandTest {
+ protected:
+  static constexpr Word kSnapshotCount = 48;
+
+  void RunMoveAndExpectSnapshots() {
+    for (Word index = 0; index < kSnapshotCount; ++index) {
+      for (Word count = 0; count <= index; ++count) AddToCounters();
+      ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok());
+    }
+    StartMove();
+    fleet_.RunFor(std::chrono::seconds(2));
+    node_ = &fleet_.GetSwitch(2);
+    node_->Configure({{move_.serve}});
+    for (Word index = 0; index < kSnapshotCount; ++index) {
+      const auto result = RunCommand(MakeRequest(std::to_string(index), true, true));
+      ASSERT_TRUE(result.ok()) << result.status();
+      EXPECT_EQ(result->arrays(1).words(kRowCount - 1), index + 1);
+    }
+  }
+};
+
+TEST_F(SnapshotMoveTest, SendsSnapshotsInChunksAlsoOnALossyLink) {
+  size_t max_bytes = 0;
+  fleet_.set_filter([&, count = 0](const OutgoingMessage& outgoing) mutable {
+    max_bytes = std::max(max_bytes, outgoing.message.ByteSizeLong());
+    return ++count % 7 != 0;
+  });
+  RunMoveAndExpectSnapshots();
+  EXPECT_LT(max_bytes, memory::CollectJob::kChunkWords * sizeof(Word) + 200);
+}
+
+TEST_F(SnapshotMoveTest, SendsThemInChunk0ToADestinationOfAnEarlierRelease) {
+  fleet_.set_filter([](const OutgoingMessage& outgoing) {
+    auto& message = const_cast<proto::NodeMessage&>(outgoing.message);
+    if (message.has_transfer_ack()) message.mutable_transfer_ack()->clear_accepts_snapshot_parts();
+    EXPECT_TRUE(message.transfer().snapshot_part().empty());
+    return true;
+  });
+  RunMoveAndExpectSnapshots();
+}
+
 TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {
   proto::AccessMemoryRequest request = MakeRequest("", true, true);
   proto::AccessMemoryRequest release = MakeRequest("release", false, false);

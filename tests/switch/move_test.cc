@@ -291,5 +291,39 @@ TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
   EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
 }
 
+TEST(TransferShareTest, TheBytesInFlightOfATenantDoNotGrowWithItsMoves) {
+  const auto count_bytes_in_flight = [](uint32_t move_count) {
+    SimulatedFleet fleet(2);
+    SimulatedSwitch& source = fleet.GetSwitch(1);
+    SimulatedSwitch& destination = fleet.GetSwitch(2);
+    std::vector<proto::Placement> serves;
+    std::vector<proto::Placement> sends;
+    std::vector<proto::Placement> receives;
+    for (uint32_t index = 0; index < move_count; ++index) {
+      const proto::Layout layout = MakeLayout({{{.row_count = kStageWords}}}, 0, index);
+      serves.push_back(MakePlacement(index + 1, layout));
+      const auto move = MakeMove(serves.back(), source.peer(), destination.peer(), layout, 2);
+      sends.push_back(move.send);
+      receives.push_back(move.receive);
+    }
+    source.Configure(serves);
+    fleet.RunUntilIdle();
+    for (uint32_t block = 0; block < move_count * kBlocksPerStage; ++block)
+      std::ranges::fill(source.pipeline().memory().GetBlock(block), 1);
+    size_t byte_count = 0;
+    fleet.set_filter([&](const OutgoingMessage& outgoing) {
+      byte_count += outgoing.message.transfer().delta_size() * sizeof(Word);
+      return outgoing.message.transfer().delta().empty();
+    });
+    destination.Configure(receives);
+    source.Configure(sends);
+    fleet.RunUntilIdle();
+    return byte_count;
+  };
+  const size_t window_bytes = count_bytes_in_flight(1);
+  EXPECT_GT(window_bytes, 500'000);
+  EXPECT_LT(count_bytes_in_flight(kStageCount), window_bytes * 5 / 4);
+}
+
 }  // namespace
 }  // namespace capsule::control

@@ -49,12 +49,12 @@ std::optional<wire::Datagram> CollectJob::GetDatagram() const {
 }
 
 void CollectJob::CollectFirstPassChunk(const pipeline::Memory& memory,
-                                       absl::FunctionRef<void()> after_block) {
+                                       absl::FunctionRef<void()> after_block, size_t max_words) {
   do {
     const pipeline::BlockWords words = memory.GetBlock(cursor_.GetBlock(bounds_));
     AppendRecords(words, MaskNonzeroWords(words));
     after_block();
-  } while (AdvanceCursor());
+  } while (AdvanceCursor() && delta_size_ < max_words);
 }
 
 bool CollectJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {

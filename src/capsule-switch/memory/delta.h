@@ -47,9 +47,11 @@ class CollectJob final : public SlicedJob {
   // Call before each run, with the published bounds and the index of the chunk that the run fills.
   // Requires !IsComplete().
   void Prepare(const pipeline::Bounds& bounds, uint32_t chunk_index = 0);
-  // Takes the place of a run while finished_pass_count() is 0.
+  // Takes the place of a run while finished_pass_count() is 0. The chunk ends with the block that
+  // takes it to `max_words`, if it is not full before.
   void CollectFirstPassChunk(
-      const pipeline::Memory& memory, absl::FunctionRef<void()> after_block = [] {});
+      const pipeline::Memory& memory, absl::FunctionRef<void()> after_block = [] {},
+      size_t max_words = kChunkWords);
 
   std::optional<wire::Datagram> GetDatagram() const override;
 

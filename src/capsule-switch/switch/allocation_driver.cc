@@ -379,6 +379,7 @@ void AllocationDriver::StartResize(const proto::Layout& layout, uint32_t version
 absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
   CAPSULE_RETURN_IF_ERROR(destination_->error());
   if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
+  destination_->ReleaseSource();
   if (destination_->HasContents()) {
     memory_commands_.ResetHistory(destination_->command_history());
     destination_->TransferFormerSwitches(former_switches_);

@@ -20,6 +20,7 @@
 #include "switch/snapshot_sender.h"
 #include "switch/snapshot_store.h"
 #include "switch/tenant_counters.h"
+#include "switch/transfer_share.h"
 
 namespace capsule::control {
 
@@ -91,7 +92,9 @@ struct SwitchContext {
   SnapshotStore snapshots = {};
   RemovedHistories removed_histories{snapshots};
   SnapshotSender snapshot_sender = {};
-  MoveBarrier::Registry move_barriers = {};
+  MoveBarrier::Registry seal_barriers = {};
+  MoveBarrier::Registry activation_barriers = {};
+  TransferShare::Registry transfer_shares = {};
   // The match-table entries that only redirect the clients of an allocation that has left.
   uint32_t redirect_count = 0;
 

@@ -1,4 +1,4 @@
-// Makes the moves of one proto::MoveGroup on this switch take a step together, or not at all.
+// Makes the moves of one proto::MoveGroup to this switch take a step together, or not at all.
 #pragma once
 
 #include <cstdint>

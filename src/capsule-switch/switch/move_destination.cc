@@ -24,7 +24,9 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
       source_id_(placement.message.peer().switch_id()),
       tables_(placement.message.layout().tables()),
       blocks_(std::move(blocks)),
-      barrier_(context.move_barriers, placement.message.move_group()) {
+      seal_barrier_(context.seal_barriers, placement.message.move_group()),
+      activation_barrier_(context.activation_barriers, placement.message.move_group()) {
+  ack_.set_accepts_snapshot_parts(true);
   ack_.set_allocation_id(placement.message.allocation_id());
   ack_.set_epoch(placement.message.epoch());
   ack_.set_move_version(placement.message.move_version());
@@ -68,13 +70,21 @@ void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
     AcceptChunk(chunk);
   }
   if (state() == State::kReceiving || state_ == State::kActivated) {
-    SendAck(chunk.query() && ack_.next_chunk_index() < chunk.chunk_index());
+    SendAck(chunk.query() && !is_source_waiting_ && ack_.next_chunk_index() < chunk.chunk_index());
   }
+}
+
+void MoveDestination::ReleaseSource() {
+  if (state_ != State::kReceiving || !is_source_waiting_ || !seal_barrier_.IsOpen()) return;
+  is_source_waiting_ = false;
+  AwaitNextChunk();
+  SendAck(/*chunks_missing=*/false);
 }
 
 void MoveDestination::Cancel() {
   if (AwaitsGroup() || CloseGate()) state_ = State::kCancelled;
-  barrier_.Withdraw();
+  seal_barrier_.Withdraw();
+  activation_barrier_.Withdraw();
 }
 
 void MoveDestination::Activate() {
@@ -97,11 +107,30 @@ void MoveDestination::AcceptChunk(const proto::Transfer& chunk) {
     state_ = State::kCancelled;
   } else if (chunk.last()) {
     state_ = State::kActivating;
-    barrier_.Arrive();
+    activation_barrier_.Arrive();
+  } else if (chunk.awaits_group()) {
+    is_source_waiting_ = true;
+    seal_barrier_.Arrive();
   } else {
-    ack_.set_next_chunk_index(chunk.chunk_index() + 1);
-    gate_->Open(ack_.next_chunk_index());
+    AwaitNextChunk();
   }
+}
+
+void MoveDestination::AwaitNextChunk() {
+  ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
+  gate_->Open(ack_.next_chunk_index());
+}
+
+absl::Status MoveDestination::ApplySnapshotPart(const proto::Transfer& chunk) {
+  snapshot_bytes_ += chunk.snapshot_part();
+  if (snapshot_bytes_.size() > kMaxStoredSnapshotBytes)
+    return MakeInvalidArgument("the source's snapshots exceed {} bytes", kMaxStoredSnapshotBytes);
+  if (!chunk.ends_snapshots()) return absl::OkStatus();
+  proto::Transfer whole;
+  if (!whole.ParseFromString(std::exchange(snapshot_bytes_, {})))
+    return MakeInvalidArgument("the source's snapshots cannot be parsed");
+  return context_.snapshots.Import(tenant_id_, chunk.allocation_id(), whole.snapshots(),
+                                   context_.now);
 }
 
 absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
@@ -125,6 +154,7 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     CAPSULE_RETURN_IF_ERROR(context_.snapshots.Import(tenant_id_, chunk.allocation_id(),
                                                       chunk.snapshots(), context_.now));
   }
+  CAPSULE_RETURN_IF_ERROR(ApplySnapshotPart(chunk));
   // A new gate is published together with the offset, so no handover precedes that.
   if (UpdateTimeOffset(chunk)) {
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
@@ -156,7 +186,7 @@ void MoveDestination::SendAck(bool chunks_missing) {
   ack_.set_sent_at_ns(GetNanoseconds(context_.now));
   proto::TransferAck& ack = *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
   // A handover datagram would activate this move alone.
-  if (barrier_.HasGroup()) ack.clear_handover_key();
+  if (activation_barrier_.HasGroup()) ack.clear_handover_key();
 }
 
 }  // namespace capsule::control

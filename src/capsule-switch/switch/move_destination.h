@@ -53,6 +53,8 @@ class MoveDestination {
   void TransferFormerSwitches(FormerSwitches& former_switches);
 
   void HandleTransfer(const proto::Transfer& chunk);
+  // Lets the source seal, if it waits for its group and that is ready. Call it in each poll.
+  void ReleaseSource();
   // Does nothing once the contents are complete.
   void Cancel();
   // Starts serving and tells the source. Requires the state kActivating, and that bounds prepared
@@ -60,11 +62,13 @@ class MoveDestination {
   void Activate();
 
  private:
-  bool AwaitsGroup() const { return state_ == State::kActivating && !barrier_.IsOpen(); }
+  bool AwaitsGroup() const { return state_ == State::kActivating && !activation_barrier_.IsOpen(); }
   // Returns true if the state is kReceiving, and keeps the packet thread from changing it.
   bool CloseGate();
   void AcceptChunk(const proto::Transfer& chunk);
+  void AwaitNextChunk();
   absl::Status ApplyChunk(const proto::Transfer& chunk);
+  absl::Status ApplySnapshotPart(const proto::Transfer& chunk);
   // Takes the upper bound of the offset, so that `time` does not run backward. Returns whether it
   // has set an offset.
   bool UpdateTimeOffset(const proto::Transfer& chunk);
@@ -77,8 +81,13 @@ class MoveDestination {
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
   const std::shared_ptr<std::atomic<bool>> activation_ = std::make_shared<std::atomic<bool>>();
+  // Opens when every move of the group has sent Transfer.awaits_group, so that no member pauses
+  // while another is still copied.
+  MoveBarrier seal_barrier_;
+  // That chunk is the next one, and has arrived.
+  bool is_source_waiting_ = false;
   // Opens when every move of the group has its last chunk. Until then state() is kReceiving.
-  MoveBarrier barrier_;
+  MoveBarrier activation_barrier_;
   // Null until chunk 0 has arrived.
   std::shared_ptr<memory::HandoverGate> gate_;
   // Identifies the move and holds the next chunk index.
@@ -87,6 +96,8 @@ class MoveDestination {
   absl::Status error_;
   memory::RowCounts source_row_counts_ = {};
   proto::RequestHistory command_history_;
+  // The parts that have arrived, until the last has.
+  std::string snapshot_bytes_;
   // From chunk 0. The second has the source itself.
   FormerSwitches::List earlier_switches_;
   FormerSwitches::List source_switches_;

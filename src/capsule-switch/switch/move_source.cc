@@ -24,7 +24,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
     : context_(context),
       destination_(placement.peer_node_address),
       time_offset_us_(time_offset_us),
-      barrier_(context.move_barriers, placement.message.move_group()),
+      must_await_group_(placement.message.move_group().move_count() > 0),
       query_timeout_(kMinQueryTimeout) {
   const proto::Placement& message = placement.message;
   header_.set_allocation_id(message.allocation_id());
@@ -38,37 +38,73 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
     return;
   }
   job_ = std::make_unique<memory::CollectJob>(placement.peer_data_address);
-  proto::Transfer chunk = header_;
+  share_.emplace(context.transfer_shares, message.tenant_id(), message.peer().switch_id());
+  proto::Transfer& chunk = first_chunk_.emplace(header_);
   for (const proto::Table& table : message.layout().tables()) {
     chunk.add_row_counts(table.row_count());
   }
   *chunk.mutable_memory_commands() = command_history;
   *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
   former_switches.Export(chunk);
+  if (chunk.snapshots().empty() || chunk.ByteSizeLong() <= share_->GetChunkWords() * sizeof(Word)) {
+    SendFirstChunk(/*accepts_snapshot_parts=*/false);
+  } else {
+    SendQuery();
+  }
+}
+
+void MoveSource::SendFirstChunk(bool accepts_snapshot_parts) {
+  proto::Transfer chunk = *std::exchange(first_chunk_, std::nullopt);
+  if (accepts_snapshot_parts) {
+    proto::Transfer snapshots;
+    snapshots.mutable_snapshots()->Swap(chunk.mutable_snapshots());
+    snapshot_bytes_ = snapshots.SerializeAsString();
+  }
   chunk.set_time_us(GetAllocationTimeUs());
   SendChunk(std::move(chunk));
+}
+
+void MoveSource::SendSnapshotPart() {
+  proto::Transfer chunk = header_;
+  chunk.set_snapshot_part(
+      snapshot_bytes_.substr(sent_snapshot_bytes_, share_->GetChunkWords() * sizeof(Word)));
+  sent_snapshot_bytes_ += chunk.snapshot_part().size();
+  chunk.set_ends_snapshots(sent_snapshot_bytes_ == snapshot_bytes_.size());
+  if (chunk.ends_snapshots()) std::string().swap(snapshot_bytes_);
+  SendChunk(std::move(chunk));
+}
+
+bool MoveSource::SendChunkBeforeSeal() {
+  proto::Transfer chunk = header_;
+  if (!clock_.IsAccurate()) {
+    clock_.RaiseTolerance();
+  } else if (std::exchange(must_await_group_, false)) {
+    chunk.set_awaits_group(true);
+  } else {
+    return false;
+  }
+  SendChunk(std::move(chunk));
+  return true;
 }
 
 void MoveSource::Cancel() {
   if (IsSealed()) return;
   phase_ = Status::PHASE_CANCELLED;
-  barrier_.Withdraw();
+  share_.reset();
+  first_chunk_.reset();
   job_.reset();
   unacknowledged_chunks_.clear();
 }
 
 std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds) {
-  while (job_ != nullptr && !job_->IsComplete() &&
-         unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
-    if (job_->finished_pass_count() > 0) {
-      if (!clock_.IsAccurate()) {
-        clock_.RaiseTolerance();
-        SendChunk(header_);
-        return nullptr;
-      }
-      barrier_.Arrive();
-      if (!barrier_.IsOpen()) return nullptr;
+  while (job_ != nullptr && !first_chunk_ && !job_->IsComplete() &&
+         unacknowledged_chunks_.size() <
+             (job_->IsBetweenPasses() && snapshot_bytes_.empty() ? 1 : kWindowChunks)) {
+    if (!snapshot_bytes_.empty()) {
+      SendSnapshotPart();
+      continue;
     }
+    if (job_->finished_pass_count() > 0 && SendChunkBeforeSeal()) return nullptr;
     if (handover_key_) job_->EnableHandover(*handover_key_);
     // The job may seal. Its end can be handled after the destination has begun to serve.
     if (!IsSealed()) {
@@ -77,7 +113,8 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds)
     }
     job_->Prepare(bounds, next_chunk_index_);
     if (job_->finished_pass_count() > 0) return std::move(job_);
-    job_->CollectFirstPassChunk(context_.memory, context_.yield);
+    job_->CollectFirstPassChunk(context_.memory, context_.yield, share_->GetChunkWords());
+    if (job_->finished_pass_count() > 0) share_.reset();
     HandleFinishedJob(std::move(job_));
   }
   return nullptr;
@@ -101,10 +138,9 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
 }
 
 void MoveSource::HandleAck(const proto::TransferAck& ack) {
-  if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version() ||
-      unacknowledged_chunks_.empty()) {
-    return;
-  }
+  if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version()) return;
+  if (first_chunk_) return SendFirstChunk(ack.accepts_snapshot_parts());
+  if (unacknowledged_chunks_.empty()) return;
   handover_key_ = ParseCipherKey(ack.handover_key());
   UpdateClockSample(ack);
   const TimePoint remote_time(std::chrono::nanoseconds(ack.sent_at_ns()));
@@ -130,16 +166,20 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
 }
 
 TimePoint MoveSource::QueryIfDue() {
-  if (unacknowledged_chunks_.empty()) return TimePoint::max();
+  if (unacknowledged_chunks_.empty() && !first_chunk_) return TimePoint::max();
   if (context_.now >= last_activity_time_ + query_timeout_) {
     query_timeout_ = std::min(2 * query_timeout_, kMaxQueryTimeout);
-    last_activity_time_ = context_.now;
-    proto::Transfer& query = *context_.effects.AddMessage(destination_).mutable_transfer();
-    query = header_;
-    query.set_chunk_index(next_chunk_index_);
-    query.set_query(true);
+    SendQuery();
   }
   return last_activity_time_ + query_timeout_;
+}
+
+void MoveSource::SendQuery() {
+  last_activity_time_ = context_.now;
+  proto::Transfer& query = *context_.effects.AddMessage(destination_).mutable_transfer();
+  query = header_;
+  query.set_chunk_index(next_chunk_index_);
+  query.set_query(true);
 }
 
 int64_t MoveSource::GetAllocationTimeUs() const {
