@@ -24,7 +24,8 @@ four shards overlapped.
 A TTL needs one interval in which all shards were idle. Reports arrive at different times, so the leader intersects the idle
 intervals of the last reports. A TTL for each shard would delete a busy set when one shard has no keys.
 
-Affinity groups are refused, because a group's move plans several members at once, without the constraint on switches.
+Each shard is an ordinary member of the set's rack group, so no rule of the groups changes. A create with an affinity group first chooses the
+rack with room for the most shards: the emptiest switch may be in a rack that has too few.
 
 ## Measurements
 

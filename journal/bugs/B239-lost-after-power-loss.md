@@ -12,11 +12,12 @@ A new epoch tries its former switch first. The record names that switch, and a n
 heartbeat.
 
 If that switch stays down, the first empty switch that gets one of its allocations replaces it. Its other allocations go there, ahead
-of those of other failed switches. Only the leader's memory has that choice.
+of those of other failed switches. Only the leader's memory has that choice. A switch that is not empty replaces it too, if it has room for all of
+them and they filled over half of theirs. Smaller sets are still spread, which shares their packet rate.
 
 ## Remaining
 
-The placement is still greedy on switches that are not empty, after a failover in the middle of a replacement, and for a lost affinity
+The placement is still greedy if no switch has room for all, after a failover in the middle of a replacement, and for a lost affinity
 group. No planner covers every case: the new epochs of one failure serve before the next failure is known, and two of them cannot
 exchange switches without room for a second copy of one. Delaying new epochs in case more switches fail would slow every recovery.
 
@@ -26,8 +27,8 @@ exchange switches without room for a second copy of one. Delaying new epochs in 
 the fix. `RelocationTest.ANewLeaderReturnsLostAllocationsToTheirFormerSwitch` fails if only the leader's memory has the switch.
 
 `RelocationTest.EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFailedOnes` fails without the replacement. So does
-`test_allocations_of_two_crashed_switches_return_on_two_other_switches` in `tests/faults/test_request_known_issues.py`, whose case
-with occupied switches is the expected failure. A lost affinity group returned whole in each of three trials.
+`test_allocations_of_two_crashed_switches_return_on_two_other_switches` in `tests/faults/test_request_known_issues.py`, with empty and with
+occupied switches. `LostReservationTest.LostAllocationsFindTheOnlyAssignmentThatFits` is the expected failure. A lost affinity group returned whole in each of three trials.
 
 ## Cost
 

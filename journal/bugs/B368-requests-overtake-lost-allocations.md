@@ -31,10 +31,12 @@ Keeping it without a limit was rejected: two groups could each reserve the room 
 was also kept for a drained switch. It no longer is (`NoMemberWaitsForADrainedSwitch`). A failover also restored a reservation whose room had been taken, and the member kept it.
 It now must still fit (`AFailoverRestoresNoReservationWhoseBlocksAreTaken`).
 
+**Third case.** Two members that had got another rack kept the group there, so a third stayed lost. A lost member now starts a
+[move group](K18-blocked-drains.md) once its former switch is no longer down. The two tests named `AMemberReturnsAfter*` were expected failures and pass.
+
 **Still open.** A member that serves in another rack reserves nothing in its former one, so a request can take that room before the group
-fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. Except in a drain, a group with two serving members cannot
-[change its rack](K18-blocked-drains.md) at all. Giving the second no switch would leave it lost beside free memory for the whole outage. In both cases
-a member stays lost until memory is freed. Three tests of `LostReservationTest` are the expected failures.
+fits there. Reserving it would hold a serving allocation's memory twice for the whole outage. No rack then has room for the group, and a member stays lost
+until memory is freed. `AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchIsUp` is the expected failure.
 
 The waiting member also keeps its room from other lost allocations, until the switches that are down return, or are drained or removed. Yielding it to them
 was built and dropped: the allocations of the switch that returns next took the room, and the member stayed lost for good.

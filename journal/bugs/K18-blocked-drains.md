@@ -21,12 +21,24 @@ The independent reviewer found that only the member that started a move group re
 tried it again and again. Every member now does (`MoveGroupTest.NoMemberOfALargeGroupTriesAnUnreachableDestinationAgain`).
 
 At first a lost member could start a move group too. The reviewer found that it retried an unreachable destination without a pause, and the changes
-of the healthy members timed out. That use was removed (`LostReservationTest.ALostMemberBlocksNoChangeOfTwoMembersThatCannotMove`).
+of the healthy members timed out. It now waits while its former switch is down, and pauses between attempts (`LostReservationTest.ALostMemberBlocksNoChangeOfTwoMembersThatCannotMove`).
+
+## Several sources, and busy members
+
+The destination decides, so nothing requires one source. What tied a move group to one switch was the barrier before the seal, which the
+source kept. It is now on the destination, which withholds the acknowledgement of an empty chunk until it has one of each move. The existing
+retransmission covers its loss. The cost is that a failure of one source during the pause stops the other members until a leader cancels
+their moves, as a failure of the destination always did.
+
+Gathering the group on the draining switch first needs no change of the switches, but was rejected: it fails when the rack has no room for
+a second copy, and a switch that was reported empty would fill again.
+
+`GroupMover` holds back the members' next changes until all are idle, and remembers the failed destinations of each group, also for a lost member.
 
 ## Still open
 
-A group on several switches, or one that fits no single switch, would stop healthy members when a third switch fails during an outage of the allocators.
-Its drain waits and says why, as does that of a group of over 64 members or with a member that is always busy. That loses nothing: the promise of a shared
+A group that fits no single switch, such as one with shards, needs several destinations. A leader would then have to decide, and every member
+would stop during a failover. Its drain waits and says why, as does that of a group of over 64 members. That loses nothing: the promise of a shared
 rack (A13) comes before that of a finished drain (O10).
 
 Up to 4acd51a the reason always named a lack of room (U12). A step that fails for another cause now passes that on: a busy member, an unreachable destination,
@@ -40,7 +52,8 @@ a group that is too large or on several switches, or a cell that does not answer
 checks the reason of a drain that the default quota blocks.
 
 `test_drain_moves_an_affinity_group_to_another_rack` was an expected failure, and passes. `MoveGroupFaultTest` injects five kinds of fault at each
-step of a move group. `MoveGroupTest.ADrainMovesAGroupThatIsOnTwoSwitches` is the expected failure.
+step of a move group. `ADrainMovesAGroupThatIsOnTwoSwitches` was an expected failure and passes, as does `ADrainMovesAGroupOfWhichAMemberIsAlwaysBusy`.
+`ADrainMovesAGroupThatFitsNoSingleSwitch` is the expected failure.
 
 ## Cost
 

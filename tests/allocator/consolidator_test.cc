@@ -1,4 +1,5 @@
 #include "allocator/fleet_fixture.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
@@ -63,6 +64,87 @@ TEST_F(ConsolidatorTest, ContinuesAfterAFailoverAndADrain) {
   for (const proto::Allocation& allocation : allocations)
     EXPECT_EQ(fleet.Increment(fleet.Get(allocation)), 2);
   fleet.ExpectConsistent();
+}
+
+TEST_F(ConsolidatorTest, TheDelayAfterAFailedMoveDoublesAndEndsWithASuccess) {
+  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+  CreateAllocations(3 * kSwitchCount);
+  const auto wait_for_event = [&](const std::string& kind) {
+    const uint64_t count = fleet.event_counts[kind];
+    const TimePoint start_time = fleet.now();
+    EXPECT_TRUE(fleet.RunUntil([&] { return fleet.event_counts[kind] > count; })) << kind;
+    return fleet.now() - start_time;
+  };
+  for (const int factor : {1, 2, 4}) {
+    wait_for_event("move_aborted");
+    if (factor == 4) fleet.node_message_filter = nullptr;
+    const Duration delay = wait_for_event("consolidation");
+    EXPECT_GE(delay, factor * kMinRelocationRetryDelay);
+    EXPECT_LE(delay, factor * kMinRelocationRetryDelay + 3 * kConsolidationInterval);
+  }
+  EXPECT_LT(wait_for_event("consolidation"), kMinRelocationRetryDelay);
+  for (const proto::Allocation& allocation : allocations)
+    EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(allocation)), 2);
+}
+
+TEST_F(ConsolidatorTest, ALostAllocationThatFitsNowhereDoesNotStopIt) {
+  fleet.CreateInRack(0, 100);
+  fleet.KillSupervisedSwitch(1);
+  fleet.RunFor(seconds(1));
+  CreateAllocations(3 * kSwitchCount);
+  fleet.RunFor(seconds(10));
+  // With the failed one.
+  EXPECT_EQ(CountEmptySwitches(), 3);
+}
+
+// Four switches, each with ten allocations that take 70% of every stage.
+class ShortageTest : public testing::Test {
+ protected:
+  ShortageTest() {
+    for (uint32_t index = 0; index < 40; ++index) {
+      allocations.push_back(fleet.CreateOn(1 + index % 4, 4608, kStageCount));
+      fleet.Increment(allocations.back());
+    }
+  }
+
+  RunningFleet fleet{{.switches_per_cell = 4}};
+  std::vector<proto::Allocation> allocations;
+  // The moves of `consolidation` events.
+  const uint64_t& move_count = fleet.event_counts["consolidation"];
+};
+
+TEST_F(ShortageTest, AQueuedCreateGetsRoomThatNoSingleMoveMakes) {
+  proto::LedgerRequest request = MakeCreate(30'000, 11);
+  request.mutable_create()->set_queue_timeout_ms(2000);
+  EXPECT_EQ(fleet.RunChange(request).moved_neighbor_count(), 1);
+  fleet.RunFor(seconds(2));
+  EXPECT_EQ(move_count, 2);
+  for (const proto::Allocation& allocation : allocations)
+    EXPECT_EQ(fleet.Increment(fleet.Get(allocation)), 2);
+}
+
+TEST_F(ShortageTest, AQueuedGrowthGetsAWholeSwitch) {
+  proto::LedgerRequest request = MakeResize(allocations[0], {kStageWords});
+  request.mutable_resize()->set_queue_timeout_ms(2000);
+  EXPECT_FALSE(fleet.RunChange(request).moved());
+  fleet.ExpectConsistent();
+}
+
+TEST_F(ShortageTest, EachRefusalCausesOneMoveUntilARetryIsGranted) {
+  for (const uint64_t expected_count : {1, 2}) {
+    EXPECT_THAT(fleet.Run(MakeCreate(30'000, 11)), FailsWith(StatusCode::kResourceExhausted, ""));
+    fleet.RunFor(seconds(1));
+    EXPECT_EQ(move_count, expected_count);
+  }
+  fleet.Create(30'000, 11);
+}
+
+TEST_F(ShortageTest, NothingMovesForARequestThatNoMovesMakeRoomFor) {
+  for (int count = 0; count < 4; ++count) fleet.Create(10'000, kStageCount);
+  EXPECT_THAT(fleet.Run(MakeCreate(kStageWords, kStageCount)),
+              FailsWith(StatusCode::kResourceExhausted, ""));
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(move_count, 0);
 }
 
 }  // namespace

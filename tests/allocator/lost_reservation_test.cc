@@ -309,7 +309,6 @@ TEST(LostReservationTest, AGroupThatCannotReturnGivesUpItsBlocksOnceEverySwitchI
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
 }
 
-// The expected failure of the known issue B368.
 TEST(LostReservationTest, AMemberReturnsAfterTwoOthersHaveGotAnotherRack) {
   ReservationFleet fleet({.switches_per_cell = 2});
   for (const uint32_t percent : {10, 10, 70}) fleet.CreateMember(1, percent);
@@ -319,10 +318,9 @@ TEST(LostReservationTest, AMemberReturnsAfterTwoOthersHaveGotAnotherRack) {
   fleet.RestartSwitch(1);
   fleet.RunFor(seconds(10));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+  EXPECT_EQ(fleet.CountLost(), 0);
 }
 
-// The expected failure of the known issue B368.
 TEST(LostReservationTest, AMemberReturnsAfterOthersHaveGotTwoSwitchesOfAnotherRack) {
   ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
   for (const SwitchId switch_id : {1, 2}) fleet.CreateConfinedToRack(switch_id, 85);
@@ -332,7 +330,7 @@ TEST(LostReservationTest, AMemberReturnsAfterOthersHaveGotTwoSwitchesOfAnotherRa
   fleet.RestartSwitch(3);
   fleet.RunFor(seconds(10));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+  EXPECT_EQ(fleet.CountLost(), 0);
 }
 
 }  // namespace

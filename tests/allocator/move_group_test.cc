@@ -23,7 +23,7 @@ class GroupFleet : public RunningFleet {
 
   // Sends each member's first epoch a capsule on every switch. Returns how many members answer.
   size_t CheckMembers() {
-    std::vector<SwitchId> switch_ids;
+    std::vector<uint32_t> racks;
     std::set<uint32_t> watched_racks;
     for (const proto::Allocation& member : members) {
       for (SwitchId id = 1; id <= switch_count(); ++id) {
@@ -31,14 +31,14 @@ class GroupFleet : public RunningFleet {
             GetSwitch(id).process ? Increment(member, id) : std::nullopt;
         if (!sum) continue;
         EXPECT_EQ(*sum, ++sums_[member.id()]);
-        switch_ids.push_back(id);
+        racks.push_back(GetSwitch(id).spec.rack());
       }
       const proto::Allocation& watched = watched_allocations.at(member.id());
       if (watched.switch_id() != 0) watched_racks.insert(watched.rack());
     }
-    EXPECT_LE(std::set(switch_ids.begin(), switch_ids.end()).size(), 1);
+    EXPECT_LE(std::set(racks.begin(), racks.end()).size(), 1);
     EXPECT_LE(watched_racks.size(), 1);
-    return switch_ids.size();
+    return racks.size();
   }
 
   void RunWithChecks(Duration duration) {
@@ -199,9 +199,68 @@ TEST(MoveGroupTest, ABlockedDrainNamesAGroupThatIsTooLarge) {
   ExpectBlockedDrain(fleet, "over 64 members");
 }
 
-// The expected failure of the known issue K18.
 TEST(MoveGroupTest, ADrainMovesAGroupThatIsOnTwoSwitches) {
   GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
+  fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+  fleet.StartDrain();
+  fleet.RunWithChecks(seconds(1));
+  EXPECT_TRUE(fleet.IsDrained());
+  EXPECT_EQ(fleet.CheckMembers(), 2);
+}
+
+TEST(MoveGroupTest, NoMemberPausesWhileTheCopyFromAnotherSwitchStalls) {
+  GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.transfer().allocation_id() != fleet.members[1].id();
+  };
+  fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+  fleet.StartDrain();
+  for (int step = 0; step < 7000; ++step, fleet.Step()) ASSERT_EQ(fleet.CheckMembers(), 2);
+}
+
+TEST(MoveGroupTest, AGroupOnTwoSwitchesKeepsOneRackWhicheverSwitchFailsAtAnyStep) {
+  for (int index = 0; index < 3 * 25 && !HasFailure(); ++index) {
+    SCOPED_TRACE(index);
+    GroupFleet fleet({.switches_per_cell = 8, .switches_per_rack = 2}, {1, 1, 2});
+    fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+    fleet.StartDrain();
+    const proto::Allocation& watched = fleet.watched_allocations.at(fleet.members[0].id());
+    ASSERT_TRUE(fleet.RunUntil([&] { return watched.move_destination_switch_id() == 3; }));
+    fleet.RunWithChecks(index / 3 * kStepDuration);
+    const SwitchId failed_id = 1 + index % 3;
+    fleet.KillSwitch(failed_id);
+    fleet.RunWithChecks(seconds(3));
+
+    for (const proto::Allocation& member : fleet.members) {
+      const proto::Allocation current = fleet.WaitUntilServing(member);
+      EXPECT_NE(current.rack(), 0);
+      EXPECT_TRUE(current.epoch() == 1 || failed_id == 3 || failed_id == member.switch_id());
+    }
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(MoveGroupTest, ADrainMovesAGroupOfWhichAMemberIsAlwaysBusy) {
+  GroupFleet fleet;
+  std::vector<std::shared_ptr<Call>> calls;
+  for (uint32_t index = 0; index < 900; ++index) {
+    proto::LedgerRequest request = MakeUpdate(fleet.members[index % 3]);
+    request.mutable_update()->set_rotate_token(true);
+    calls.push_back(fleet.Submit(request));
+  }
+  fleet.StartDrain();
+  fleet.RunFor(milliseconds(300));
+
+  EXPECT_TRUE(fleet.IsDrained());
+  EXPECT_FALSE(calls.back()->response.has_value());
+  for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
+// The expected failure of the known issue K18.
+TEST(MoveGroupTest, ADrainMovesAGroupThatFitsNoSingleSwitch) {
+  GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
+  for (const proto::Allocation& member : fleet.members)
+    fleet.RunChange(MakeResize(member, {kStageCount * kStageWords * 3 / 5}));
   fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
   fleet.StartDrain();
   fleet.RunFor(seconds(10));

@@ -17,12 +17,7 @@ void RestoreStore(RunningFleet& fleet, const MemoryStore& backup) {
 }
 
 void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
-  MemoryStore halted = backup;
-  proto::FleetRecord cell;
-  ASSERT_TRUE(cell.ParseFromString(halted.values[GetFleetRecordKey()]));
-  cell.set_halt_reason("the store was restored from a backup");
-  halted.values[GetFleetRecordKey()] = cell.SerializeAsString();
-  RestoreStore(fleet, halted);
+  fleet.RestoreBackup(backup);
   ASSERT_OK(GetStatus(fleet.Run(MakeRecover())));
 }
 

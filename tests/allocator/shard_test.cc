@@ -57,6 +57,7 @@ TEST(ShardTest, RefusalsChangeNothing) {
   EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kInvalidArgument, "shard_index"));
   request = MakeShardedCreate(2);
   request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+  request.mutable_create()->mutable_spec()->mutable_racks()->set_anti_affinity_group("group");
   EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kInvalidArgument, "affinity_group"));
   request = MakeShardedCreate(2);
   request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(0);
@@ -66,6 +67,49 @@ TEST(ShardTest, RefusalsChangeNothing) {
   EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kResourceExhausted, "asks for 4096"));
   EXPECT_EQ(fleet.List().allocations_size(), 0);
   fleet.ExpectConsistent();
+}
+
+TEST(ShardTest, EachShardOfAnAntiAffinityGroupKeepsARackOfItsOwn) {
+  RunningFleet fleet({.switches_per_cell = 8, .switches_per_rack = 2});
+  const auto create_shards = [&](uint32_t shard_count) {
+    proto::LedgerRequest request = MakeShardedCreate(shard_count);
+    request.mutable_create()->mutable_spec()->mutable_racks()->set_anti_affinity_group("group");
+    return fleet.Run(request);
+  };
+  EXPECT_THAT(create_shards(5),
+              FailsWith(StatusCode::kResourceExhausted, "a rack of its own, and 4 have room"));
+  const proto::Allocation first = create_shards(3).change().allocation();
+  EXPECT_THAT(create_shards(2), FailsWith(StatusCode::kResourceExhausted, "and 1 have room"));
+
+  for (const SwitchId id : {2 * first.rack() + 1, 2 * first.rack() + 2}) fleet.KillSwitch(id);
+  fleet.WaitUntilServing(first, 2);
+
+  std::set<uint32_t> racks;
+  for (const proto::Allocation& shard : ExpectServingShards(fleet, 3)) racks.insert(shard.rack());
+  EXPECT_EQ(racks.size(), 3);
+}
+
+TEST(ShardTest, TheShardsOfAnAffinityGroupShareTheRackThatHasRoomForAll) {
+  RunningFleet fleet({.switches_per_rack = 3});
+  fleet.CreateOn(2, kStageWords, kStageCount);
+  for (const SwitchId id : {4, 5, 6}) fleet.CreateOn(id, 100);
+  const auto create_shards = [&](uint32_t shard_count) {
+    proto::LedgerRequest request = MakeShardedCreate(shard_count);
+    request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+    return fleet.Run(request);
+  };
+  EXPECT_THAT(create_shards(4),
+              FailsWith(StatusCode::kResourceExhausted, "in one rack, and 3 have room"));
+
+  const proto::Allocation first = create_shards(3).change().allocation();
+
+  const proto::AllocationList list = fleet.List();
+  std::set<SwitchId> switch_ids;
+  for (const proto::Allocation& shard : list.allocations()) {
+    if (shard.spec().shard_count() > 0) switch_ids.insert(shard.switch_id());
+  }
+  EXPECT_THAT(switch_ids, testing::ElementsAre(4, 5, 6));
+  EXPECT_THAT(fleet.Run(MakeMove(first)), FailsWith(StatusCode::kResourceExhausted, ""));
 }
 
 TEST(ShardTest, AShardIsNeitherDeletedAloneNorMovedToAnother) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -156,6 +157,16 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
   options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
   Replica& replica = GetReplica(replica_id);
   replica.authority = std::make_unique<Authority>(std::move(options), replica.now);
+}
+
+void TestFleet::RestoreBackup(MemoryStore backup) {
+  proto::FleetRecord record;
+  std::string& value = backup.values[GetFleetRecordKey()];
+  CAPSULE_CHECK(record.ParseFromString(value), "the backup has a damaged fleet record");
+  record.set_halt_reason("the store was restored from a backup");
+  value = record.SerializeAsString();
+  store = std::move(backup);
+  for (uint32_t id = 1; id <= kReplicaCount; ++id) RestartReplica(id);
 }
 
 void TestFleet::KillSwitch(SwitchId switch_id) {

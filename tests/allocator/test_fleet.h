@@ -97,6 +97,8 @@ class TestFleet {
   Switch& GetSwitch(SwitchId switch_id) { return switches_.at(switch_id - 1); }
   void KillReplica(uint32_t replica_id);
   void RestartReplica(uint32_t replica_id);
+  // Replaces the store by `backup`, marked as restored, and restarts every replica.
+  void RestoreBackup(MemoryStore backup);
   // Each takeover then reads the store, and so sees the changes that a test has made to it
   // directly.
   void SilenceWatches() {

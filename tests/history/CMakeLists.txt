@@ -29,7 +29,8 @@ set(scenarios
     bystander_latency switch_exit firewall_reject one_way_partition no_fault rack_and_leader_exit
     near_limit_pause switch_partition leader_partition late_leader_kill move_exits random
     drain_faults cells_drain_faults cells_drain_random cells_quota flood cell_kill duplicates
-    tenants_old_disk restart_wiped_disk lossy_leader_pause lossy_one_way_partition shards)
+    tenants_old_disk restart_wiped_disk lossy_leader_pause lossy_one_way_partition shards
+    consolidation)
 foreach(scenario IN LISTS scenarios)
   list(GET transports 0 transport)
   list(REVERSE transports)

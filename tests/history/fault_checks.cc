@@ -64,9 +64,10 @@ bool MayHaveBeenDrained(const CheckContext& context, uint64_t allocation, Micros
   });
 }
 
-// Whether a drain or a call of the owner can have moved the allocation in [start, end]. A watch may
-// skip the record that names the destination.
+// Whether consolidation, a drain or a call of the owner can have moved the allocation in
+// [start, end]. A watch may skip the record that names the destination.
 bool MayHaveMoved(const CheckContext& context, uint64_t allocation, Micros start, Micros end) {
+  if (context.history.header.has_consolidation) return true;
   if (MayHaveBeenDrained(context, allocation, start, end)) return true;
   const auto facts = context.allocations.find(allocation);
   return facts != context.allocations.end() &&

@@ -38,7 +38,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StallKind, {{StallKind::kScheduler, "scheduler"},
                                          {StallKind::kAllocator, "allocator"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Header, format, scenario, seed, has_faults, allocator_count,
                                    switch_cells, quota_words, has_expensive_tenant,
-                                   required_statistics)
+                                   has_consolidation, required_statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Capsule, client, kind, allocation, epoch, row, value, token,
                                    invoked, completed, effect, status, reply_epoch, version, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, time, allocation, name, revision, epoch, version, state,

@@ -46,6 +46,8 @@ struct Header {
   uint64_t quota_words = 0;
   // An unrecorded tenant made expensive requests, and no node had a fault.
   bool has_expensive_tenant = false;
+  // The fleet was large and full enough for the leader to move allocations by itself.
+  bool has_consolidation = false;
   // The history has not tested its scenario if one of these statistics of the report is 0.
   std::vector<std::string> required_statistics{"register_operations", "acknowledged_calls",
                                                "listings"};

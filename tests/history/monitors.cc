@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -68,8 +69,12 @@ void RecordListings(const std::stop_token& stop, Recording& recording, uint32_t 
     const auto infos = client->ListAllocations({.include_layout = index % kListingsPerLayout == 0});
     if (infos.ok()) {
       Listing listing = {replica + 1, invoked, recording.GetTime()};
+      std::set<std::pair<std::string, uint32_t>> group_racks;
       for (const AllocationInfo& info : *infos) {
         if (!info.tenant.starts_with(recording.tenant_prefix())) continue;
+        const std::string& group = info.spec.anti_affinity_group;
+        if (!group.empty() && info.switch_id != 0 && !group_racks.emplace(group, info.rack).second)
+          recording.AddProblem("two members of " + group + " are listed in one rack");
         listing.records.push_back(recording.MakeRecord(info));
       }
       recording.Append(&History::listings, std::move(listing));

@@ -26,6 +26,7 @@ constexpr uint32_t kMaxFillerRowCount = 1 << 18;
 // More than the fleet has, so that memory runs out before a quota does.
 constexpr uint64_t kFillQuotaWords = uint64_t{1} << 32;
 constexpr uint32_t kCacheCount = 3;
+constexpr Micros kConsolidationTimeout = 60'000 * kMillisecond;
 
 class Recorder {
  public:
@@ -56,6 +57,7 @@ class Recorder {
     if (workload.drain_scope != DrainScope::kNone) {
       churn.emplace_back(RunDrains, std::ref(recording_), recording_.MakeRandom());
     }
+    CAPSULE_RETURN_IF_ERROR(StartConsolidation());
     CAPSULE_RETURN_IF_ERROR(StartFlood(churn));
     CAPSULE_RETURN_IF_ERROR(StartMemoryDrivers(churn));
     CAPSULE_RETURN_IF_ERROR(StartExpensiveTenant(churn));
@@ -151,6 +153,29 @@ class Recorder {
     return absl::OkStatus();
   }
 
+  // Returns once the leader has begun to consolidate.
+  absl::Status StartConsolidation() {
+    const uint32_t allocation_count = recording_.workload().idle_allocation_count;
+    if (allocation_count == 0) return absl::OkStatus();
+    const TenantInfo tenant = {.name = "idle", .quota_words = kFillQuotaWords};
+    CAPSULE_RETURN_IF_ERROR(CreateExtraTenant(tenant).status());
+    const AllocationSpec spec = {.tables = {{.row_count = kStageWords, .array_count = 4}}};
+    for (uint32_t index = 0; index < allocation_count; ++index) {
+      CAPSULE_RETURN_IF_ERROR(
+          operator_client_->CreateAllocation(spec, {.tenant = tenant.name}).status());
+    }
+    for (const Micros deadline = recording_.GetTime() + kConsolidationTimeout;
+         recording_.GetTime() < deadline;) {
+      const auto fleet = operator_client_->GetFleetStatus(/*include_events=*/true);
+      for (const CellInfo& cell : fleet.ok() ? fleet->cells : std::vector<CellInfo>{}) {
+        if (std::ranges::count(cell.recent_events, "consolidation", &FleetEventInfo::kind) > 0)
+          return absl::OkStatus();
+      }
+      recording_.SleepUntil(recording_.GetTime() + 100 * kMillisecond);
+    }
+    return absl::DeadlineExceededError("the fleet did not consolidate");
+  }
+
   absl::Status StartFlood(std::vector<std::jthread>& threads) {
     const uint32_t thread_count = recording_.workload().flood_thread_count;
     if (thread_count == 0) return absl::OkStatus();
@@ -223,7 +248,8 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size()),
       .quota_words = options.scenario.workload.quota_words,
       .has_expensive_tenant =
-          options.scenario.workload.expensive_requests != ExpensiveRequests::kNone};
+          options.scenario.workload.expensive_requests != ExpensiveRequests::kNone,
+      .has_consolidation = options.scenario.workload.idle_allocation_count > 0};
   Workload workload = options.scenario.workload;
   header.required_statistics = options.scenario.ListRequiredStatistics();
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,

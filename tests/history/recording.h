@@ -38,6 +38,11 @@ struct Workload {
   uint32_t move_weight = 4;
   // Not 0: the allocations that the tenants create during the run have this many shards.
   uint32_t shard_count = 0;
+  // The shards of each such allocation form an anti-affinity group.
+  bool spreads_shards_over_racks = false;
+  // Allocations of an unrecorded tenant, each with a fifth of a switch. The fleet must then
+  // consolidate.
+  uint32_t idle_allocation_count = 0;
   // Fills the fleet until creates are refused.
   bool fill_memory = false;
   // What the operator drains, one after the other.

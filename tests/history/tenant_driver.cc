@@ -132,6 +132,8 @@ void TenantDriver::InvokeChange(Owned& owned, Call call, const Attempt& attempt)
 
 TenantDriver::Owned* TenantDriver::Create(AllocationSpec spec, Role role) {
   spec.name = fmt::format("allocation-{}", recording_.TakeUniqueValue());
+  if (spec.shard_count > 0 && recording_.workload().spreads_shards_over_racks)
+    spec.anti_affinity_group = spec.name;
   spec.allowed_racks = recording_.workload().allowed_racks;
   const Attempt attempt = [this, spec](const CallOptions& options, Call& call) {
     CAPSULE_ASSIGN_OR_RETURN(const Allocation handle, client_->CreateAllocation(spec, options));

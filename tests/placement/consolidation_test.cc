@@ -77,6 +77,21 @@ TEST_F(ConsolidationTest, NoDestinationExceedsItsLoadLimits) {
   memory.SetLoad(2, 2, 0, 0);
   memory.SetHasDelays(2, true);
   EXPECT_EQ(PlanDestination(), 0);
+  policy.idle_packets_per_s = 601;
+  EXPECT_EQ(PlanDestination(), 2);
+}
+
+TEST_F(ConsolidationTest, OtherSwitchesAreSourcesOnlyWhileNoSpareIsEmpty) {
+  Resident resident = memory.switches().at(1).residents.at(1);
+  memory.SetSwitch(4, 4, true);
+  memory.SetSwitch(5, 5, true);
+  memory.SetResident(5, 5, resident);
+  resident.movable = false;
+  memory.SetResident(1, 1, resident);
+  memory.SetSpareCount(2);
+  EXPECT_EQ(PlanDestination(), 0);
+  memory.SetResident(4, 4, resident);
+  EXPECT_EQ(PlanDestination(), 3);
 }
 
 TEST_F(ConsolidationTest, ObeysRackFiltersAndSkipsBusyAllocations) {

@@ -17,6 +17,8 @@ class FaultInjector {
   void Step();
   // Ends every fault and makes the network reliable.
   void EndAllFaults();
+  // After EndAllFaults: injects faults again, but the network stays reliable between them.
+  void Resume() { next_fault_time_ = world_.fleet.now(); }
 
  private:
   using Node = TestFleet::Node;

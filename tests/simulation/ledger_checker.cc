@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/check.h"
-#include "ledger/ledger_format.h"
+#include "simulation/placement_checker.h"
 
 namespace capsule::simulation {
 namespace {
@@ -43,6 +43,8 @@ size_t CheckLedger(World& world, const allocator::LedgerSnapshot& ledger) {
     grant_blocks(record.move().destination());
     std::ranges::for_each(record.revoked(), grant_blocks);
   }
+  CheckRackGroups(world, ledger);
+  CheckQuotas(world, ledger);
   return granted_count;
 }
 

@@ -5,7 +5,8 @@
 
 namespace capsule::simulation {
 
-// Reports a block that the ledger grants twice, and returns the number of granted blocks.
+// Reports a block that the ledger grants twice, and a broken rack group or quota. Returns the
+// number of granted blocks.
 size_t CheckGrantedBlocks(World& world);
 
 }  // namespace capsule::simulation

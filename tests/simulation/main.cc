@@ -20,8 +20,9 @@ int main(int argc, char** argv) {
     fmt::print("seed {}: ", seed);
     std::fflush(stdout);
     const auto result = capsule::simulation::RunSimulation(seed);
-    fmt::print("{} changes, {} answers, {} losses: {}\n", result.change_count, result.answer_count,
-               result.loss_count, result.violations.empty() ? "ok" : result.violations.front());
+    fmt::print("{} changes, {} answers, {} losses, {} consolidations: {}\n", result.change_count,
+               result.answer_count, result.loss_count, result.consolidation_count,
+               result.violations.empty() ? "ok" : result.violations.front());
     if (prints_log) fmt::print("{}\n", fmt::join(result.log, "\n"));
     if (!result.violations.empty()) exit_code = 1;
   }

@@ -4,7 +4,7 @@
 
 namespace capsule::simulation {
 
-bool MemoryChecker::SendCapsule(const proto::Allocation& allocation) {
+bool MemoryChecker::SendCapsule(const proto::Allocation& allocation, uint32_t first_epoch) {
   static const Program kProgram = *Program::Assemble(R"(
       .array first, second
       .argument index, value
@@ -12,8 +12,9 @@ bool MemoryChecker::SendCapsule(const proto::Allocation& allocation) {
       swap old_first, first[index], value
       swap old_second, second[index], value)");
   Random& random = world_.random;
-  const uint32_t age =
-      random.DrawChance(0.7) ? 0 : random.DrawBetween(0, std::min(allocation.epoch() - 1, 2U));
+  const uint32_t age = random.DrawChance(0.7)
+                           ? 0
+                           : random.DrawBetween(0, std::min(allocation.epoch() - first_epoch, 2U));
   wire::Target target{allocation.id(), allocation.tenant_id(), allocation.epoch() - age};
   std::ranges::copy(allocation.token(), target.token.begin());
   // The first word of the first or last few blocks, so that tenants meet each other's leftovers.

@@ -14,14 +14,16 @@ class MemoryChecker {
  public:
   explicit MemoryChecker(World& world) : world_(world) {}
 
-  // Sends one capsule for a random recent epoch of `allocation` to every running switch. Returns
-  // true if one executed it.
-  bool SendCapsule(const proto::Allocation& allocation);
+  // Sends one capsule for a random recent epoch of `allocation`, from `first_epoch` on, to every
+  // running switch. Returns true if one executed it.
+  bool SendCapsule(const proto::Allocation& allocation, uint32_t first_epoch);
 
   // Rows from `row_count` on may read as zero from now on. Call it at the end of the resize too.
   void NoteResize(AllocationId id, uint32_t row_count, bool is_finished);
   // No switch may answer from now on.
   void NoteDeletion(AllocationId id) { models_[id].is_deleted = true; }
+  // A restore has brought the allocation back.
+  void NoteRestore(AllocationId id) { models_[id].is_deleted = false; }
 
   uint64_t answer_count() const { return answer_count_; }
 

@@ -24,6 +24,13 @@ allocator::FleetShape DrawShape(Random& random, uint64_t seed) {
   const FaultProfile profile = GetProfile(seed);
   allocator::FleetShape shape;
   shape.has_replica_heartbeats = seed >= kFirstUpgradeSeed && seed / 8 % 4 != 3;
+  if (seed >= kFirstConsolidationSeed) {
+    shape.cell_count = random.DrawBetween(1, 2);
+    shape.switches_per_cell = 18 / shape.cell_count;
+    shape.switches_per_rack = random.DrawBetween(1, 3);
+    shape.idle_switch_step_count = 4;
+    return shape;
+  }
   if (IsUpgrade(seed)) {
     shape.cell_count = random.DrawBetween(2, 3);
     shape.switches_per_cell = random.DrawBetween(3, 4);
@@ -37,16 +44,35 @@ allocator::FleetShape DrawShape(Random& random, uint64_t seed) {
   return shape;
 }
 
-void RunClosingPhase(World& world, FaultInjector& faults, Workload& workload) {
-  faults.EndAllFaults();
-  if (!workload.WaitForResponses()) return;
-  const auto send_capsules = [&] {
+// Returns the store as it was at a random step, if `takes_backup`.
+allocator::MemoryStore RunFaultPhase(World& world, FaultInjector& faults, Workload& workload,
+                                     Duration duration, bool takes_backup) {
+  const int step_count = duration / allocator::kStepDuration;
+  const int backup_step = takes_backup ? world.random.DrawBetween(0, step_count - 1) : -1;
+  allocator::MemoryStore backup;
+  for (int step = 0; step < step_count && world.violations.empty(); ++step) {
+    faults.Step();
+    workload.SubmitRandomRequest();
+    world.fleet.Step();
     workload.Step();
-    return !world.violations.empty();
-  };
-  if (world.fleet.RunUntil(send_capsules, kSettleDuration)) return;
+    if (step % kStepsPerLedgerCheck == 0) CheckGrantedBlocks(world);
+    if (step == backup_step) backup = world.fleet.store;
+  }
+  return backup;
+}
+
+// Returns false after a violation.
+bool RunSettlingPhase(World& world, FaultInjector& faults, Workload& workload) {
+  if (!world.violations.empty()) return false;
+  faults.EndAllFaults();
+  if (!workload.WaitForResponses() || !workload.SendCapsulesFor(kSettleDuration)) return false;
   workload.CheckRelocations();
+  if (world.is_consolidating) workload.CheckConsolidationEnds();
   workload.CheckAcknowledgedState();
+  return world.violations.empty();
+}
+
+void RunClosingPhase(World& world, Workload& workload) {
   workload.DeleteAllocations();
   if (!workload.WaitForResponses()) return;
   world.fleet.RunFor(seconds(1));
@@ -72,25 +98,28 @@ SimulationResult RunSimulation(uint64_t seed) {
               IsUpgrade(seed),
               seed >= kFirstExitReportSeed,
               seed >= kFirstRetrySeed,
-              seed >= kFirstShardSeed};
+              seed >= kFirstShardSeed,
+              seed >= kFirstConsolidationSeed};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);
   Workload workload(world);
-  const TimePoint end_time = world.fleet.now() + kFaultPhaseDuration;
-  for (int step = 0; world.fleet.now() < end_time && world.violations.empty(); ++step) {
-    faults.Step();
-    workload.SubmitRandomRequest();
-    world.fleet.Step();
-    workload.Step();
-    if (step % kStepsPerLedgerCheck == 0) CheckGrantedBlocks(world);
+  const bool has_restore = world.is_consolidating && seed / 8 % 2 == 0;
+  if (world.is_consolidating) workload.FillFleet();
+  const allocator::MemoryStore backup =
+      RunFaultPhase(world, faults, workload, kFaultPhaseDuration, has_restore);
+  if (has_restore && RunSettlingPhase(world, faults, workload)) {
+    workload.RestoreBackup(backup);
+    faults.Resume();
+    RunFaultPhase(world, faults, workload, kFaultPhaseDuration / 4, /*takes_backup=*/false);
   }
-  if (world.violations.empty()) RunClosingPhase(world, faults, workload);
+  if (RunSettlingPhase(world, faults, workload)) RunClosingPhase(world, workload);
 
   SimulationResult result{std::move(world.violations), std::move(world.log),
                           workload.change_count(), workload.answer_count()};
   for (const auto& [id, allocation] : world.fleet.watched_allocations)
-    result.loss_count += allocation.epoch() - 1;
+    result.loss_count += allocation.epoch() - allocation.skipped_epoch_count() - 1;
+  result.consolidation_count = world.fleet.event_counts["consolidation"];
   return result;
 }
 

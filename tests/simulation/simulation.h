@@ -18,6 +18,9 @@ inline constexpr uint64_t kFirstExitReportSeed = 1000;
 inline constexpr uint64_t kFirstRetrySeed = 100'000;
 // From this seed, some allocations are sharded.
 inline constexpr uint64_t kFirstShardSeed = 1'000'000;
+// From this seed, the fleet is large and full enough to consolidate, tenants have quotas and rack
+// groups, and half of the runs continue after the restore of a backup.
+inline constexpr uint64_t kFirstConsolidationSeed = 2'000'000;
 
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.
@@ -26,6 +29,7 @@ struct SimulationResult {
   uint64_t change_count = 0;
   uint64_t answer_count = 0;
   uint64_t loss_count = 0;
+  uint64_t consolidation_count = 0;
 };
 
 SimulationResult RunSimulation(uint64_t seed);

@@ -28,6 +28,18 @@ INSTANTIATE_TEST_SUITE_P(RetrySeeds, SimulationTest,
 INSTANTIATE_TEST_SUITE_P(ShardSeeds, SimulationTest,
                          testing::Range<int>(kFirstShardSeed, kFirstShardSeed + 16, 4));
 
+class ConsolidationSimulationTest : public testing::TestWithParam<int> {};
+
+TEST_P(ConsolidationSimulationTest, KeepsEveryPromise) {
+  const uint64_t seed = kFirstConsolidationSeed + GetParam();
+  const SimulationResult result = RunSimulation(seed);
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << "replay: simulate_fleet --log " << seed;
+  EXPECT_GT(result.consolidation_count, 0);
+}
+
+// Each fault profile with a restore, and the harshest with frequent drains and without a restore.
+INSTANTIATE_TEST_SUITE_P(Seeds, ConsolidationSimulationTest, testing::Values(0, 1, 6, 11));
+
 TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
   EXPECT_THAT(RunSimulation(31131).violations, testing::IsEmpty());
 }

@@ -3,11 +3,9 @@
 #include <absl/status/status.h>
 
 #include <numeric>
-#include <set>
 
 #include "allocator/requests.h"
-#include "ledger/records.h"
-#include "placement/stage_fit.h"
+#include "simulation/placement_checker.h"
 
 namespace capsule::simulation {
 namespace {
@@ -17,22 +15,18 @@ constexpr size_t kMaxAllocationsPerSwitch = 5;
 constexpr Duration kResponseTimeout = seconds(60);
 // In total since the allocation's last answer, without the pauses of its switches.
 constexpr Duration kMaxHarmlessSilence = milliseconds(500);
-// In an upgrade this tenant has a quota.
+// In an upgrade, and in a fleet that consolidates, this tenant has a quota.
 constexpr uint32_t kQuotaTenantId = 5;
+constexpr uint64_t kQuotaWords = uint64_t{2} * kStageCount * kStageWords;
 // Exceeds the longest delay between two attempts to relocate an allocation.
 constexpr Duration kRelocationTimeout = seconds(20);
+constexpr Duration kConsolidationTimeout = seconds(30);
 
-bool HasRoom(const proto::SwitchStatus& status, const proto::Allocation& allocation) {
-  placement::StageCounts free_counts;
-  std::ranges::transform(status.used_blocks(), free_counts.begin(),
-                         [](uint32_t used_count) { return kBlocksPerStage - used_count; });
-  return status.state() == proto::SWITCH_STATE_UP && !status.draining() &&
-         placement::CanFit(free_counts, allocator::CountArrayBlocks(allocation.spec().tables()),
-                           {});
-}
-
-AllocationId GetSetId(const proto::Allocation& allocation) {
-  return allocation.id() - allocation.spec().shard_index();
+uint32_t DrawMaxRowCount(World& world) {
+  // The fleet is then about 60 to 95% full.
+  if (world.is_consolidating) return world.random.DrawBetween(65'000, 100'000);
+  // The larger bound fills the switches, which causes re-lays, neighbor moves and refusals.
+  return !world.is_upgrade && world.random.DrawChance(0.5) ? 2000 : 120'000;
 }
 
 // Applies `function` to the body of a change request.
@@ -66,8 +60,7 @@ Workload::Workload(World& world)
     : world_(world),
       memory_(world),
       retries_(world),
-      // The larger bound fills the switches, which causes re-lays, neighbor moves and refusals.
-      max_row_count_(!world.is_upgrade && world.random.DrawChance(0.5) ? 2000 : 120'000),
+      max_row_count_(DrawMaxRowCount(world)),
       request_probability_(world.random.DrawBetween(5, 60) / 1000.0) {}
 
 void Workload::SubmitRandomRequest() {
@@ -86,6 +79,23 @@ void Workload::SubmitRandomRequest() {
   if (!live_ids_.empty() && !(has_room && random.DrawChance(world_.is_upgrade ? 0.6 : 0.3))) {
     return Submit(DrawChange(tenants_.at(random.DrawElement(live_ids_)).acknowledged));
   }
+  Submit(DrawCreate());
+}
+
+void Workload::FillFleet() {
+  const size_t allocation_count = kMaxAllocationsPerSwitch * world_.fleet.switch_count();
+  const bool has_retries = std::exchange(world_.has_retries, false);
+  for (size_t count = 0; count < allocation_count && live_ids_.size() < allocation_count; ++count) {
+    proto::LedgerRequest request = DrawCreate();
+    request.mutable_create()->clear_queue_timeout_ms();
+    Submit(std::move(request));
+    WaitForResponses();
+  }
+  world_.has_retries = has_retries;
+}
+
+proto::LedgerRequest Workload::DrawCreate() {
+  Random& random = world_.random;
   const uint32_t row_count = random.DrawBetween(1, max_row_count_);
   const uint32_t array_count = random.DrawBetween(2, 8);
   auto request = allocator::MakeCreate(row_count, array_count, random.DrawBetween(1, 5));
@@ -97,7 +107,12 @@ void Workload::SubmitRandomRequest() {
   if (world_.has_shards && random.DrawChance(0.5)) {
     request.mutable_create()->mutable_spec()->set_shard_count(random.DrawBetween(1, 4));
   }
-  Submit(std::move(request));
+  if (!world_.is_consolidating) return request;
+  proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
+  const std::string group = std::to_string(random.DrawBetween(1, 2));
+  if (random.DrawChance(0.2)) racks.set_affinity_group(group);
+  if (random.DrawChance(0.2)) racks.set_anti_affinity_group(group);
+  return request;
 }
 
 proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
@@ -128,6 +143,8 @@ std::vector<AllocationId> Workload::ListChangedIds(const proto::LedgerRequest& r
 void Workload::Submit(proto::LedgerRequest request) {
   const std::string request_id = std::to_string(++request_count_);
   SetRequestId(request, request_id);
+  if (world_.is_consolidating && request.tenant().id() == kQuotaTenantId)
+    request.mutable_tenant()->set_quota_words(kQuotaWords);
   for (const AllocationId id : ListChangedIds(request)) ++tenants_.at(id).pending_count;
   proto::LedgerRequest logged = request;
   logged.clear_tenant();
@@ -195,9 +212,9 @@ void Workload::SendCapsule() {
   const proto::Allocation& watched = world_.fleet.watched_allocations.at(id);
   proto::Allocation target = tenants_.at(id).acknowledged;
   target.set_epoch(watched.epoch());
-  const bool is_answered = memory_.SendCapsule(target);
+  const bool is_answered = memory_.SendCapsule(target, tenants_.at(id).first_epoch);
   if (world_.profile != FaultProfile::kHarmless) return;
-  if (watched.epoch() > 1) {
+  if (watched.epoch() > tenants_.at(id).first_epoch) {
     world_.ReportViolation("P3: allocation {:x} was lost without cause: {}", id,
                            watched.loss_reason());
   }
@@ -222,6 +239,14 @@ bool Workload::HasPausedSwitch(AllocationId allocation_id) const {
   });
 }
 
+bool Workload::SendCapsulesFor(Duration duration) {
+  const auto send_capsules = [&] {
+    Step();
+    return !world_.violations.empty();
+  };
+  return !world_.fleet.RunUntil(send_capsules, duration);
+}
+
 bool Workload::WaitForResponses() {
   const auto is_idle = [&] {
     Step();
@@ -242,33 +267,73 @@ proto::LedgerResponse Workload::RunQuery(const proto::LedgerRequest& request) {
   return call->response.value_or(proto::LedgerResponse());
 }
 
-std::string Workload::FindPendingRelocation() {
-  std::map<SwitchId, proto::SwitchStatus> switches;
+proto::AllocationList Workload::ListAllocations() {
   proto::LedgerRequest request = allocator::MakeOperatorRequest();
   request.mutable_list();
-  const proto::LedgerResponse list = RunQuery(request);
+  return RunQuery(request).allocations();
+}
+
+proto::CellStatus Workload::GetStatus() {
+  proto::LedgerRequest request = allocator::MakeOperatorRequest();
   request.mutable_status();
-  const proto::LedgerResponse fleet = RunQuery(request);
-  for (const auto& entry : fleet.cell_status().switches()) switches[entry.spec().id()] = entry;
-  std::set<std::pair<AllocationId, SwitchId>> used_switches;
-  for (const proto::Allocation& allocation : list.allocations().allocations()) {
-    used_switches.emplace(GetSetId(allocation), allocation.switch_id());
+  return RunQuery(request).cell_status();
+}
+
+void Workload::RestoreBackup(const allocator::MemoryStore& backup) {
+  TestFleet& fleet = world_.fleet;
+  world_.Log("restore the backup");
+  fleet.RestoreBackup(backup);
+  if (const proto::LedgerResponse response = RunQuery(allocator::MakeRecover());
+      response.status_code() != 0) {
+    return world_.ReportViolation("the recovery failed: {}", response.status_message());
   }
-  for (const proto::Allocation& allocation : list.allocations().allocations()) {
-    if (allocation.switch_id() != 0 && !switches[allocation.switch_id()].draining()) continue;
-    for (const auto& [switch_id, status] : switches) {
-      if (!HasRoom(status, allocation) || used_switches.contains({GetSetId(allocation), switch_id}))
-        continue;
-      return fmt::format("allocation {:x} needs a switch and switch {} has room", allocation.id(),
-                         switch_id);
-    }
+  // It is answered once the recovery has ended.
+  ListAllocations();
+  // The changes that the backup has in progress end meanwhile.
+  fleet.RunFor(seconds(2));
+  for (auto& [id, tenant] : tenants_) {
+    tenant.is_deleted = true;
+    memory_.NoteDeletion(id);
+    memory_.SendCapsule(tenant.acknowledged, tenant.first_epoch);
   }
-  return "";
+  live_ids_.clear();
+  silence_durations_.clear();
+  const proto::AllocationList list = ListAllocations();
+  for (const proto::Allocation& allocation : list.allocations()) {
+    world_.Log("restored {:x} on switch {}", allocation.id(), allocation.switch_id());
+    tenants_[allocation.id()] = {.acknowledged = allocation, .first_epoch = allocation.epoch()};
+    live_ids_.push_back(allocation.id());
+    memory_.NoteRestore(allocation.id());
+  }
+  // No watcher is told of the allocations that the backup lacks.
+  for (auto& [id, watched] : fleet.watched_allocations) {
+    if (!tenants_.contains(id) || tenants_.at(id).is_deleted)
+      watched.set_state(proto::ALLOCATION_STATE_DELETED);
+  }
+  CheckShardSets(world_, list);
+  draining_switch_.reset();
+  const proto::CellStatus status = GetStatus();
+  for (const proto::SwitchStatus& entry : status.switches()) {
+    if (entry.draining()) draining_switch_ = entry.spec().id();
+  }
+}
+
+void Workload::CheckConsolidationEnds() {
+  const TimePoint deadline = world_.fleet.now() + kConsolidationTimeout;
+  const uint64_t& move_count = world_.fleet.event_counts["consolidation"];
+  for (uint64_t seen_count = UINT64_MAX; std::exchange(seen_count, move_count) != move_count;) {
+    if (world_.fleet.now() >= deadline)
+      return world_.ReportViolation("liveness: consolidation does not end");
+    SendCapsulesFor(seconds(1));
+  }
 }
 
 void Workload::CheckRelocations() {
   const TimePoint deadline = world_.fleet.now() + kRelocationTimeout;
-  for (std::string pending; !(pending = FindPendingRelocation()).empty();) {
+  while (true) {
+    const proto::AllocationList list = ListAllocations();
+    const std::string pending = FindPendingRelocation(list, GetStatus());
+    if (pending.empty()) return;
     if (world_.fleet.now() >= deadline) return world_.ReportViolation("liveness: {}", pending);
     world_.fleet.RunFor(milliseconds(500));
   }
@@ -276,14 +341,14 @@ void Workload::CheckRelocations() {
 
 void Workload::CheckAcknowledgedState() {
   std::map<AllocationId, proto::Allocation> listed;
-  proto::LedgerRequest request = allocator::MakeOperatorRequest();
-  request.mutable_list();
-  const proto::LedgerResponse list = RunQuery(request);
-  for (const auto& allocation : list.allocations().allocations()) {
+  const proto::AllocationList list = ListAllocations();
+  CheckShardSets(world_, list);
+  for (const auto& allocation : list.allocations()) {
     if (!listed.emplace(allocation.id(), allocation).second) {
       world_.ReportViolation("P2: allocation {:x} is listed twice", allocation.id());
     }
   }
+  proto::LedgerRequest request = allocator::MakeOperatorRequest();
   request.mutable_verify();
   const proto::LedgerResponse verification = RunQuery(request);
   for (const std::string& problem : verification.verify_result().problems()) {
@@ -307,7 +372,8 @@ void Workload::CheckAcknowledgedState() {
       continue;
     expected.set_epoch(actual.epoch());
     bool is_answered = false;
-    for (int attempt = 0; attempt < 40; ++attempt) is_answered |= memory_.SendCapsule(expected);
+    for (int attempt = 0; attempt < 40; ++attempt)
+      is_answered |= memory_.SendCapsule(expected, tenants_.at(id).first_epoch);
     if (!is_answered)
       world_.ReportViolation("liveness: allocation {:x} does not serve, state {}", id,
                              static_cast<int>(actual.state()));

@@ -18,11 +18,20 @@ class Workload {
   void SubmitRandomRequest();
   void Step();
 
+  // Creates allocations until the fleet has its share of them.
+  void FillFleet();
+  // With no request pending: restores `backup`, recovers, and goes on with its allocations.
+  void RestoreBackup(const allocator::MemoryStore& backup);
+
+  // Returns false after a violation.
+  bool SendCapsulesFor(Duration duration);
   // Runs the fleet until every request has an answer. Returns false after a timeout.
   bool WaitForResponses();
   // With no fault and no request pending: soon no allocation is lost or on a draining switch while
   // a switch that it may use has room for it.
   void CheckRelocations();
+  // With no fault and no request pending: the moves of consolidation end.
+  void CheckConsolidationEnds();
   // With no fault and no request pending: the ledger holds exactly what was acknowledged (P2), and
   // every allocation serves unless it waits for memory.
   void CheckAcknowledgedState();
@@ -37,11 +46,14 @@ class Workload {
     proto::Allocation acknowledged;
     uint32_t pending_count = 0;
     bool is_deleted = false;
+    // The epoch that it got from its create or from a restore.
+    uint32_t first_epoch = 1;
   };
 
+  proto::LedgerRequest DrawCreate();
   proto::LedgerRequest DrawChange(const proto::Allocation& allocation);
-  // Empty if no relocation is overdue.
-  std::string FindPendingRelocation();
+  proto::AllocationList ListAllocations();
+  proto::CellStatus GetStatus();
   // The delete of a sharded allocation changes every shard.
   std::vector<AllocationId> ListChangedIds(const proto::LedgerRequest& request) const;
   void Submit(proto::LedgerRequest request);

@@ -57,6 +57,8 @@ struct World {
   bool has_retries = false;
   // Some allocations are sharded.
   bool has_shards = false;
+  // See kFirstConsolidationSeed.
+  bool is_consolidating = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

@@ -142,7 +142,7 @@ inline constexpr Duration kSealTimeout = std::chrono::milliseconds(1000);
 inline constexpr Duration kSourceReportTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kForwardingCheckInterval = std::chrono::milliseconds(1000);
 // Between the starts of two consolidation moves, and after a check that has found none to start.
-inline constexpr Duration kConsolidationInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kConsolidationInterval = std::chrono::milliseconds(20);
 inline constexpr Duration kIdleConsolidationInterval = std::chrono::milliseconds(200);
 // Each move costs its source a share of the packet thread's time.
 inline constexpr size_t kMaxConcurrentRebalanceMoves = 4;

@@ -90,8 +90,8 @@ class Leader {
   Lifecycle lifecycle_;
   UsageMeter usage_;
   MoveCoordinator moves_;
-  Relocator relocator_;
   Scheduler scheduler_;
+  Relocator relocator_;
   Maintenance maintenance_;
   Consolidator consolidator_;
   SwitchFiller filler_;

@@ -16,7 +16,7 @@ constexpr uint64_t kAllocationNumberBatchSize = 256;
 placement::RackFilter GetAutomaticMoveRacks(const Record& record, uint32_t current_rack) {
   const proto::RackConstraints& racks = record.spec().racks();
   if (!racks.affinity_group().empty() || !racks.anti_affinity_group().empty()) {
-    return {.allowed = {current_rack}, .excluded = {}};
+    return {.allowed = {current_rack}, .excluded = {}, .shard_set_id = GetShardSetId(record)};
   }
   return {.allowed = {racks.allowed_racks().begin(), racks.allowed_racks().end()},
           .excluded = {},

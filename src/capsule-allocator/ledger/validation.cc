@@ -55,10 +55,12 @@ absl::Status ValidateSharding(const proto::AllocationSpec& spec) {
   if (spec.shard_index() != 0) {
     return MakeInvalidArgument("shard_index is {}; the allocator sets it", spec.shard_index());
   }
-  if (spec.shard_count() > 0 && IsInRackGroup(spec)) {
+  if (spec.shard_count() > 1 && !spec.racks().affinity_group().empty() &&
+      !spec.racks().anti_affinity_group().empty()) {
     return MakeInvalidArgument(
-        "a sharded allocation cannot have an affinity_group or anti_affinity_group; use "
-        "allowed_racks");
+        "shard_count is {}, so affinity_group and anti_affinity_group exclude each other: each "
+        "shard is a member of both",
+        spec.shard_count());
   }
   return absl::OkStatus();
 }

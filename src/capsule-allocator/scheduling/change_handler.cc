@@ -109,22 +109,29 @@ AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& re
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
                            MakeDemand(state_, record, record.spec().tables()));
+  const proto::RackConstraints& racks = record.spec().racks();
+  const uint32_t shard_count = record.spec().shard_count();
+  if (!racks.affinity_group().empty()) ConfineToBestRack(state_.memory(), shard_count, demand);
   const auto plan_create = [&](const placement::FleetMemory& memory) {
     return placement::PlanCreate(memory, demand);
   };
   // The shards are equal and on distinct switches, so no plan takes the room of another.
-  const uint32_t shard_count = record.spec().shard_count();
+  const bool needs_own_rack = !racks.anti_affinity_group().empty();
   std::vector<placement::Plan> plans;
   while (plans.size() < shard_count) {
     demand.may_move_neighbor = change.moved_neighbor_count == 0 && plans.size() + 1 == shard_count;
     absl::StatusOr<placement::Plan> plan = plan_create(state_.memory());
     if (!plan.ok()) {
       plan = MakeError(plan.status().code(),
-                       "each of the {} shards needs a switch of its own, and {} have room: {}",
-                       shard_count, plans.size(), GetMessage(plan.status()));
+                       "each of the {} shards needs a {} of its own{}, and {} have room: {}",
+                       shard_count, needs_own_rack ? "rack" : "switch",
+                       racks.affinity_group().empty() ? "" : " in one rack", plans.size(),
+                       GetMessage(plan.status()));
     }
-    if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
+    if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_create);
     demand.excluded_switch_ids.push_back(plan->switch_id);
+    if (needs_own_rack)
+      demand.racks.excluded.push_back(state_.memory().switches().at(plan->switch_id).rack);
     plans.push_back(*std::move(plan));
   }
   StoreNewShards(context_, state_, record, plans);
@@ -201,7 +208,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
       return WaitFor(record.id());
     }
   }
-  if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_resize);
+  if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_resize);
   if (plan->switch_id == switch_id) {
     BeginResizeInPlace(record, tables, plan->layout);
     state_.StoreAllocation(std::move(record));
@@ -288,7 +295,7 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
     return placement::PlanCreate(memory, demand);
   };
   const auto plan = plan_create(state_.memory());
-  if (!IsGranted(plan)) return HandleShortage(change, record, plan, plan_create);
+  if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_create);
   if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
   state_.StoreAllocation(std::move(record));
@@ -296,6 +303,7 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
 }
 
 AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record& record,
+                                            const placement::Demand& demand,
                                             const absl::StatusOr<placement::Plan>& plan,
                                             Planner planner) {
   if (plan.ok()) {
@@ -307,6 +315,7 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
   }
   if (std::optional<AttemptResult> wait = WaitForRelease(change, record, planner))
     return *std::move(wait);
+  shortages_.Push({record.tenant().id(), record.id(), demand, context_.now});
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
   return result;

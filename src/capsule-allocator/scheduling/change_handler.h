@@ -9,6 +9,7 @@
 
 #include "request_handling/request_log.h"
 #include "scheduling/placer.h"
+#include "scheduling/shortage_queue.h"
 
 namespace capsule::allocator {
 
@@ -59,6 +60,8 @@ class ChangeHandler {
   // Whether `change` is a resize that Attempt() would start now, without a move.
   bool CanResizeInPlace(const PendingChange& change) const;
 
+  ShortageQueue& shortages() { return shortages_; }
+
  private:
   // These take the idle record, with the operation of `change` already in it.
   AttemptResult Create(PendingChange& change, Record record);
@@ -73,8 +76,9 @@ class ChangeHandler {
   AttemptResult Place(PendingChange& change, Record record);
 
   using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::FleetMemory&)>;
-  // For a `plan` of `planner` that is a refusal, or that needs a neighbor to move first.
+  // For a `plan` of `planner` for `demand` that is a refusal, or needs a neighbor to move first.
   AttemptResult HandleShortage(PendingChange& change, const Record& record,
+                               const placement::Demand& demand,
                                const absl::StatusOr<placement::Plan>& plan, Planner planner);
   // Absent unless `planner` would grant the request once the changes in progress have ended, or a
   // move in the anti-affinity group of `record` is about to free a rack.
@@ -92,6 +96,7 @@ class ChangeHandler {
   Context& context_;
   LedgerState& state_;
   RequestLog& requests_;
+  ShortageQueue shortages_;
   const absl::flat_hash_set<Address> fleet_addresses_{context_.options.fleet_addresses.begin(),
                                                       context_.options.fleet_addresses.end()};
 };

@@ -25,11 +25,6 @@ struct Member {
   std::optional<placement::Plan> plan = std::nullopt;
 };
 
-const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
-  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
-                                      record.spec().racks().affinity_group());
-}
-
 // Absent unless exactly one member of the affinity group of `record` has a switch.
 std::optional<uint32_t> FindRackOfSoleServingMember(const LedgerState& state,
                                                     const Record& record) {
@@ -42,7 +37,11 @@ std::optional<uint32_t> FindRackOfSoleServingMember(const LedgerState& state,
 }
 
 bool CanAffinityGroupMoveTo(const LedgerState& state, const Record& record, uint32_t rack) {
-  return FindRackOfSoleServingMember(state, record).value_or(rack) != rack;
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    if (member->has_primary()) return member->primary().rack() != rack;
+  }
+  return false;
 }
 
 // `record` and the rest of its affinity group, largest first.
@@ -81,6 +80,7 @@ bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& membe
     if (!plan.ok()) return false;
     placement::Resident resident;
     resident.layout = plan->layout;
+    resident.racks = demand.racks;
     scratch.SetResident(plan->switch_id, member.record->id(), std::move(resident));
     member.plan = *std::move(plan);
   }
@@ -101,13 +101,17 @@ absl::Status MakeNoRoomError() {
 absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
                                         const std::vector<Member>& members) {
   const proto::Residency* source = nullptr;
+  std::set<AllocationId> shard_set_ids;
   size_t move_count = 0;
   size_t byte_count = 0;
   for (const Member& member : members) {
     if (!member.record->has_primary()) continue;
     const proto::Residency& primary = member.record->primary();
-    if (source != nullptr && source->generation() != primary.generation())
-      return absl::FailedPreconditionError("its affinity group is on several switches");
+    if (!state.IsLive(primary))
+      return absl::FailedPreconditionError("a switch of its affinity group has failed");
+    const AllocationId set_id = GetShardSetId(*member.record);
+    if (set_id != 0 && !shard_set_ids.insert(set_id).second)
+      return absl::FailedPreconditionError("its affinity group has shards, which share no switch");
     source = &primary;
     byte_count += member.record->ByteSizeLong();
     ++move_count;
@@ -117,7 +121,6 @@ absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
                      "the records of its affinity group have over {} bytes", kMaxMoveGroupBytes);
   }
   if (move_count < 2) return MakeNoRoomError();
-  if (!state.IsLive(*source)) return absl::FailedPreconditionError("its switch has failed");
   return source->rack();
 }
 
@@ -194,6 +197,11 @@ bool FitsInVacatedRack(const LedgerState& state, const placement::FleetMemory& m
 
 }  // namespace
 
+const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
+  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
+                                      record.spec().racks().affinity_group());
+}
+
 bool MoveAffinityGroup(LedgerState& state, const Record& record) {
   return !record.spec().racks().affinity_group().empty() &&
          MoveToOneRack(state, record, std::nullopt);
@@ -236,9 +244,7 @@ void MoveGroupsToReservedRacks(LedgerState& state) {
     const RecordPointer record = state.allocations().Find(id);
     const std::string& group = record->spec().racks().affinity_group();
     const std::optional<uint32_t> rack = FindReservedRack(state.memory(), *record);
-    if (group.empty() || !rack ||
-
-        !checked_groups.emplace(record->tenant().id(), group).second ||
+    if (group.empty() || !rack || !checked_groups.emplace(record->tenant().id(), group).second ||
         !CanAffinityGroupMoveTo(state, *record, *rack)) {
       continue;
     }
@@ -261,10 +267,14 @@ bool AwaitsMoveOfMember(const LedgerState& state, const Record& record) {
          CanAffinityGroupMoveTo(state, record, *rack);
 }
 
+bool IsSwitchDown(const LedgerState& state, SwitchId switch_id) {
+  const proto::SwitchRecord* host = state.FindSwitch(switch_id);
+  return host != nullptr && host->state() == proto::SWITCH_STATE_DOWN && !host->draining();
+}
+
 bool IsAnySwitchDown(const LedgerState& state) {
-  return std::ranges::any_of(state.switches(), [](const auto& entry) {
-    return entry.second.state() == proto::SWITCH_STATE_DOWN && !entry.second.draining();
-  });
+  return std::ranges::any_of(state.switches(),
+                             [&](const auto& entry) { return IsSwitchDown(state, entry.first); });
 }
 
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record) {

@@ -10,12 +10,15 @@ namespace capsule::allocator {
 // false if no rack will do, and true, with nothing started, while a member is busy.
 bool MoveAffinityGroup(LedgerState& state, const Record& record);
 
-// If several members of the affinity group of `record` have a switch, and it is the same, moves
+// If several members of the affinity group of `record` have a switch, moves
 // them as a proto::MoveGroup to one switch in another rack that has room for all members. Returns
 // that switch, which is not in `excluded_ids`. RESOURCE_EXHAUSTED if no such move would help.
 // Any other error names what prevents the move, and is UNAVAILABLE while a member is busy.
 absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
                                         const std::set<SwitchId>& excluded_ids);
+
+// The members of the affinity group of `record`. Empty if it has none.
+const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record);
 
 // Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
 // FindReservedRack of another.
@@ -25,6 +28,7 @@ void MoveGroupsToReservedRacks(LedgerState& state);
 bool AwaitsMoveOfMember(const LedgerState& state, const Record& record);
 
 // Drained switches do not count, because their return makes no room.
+bool IsSwitchDown(const LedgerState& state, SwitchId switch_id);
 bool IsAnySwitchDown(const LedgerState& state);
 
 // Whether `record` is in an affinity group of which no member has a switch.

@@ -145,9 +145,11 @@ void MoveCoordinator::AdvanceMove(const Record& record) {
     }
     if (!record.move().cancel_at_destination() &&
         (!is_source_live || context_.now >= progress.deadline)) {
-      Record next = record;
-      next.mutable_move()->set_cancel_at_destination(true);
-      state_.StoreAllocation(std::move(next));
+      // The other moves of its group can no longer succeed.
+      std::vector<Record> records = ListOtherMovesOfGroup(state_.allocations(), record);
+      records.push_back(record);
+      for (Record& next : records) next.mutable_move()->set_cancel_at_destination(true);
+      state_.StoreAllocations(std::move(records));
     }
   } else if (!is_source_live) {
     lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));

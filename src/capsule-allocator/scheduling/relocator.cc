@@ -1,6 +1,7 @@
 #include "scheduling/relocator.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "allocator_limits/limits.h"
@@ -28,6 +29,17 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
          std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
 }
 
+// Whether the lost allocations of `former_id` should stay together on `switch_id`: it is empty, or
+// it has room for all of them and they fill most of a switch. Spreading those would leave every
+// other switch too little for the allocations of a further failure.
+bool CanReplace(const placement::FleetMemory& memory, SwitchId former_id, SwitchId switch_id) {
+  const placement::SwitchMemory& host = memory.switches().at(switch_id);
+  const placement::StageCounts lost_counts = memory.GetLostCounts(former_id);
+  return host.residents.empty() ||
+         (std::reduce(lost_counts.begin(), lost_counts.end()) > kBlocksPerSwitch / 2 &&
+          std::ranges::equal(lost_counts, host.free_blocks.stage_counts(), std::less_equal()));
+}
+
 // `refusal` is that of a move of `record` alone. `error` is OK if every other step has failed for
 // lack of room.
 std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
@@ -47,6 +59,7 @@ std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
 void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   step_budget_ = kMaxRelocationStepsPerTick;
+  group_mover_.Tick();
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
        count > 0 && !unplaced_ids.empty(); --count) {
@@ -111,6 +124,18 @@ void Relocator::Resume(AllocationId id) {
   state_.RemoveReservation(id);
   step_budget_ = std::max<size_t>(step_budget_, 1);
   Relocate(finished.requester_id);
+}
+
+bool Relocator::HasUnblockedWork() const {
+  const auto is_unblocked = [&](AllocationId id) {
+    const auto search = searches_.find(id);
+    return search == searches_.end() || search->second.blocked_reason.empty();
+  };
+  const AllocationIndex& index = state_.allocations();
+  return std::ranges::any_of(index.unplaced_ids(), is_unblocked) ||
+         std::ranges::any_of(state_.draining_switch_ids(), [&](SwitchId switch_id) {
+           return std::ranges::any_of(index.GetSwitchUsage(switch_id).ids, is_unblocked);
+         });
 }
 
 std::string Relocator::DescribeBlockedDrain(SwitchId switch_id) const {
@@ -179,7 +204,8 @@ void Relocator::Relocate(AllocationId id) {
   const auto [entry, is_new] = searches_.try_emplace(id);
   Search& search = entry->second;
   if (is_new && !record->has_primary()) search.retry_time = context_.now + kLostAllocationDelay;
-  search.awaits_move_of_member = awaits_move_of_member;
+  if (!std::exchange(search.awaits_move_of_member, awaits_move_of_member) && awaits_move_of_member)
+    search.retry_time = context_.now;
   if (!IsSearchDue(search)) return;
   --step_budget_;
   if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record, search)) {
@@ -242,7 +268,7 @@ absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
 
 void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
   const SwitchId former_id = record.former_switch_id();
-  if (former_id == 0 || !state_.memory().switches().at(switch_id).residents.empty() ||
+  if (former_id == 0 || !CanReplace(state_.memory(), former_id, switch_id) ||
       !replacement_switch_ids_.try_emplace(former_id, switch_id).second) {
     return;
   }
@@ -304,22 +330,11 @@ bool Relocator::MoveWholeGroup(const Record& record) {
 bool Relocator::MoveGroupMembers(const Record& record, Search& search) {
   if (MoveWholeGroup(record) || VacateRack(state_, record)) return true;
   if (record.spec().racks().affinity_group().empty()) return false;
-  // Only a drain remembers the destinations that it cannot reach.
-  if (!record.has_primary()) return false;
-  Drain& drain = drains_[record.primary().host().switch_id()];
-  const auto destination_id = StartMoveGroup(state_, record, drain.failed_destination_ids);
-  if (const absl::Status& error = destination_id.status(); !error.ok()) {
-    if (!absl::IsUnavailable(error)) drain.failed_destination_ids.clear();
-    if (!absl::IsResourceExhausted(error)) search.error = error;
-    return false;
-  }
-  // Any member may start the next attempt.
-  for (const AllocationId id :
-       state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
-                                     record.spec().racks().affinity_group())) {
-    drain.destination_ids[id] = *destination_id;
-  }
-  return true;
+  // The return of its switch may spare the serving members a move.
+  if (!record.has_primary() && IsSwitchDown(state_, record.former_switch_id())) return false;
+  const absl::Status status = group_mover_.MoveGroup(record);
+  if (!absl::IsResourceExhausted(status)) search.error = status;
+  return status.ok();
 }
 
 void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal, Search& search) {

@@ -17,14 +17,18 @@
 #include <string>
 
 #include "request_handling/request_log.h"
+#include "scheduling/group_mover.h"
 #include "scheduling/placer.h"
 
 namespace capsule::allocator {
 
 class Relocator {
  public:
-  Relocator(Context& context, LedgerState& state, RequestLog& requests)
-      : context_(context), state_(state), requests_(requests) {}
+  Relocator(Context& context, LedgerState& state, RequestLog& requests, Scheduler& scheduler)
+      : context_(context),
+        state_(state),
+        requests_(requests),
+        group_mover_(context, state, scheduler) {}
 
   // Starts a bounded number of steps.
   void Tick();
@@ -35,6 +39,9 @@ class Relocator {
 
   // The allocation is idle or gone.
   void Resume(AllocationId id);
+
+  // Whether an allocation is lost or on a draining switch, other than those that fit nowhere.
+  bool HasUnblockedWork() const;
 
   // Why an allocation cannot leave the draining switch. Empty if none is blocked.
   std::string DescribeBlockedDrain(SwitchId switch_id) const;
@@ -97,9 +104,10 @@ class Relocator {
   Context& context_;
   LedgerState& state_;
   RequestLog& requests_;
+  GroupMover group_mover_;
   AllocationId lost_cursor_ = 0;
   uint64_t seen_admission_count_ = 0;
-  // By failed switch: the first empty switch that one of its allocations has got.
+  // By failed switch: the first switch that one of its allocations has got and that CanReplace it.
   std::map<SwitchId, SwitchId> replacement_switch_ids_;
   // Its other allocations, which are placed before any that could take their room.
   AllocationIdSet priority_ids_;

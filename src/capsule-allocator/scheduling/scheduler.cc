@@ -95,7 +95,7 @@ void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::
   for (auto next = keys.begin(); next != keys.end(); ++next) {
     const RecordPointer record = state_.allocations().Find(id);
     if (priority != kOtherAllocation &&
-        ((record && IsBusy(*record)) || blocked_keys_.contains(id))) {
+        ((record && IsBusy(*record)) || blocked_keys_.contains(id) || held_ids_.contains(id))) {
       std::vector<std::string>& waiting = waiting_keys_[id][priority];
       waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
       return;
@@ -172,7 +172,7 @@ void Scheduler::Attempt(const std::string& key) {
   RemoveWaiter(key, entry);
   const AllocationId id = entry.change.identity.allocation_id;
   if (const auto blocked = blocked_keys_.find(id);
-      blocked != blocked_keys_.end() && blocked->second != key) {
+      (blocked != blocked_keys_.end() && blocked->second != key) || held_ids_.contains(id)) {
     return AddWaiter(key, entry, id);
   }
   const AttemptResult result = handler_.Attempt(entry.change);

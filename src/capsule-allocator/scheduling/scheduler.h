@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -49,6 +50,13 @@ class Scheduler {
   // A change of the allocation is queued, or waits for another change.
   bool HasWaitingChange(AllocationId id) const { return allocation_keys_.contains(id); }
 
+  // Until Release, no further change of the allocation starts. They wait as for a busy one.
+  void Hold(AllocationId id) { held_ids_.insert(id); }
+  void Release(AllocationId id) {
+    if (held_ids_.erase(id) > 0) state_.Wake(id);
+  }
+
+  ShortageQueue& shortages() { return handler_.shortages(); }
   size_t queued_count() const { return queue_.size(); }
 
  private:
@@ -112,6 +120,7 @@ class Scheduler {
   // For each allocation whose next change waits for another allocation, the key of that change. Its
   // later changes wait behind it, so that they run in the order of arrival.
   absl::flat_hash_map<AllocationId, std::string> blocked_keys_;
+  absl::flat_hash_set<AllocationId> held_ids_;
   // May hold the keys of entries that no longer wait.
   std::set<std::pair<TimePoint, std::string>> retry_times_;
   AdmissionQueue queue_;

@@ -1,6 +1,7 @@
 #include "scheduling/shard_sets.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/status.h"
@@ -41,6 +42,23 @@ std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record
     if (IsBusy(*shard)) return shard->id();
   }
   return std::nullopt;
+}
+
+void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_count,
+                       placement::Demand& demand) {
+  std::vector<uint32_t> racks;
+  std::map<uint32_t, uint32_t> room_counts;
+  for (const auto& [used_count, switch_id] : memory.accepting_switches()) {
+    const placement::SwitchMemory& host = memory.switches().at(switch_id);
+    if (!demand.racks.Accepts(host.rack)) continue;
+    const auto [entry, is_new] = room_counts.try_emplace(host.rack);
+    if (is_new) racks.push_back(host.rack);
+    if (entry->second < shard_count && placement::CanReceive(switch_id, host, demand))
+      ++entry->second;
+  }
+  if (racks.empty()) return;
+  demand.racks.allowed = {
+      *std::ranges::max_element(racks, {}, [&](uint32_t rack) { return room_counts.at(rack); })};
 }
 
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,

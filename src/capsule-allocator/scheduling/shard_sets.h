@@ -20,6 +20,11 @@ std::vector<RecordPointer> ListShards(const LedgerState& state, const Record& re
 // A shard of the set of `record` with a change in progress.
 std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record& record);
 
+// For the shards of an affinity group. Of the racks that `demand` allows, keeps the one with room
+// for the most of `shard_count` shards, and of equal ones that with the emptiest switch.
+void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_count,
+                       placement::Demand& demand);
+
 // Stores one copy of the new `record` for each of `plans`.
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,
                     const std::vector<placement::Plan>& plans);

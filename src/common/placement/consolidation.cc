@@ -14,8 +14,9 @@ constexpr size_t kMaxPairsPerSource = 4096;
 
 bool HasLoadHeadroom(const SwitchMemory& host, const Resident& resident,
                      const ConsolidationPolicy& policy) {
-  return !host.has_delays &&
-         host.packets_per_s + resident.packets_per_s <= policy.max_packets_per_s &&
+  const double packets_per_s = host.packets_per_s + resident.packets_per_s;
+  return (!host.has_delays || packets_per_s < policy.idle_packets_per_s) &&
+         packets_per_s <= policy.max_packets_per_s &&
          host.core_share + resident.core_share <= policy.max_core_share;
 }
 
@@ -75,7 +76,10 @@ std::optional<Move> PlanConsolidation(const FleetMemory& memory,
   const auto& switches = memory.accepting_switches();
   const auto spares_end = memory.FindSparesEnd();
   if (spares_end == switches.begin() || std::prev(spares_end)->first == 0) return std::nullopt;
-  for (const SwitchFullness& source : switches | std::views::take(policy.source_count)) {
+  const auto source_count = switches.begin()->first == 0
+                                ? std::distance(switches.begin(), spares_end)
+                                : policy.source_count;
+  for (const SwitchFullness& source : switches | std::views::take(source_count)) {
     if (auto move = PlanMoveToFullerSwitch(memory, source, policy)) return move;
   }
   return std::nullopt;

@@ -165,8 +165,7 @@ bool FleetMemory::ReleaseLostBlocks(AllocationId allocation_id) {
 void FleetMemory::ApplyReservations(SwitchId switch_id) {
   SwitchMemory* memory = switches_.Find(switch_id);
   if (memory == nullptr) return;
-  const auto lost = lost_counts_.find(switch_id);
-  StageCounts reserved_counts = lost == lost_counts_.end() ? StageCounts{} : lost->second;
+  StageCounts reserved_counts = GetLostCounts(switch_id);
   for (const auto& [neighbor_id, reservation] : reservations_) {
     if (reservation.switch_id != switch_id) continue;
     const auto neighbor = memory->residents.find(neighbor_id);
@@ -240,6 +239,7 @@ FleetMemory FleetMemory::CopyWithoutResidents() const {
   FleetMemory copy;
   copy.lost_counts_ = lost_counts_;
   copy.accepting_switches_ = accepting_switches_;
+  copy.spare_count_ = spare_count_;
   copy.total_load_ = total_load_;
   for (const auto& [id, memory] : switches_) {
     copy.switches_.FindOrInsert(id) = {memory.rack,

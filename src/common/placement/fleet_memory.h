@@ -129,6 +129,11 @@ class FleetMemory {
   // Returns whether that makes blocks available to a plan.
   bool ReleaseLostBlocks(AllocationId allocation_id);
   bool HasLostBlocks(AllocationId id) const { return lost_reservations_.contains(id); }
+  // The sum of what ReserveLostBlocks keeps on the switch.
+  StageCounts GetLostCounts(SwitchId switch_id) const {
+    const auto found = lost_counts_.find(switch_id);
+    return found == lost_counts_.end() ? StageCounts{} : found->second;
+  }
   bool IsMovable(AllocationId allocation_id, const Resident& resident) const;
 
   // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.

@@ -1,143 +1,24 @@
 #include "placement/planner.h"
 
 #include <algorithm>
-#include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "base/status.h"
 #include "placement/stage_fit.h"
+#include "placement/switch_choice.h"
 
 namespace capsule::placement {
 namespace {
 
-// How many more switches are compared with the first that has room.
-constexpr size_t kMaxSwitchesCompared = 64;
 // The emptiest switches whose residents may make room. A search ends with the first batch that has
 // a plan.
 constexpr size_t kNeighborBatchSize = 64;
 constexpr size_t kMaxNeighborHosts = 256;
 // Bounds the search for a destination among the neighbors whose departure makes room.
 constexpr size_t kMaxSingleNeighborsTried = 1024;
-// Bound the search for a series of evictions.
-constexpr size_t kMaxSwitchesSearched = 16;
-constexpr size_t kMaxNeighborsTried = 64;
 
-// Rates below this do not influence placement.
-constexpr double kNegligiblePacketsPerS = 10'000;
-// A switch at twice the mean rate counts as this fraction of its memory fuller than one at the
-// mean.
-constexpr double kRateWeight = 0.25;
-
-// Rebalancing starts above this multiple of the mean load, and must cut the peak to this fraction.
-constexpr double kRebalanceThreshold = 1.25;
+// Rebalancing must cut the peak load to this fraction.
 constexpr double kRebalanceMaxPeakRatio = 0.95;
-
-uint32_t SumBlocks(const Demand& demand) {
-  return std::accumulate(demand.block_counts.begin(), demand.block_counts.end(), 0U);
-}
-
-bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
-  return candidate.accepts_placements && candidate.Accepts(demand.racks) &&
-         demand.switch_id.value_or(id) == id &&
-         std::ranges::count(demand.excluded_switch_ids, id) == 0;
-}
-
-// Of the fleet, a switch or a resident.
-double GetLoad(const auto& subject, LoadMetric metric) {
-  return metric == LoadMetric::kPacketRate ? subject.packets_per_s : subject.core_share;
-}
-
-double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric) {
-  return GetLoad(memory.total_load(), metric) /
-         std::max<size_t>(memory.accepting_switches().size(), 1);
-}
-
-// Of `candidates`, the switch of the lowest cost that has room. `get_cost` takes a switch's free
-// blocks and packet rate. Its value without load must not fall from one candidate to the next.
-std::optional<SwitchId> FindCheapestSwitch(const FleetMemory& memory, const Demand& demand,
-                                           std::optional<SwitchId> excluded, const auto& candidates,
-                                           const auto& get_cost) {
-  std::optional<std::pair<double, SwitchId>> best;
-  size_t compared_count = 0;
-  for (const auto& [used_count, id] : candidates) {
-    const uint32_t free_count = kBlocksPerSwitch - used_count;
-    if (best && (++compared_count > kMaxSwitchesCompared || get_cost(free_count, 0) > best->first))
-      break;
-    const SwitchMemory& candidate = memory.switches().at(id);
-    const std::pair rank(get_cost(free_count, candidate.packets_per_s), id);
-    if (id != excluded && (!best || rank < *best) && CanReceive(id, candidate, demand)) best = rank;
-  }
-  return best ? std::optional(best->second) : std::nullopt;
-}
-
-// The best switch, other than `excluded`, that has room for the whole of `demand`.
-std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
-                                     std::optional<SwitchId> excluded) {
-  if (demand.switch_id) {
-    const SwitchMemory* required = memory.switches().Find(*demand.switch_id);
-    const bool has_room = required != nullptr && CanReceive(*demand.switch_id, *required, demand);
-    return has_room && demand.switch_id != excluded ? demand.switch_id : std::nullopt;
-  }
-  const double rate_unit =
-      std::max(ComputeMeanLoad(memory, LoadMetric::kPacketRate), kNegligiblePacketsPerS);
-  // A busy request weighs the rate of a switch more than an idle one does.
-  const double rate_weight = kRateWeight * (1 + 4 * demand.packets_per_s / rate_unit);
-  const uint32_t block_count = SumBlocks(demand);
-  const auto get_free_share = [&](uint32_t free_count) {
-    return static_cast<double>(free_count - block_count) / kBlocksPerSwitch;
-  };
-  const auto& switches = memory.accepting_switches();
-  const auto find_first_below = [&](uint64_t free_count) {
-    return free_count > kBlocksPerSwitch
-               ? switches.begin()
-               : switches.upper_bound(
-                     {static_cast<uint32_t>(kBlocksPerSwitch - free_count), UINT32_MAX});
-  };
-  const auto spares_end = memory.FindSparesEnd();
-  const auto is_spare = [&](auto entry) {
-    return entry != switches.end() && (spares_end == switches.end() || *entry < *spares_end);
-  };
-  auto spread_end = find_first_below(uint64_t{block_count} + demand.spread_min_free_blocks);
-  if (is_spare(spread_end)) spread_end = spares_end;
-  const auto get_spread_cost = [&](uint32_t free_count, double packets_per_s) {
-    return rate_weight * packets_per_s / rate_unit - get_free_share(free_count);
-  };
-  if (const auto id = FindCheapestSwitch(
-          memory, demand, excluded, std::ranges::subrange(spares_end, spread_end), get_spread_cost))
-    return id;
-  // Packing ignores the rate of a switch until it is overloaded.
-  const auto get_packing_cost = [&](uint32_t free_count, double packets_per_s) {
-    return get_free_share(free_count) +
-           rate_weight * std::max(0.0, packets_per_s / rate_unit - kRebalanceThreshold);
-  };
-  const auto pack = [&](auto begin, auto end) {
-    return FindCheapestSwitch(memory, demand, excluded,
-                              std::ranges::subrange(begin, end) | std::views::reverse,
-                              get_packing_cost);
-  };
-  const auto room_end = find_first_below(block_count);
-  if (is_spare(room_end)) return pack(switches.begin(), room_end);
-  const std::optional<SwitchId> id = pack(spread_end, room_end);
-  return id ? id : pack(switches.begin(), spares_end);
-}
-
-// `demand` must fit on the switch.
-BlockLayout FitNewLayout(const FleetMemory& memory, SwitchId switch_id, const Demand& demand) {
-  return FitLayout(memory.switches().at(switch_id).free_blocks, demand.block_counts, {}).value();
-}
-
-// Up to `max_count` of those that `demand` may use, other than `excluded`.
-std::vector<SwitchId> ListEmptiestSwitches(const FleetMemory& memory, const Demand& demand,
-                                           size_t max_count,
-                                           std::optional<SwitchId> excluded = std::nullopt) {
-  std::vector<SwitchId> ids;
-  for (const auto& [used_count, id] : memory.accepting_switches()) {
-    if (ids.size() == max_count) break;
-    if (id != excluded && IsEligible(id, memory.switches().at(id), demand)) ids.push_back(id);
-  }
-  return ids;
-}
 
 absl::Status DescribeRefusal(const FleetMemory& memory, const Demand& demand,
                              std::optional<SwitchId> excluded) {
@@ -162,12 +43,6 @@ absl::Status DescribeRefusal(const FleetMemory& memory, const Demand& demand,
                    free_words < needed_words ? "" : ", but in too few stages");
 }
 
-// The allocation that a resize is for.
-struct Requester {
-  SwitchId switch_id = 0;
-  AllocationId allocation_id = 0;
-};
-
 // A resident whose departure makes room for the request. Ordered by the blocks to copy.
 struct Neighbor {
   uint32_t copied_block_count = 0;
@@ -176,14 +51,6 @@ struct Neighbor {
 
   auto operator<=>(const Neighbor&) const = default;
 };
-
-// The blocks that the requester already has on the switch.
-const BlockLayout& GetCurrentLayout(const FleetMemory& memory, SwitchId switch_id,
-                                    std::optional<Requester> requester) {
-  static const BlockLayout kNoLayout;
-  if (!requester || requester->switch_id != switch_id) return kNoLayout;
-  return memory.switches().at(switch_id).residents.at(requester->allocation_id).layout;
-}
 
 void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& demand,
                    std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
@@ -265,55 +132,6 @@ absl::StatusOr<Plan> PlanOnAnySwitch(const FleetMemory& memory, const Demand& de
   return DescribeRefusal(memory, demand, excluded);
 }
 
-struct EvictionSeries {
-  uint32_t copied_block_count = 0;
-  Move first;
-};
-
-// Takes residents off `switch_id` until `demand` fits there, in `scratch`, which starts as the
-// memory without residents. Each is the smallest that ends the shortage, or else the
-// largest.
-std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, SwitchId switch_id,
-                                                const Demand& demand, FleetMemory scratch) {
-  const uint32_t max_free_count = scratch.FindMaxFreeCount(switch_id);
-  std::vector<std::pair<uint32_t, AllocationId>> candidates;
-  for (const auto& [id, resident] : host.residents) {
-    const uint32_t block_count = resident.CountBlocks();
-    if (resident.movable && block_count <= max_free_count) {
-      candidates.emplace_back(block_count, id);
-    }
-  }
-  std::ranges::sort(candidates);
-  StageCounts free_counts = host.free_blocks.stage_counts();
-  const auto add_blocks = [&](StageCounts counts, AllocationId id) {
-    host.residents.at(id).ForEachBlock([&](BlockId block) { ++counts[GetStage(block)]; });
-    return counts;
-  };
-  const uint32_t needed_count = SumBlocks(demand);
-  std::optional<EvictionSeries> series;
-  for (size_t attempt = 0; attempt < kMaxNeighborsTried && !candidates.empty(); ++attempt) {
-    const uint32_t free_count = std::reduce(free_counts.begin(), free_counts.end());
-    const auto next = std::find_if(candidates.begin(), candidates.end() - 1, [&](auto candidate) {
-      return free_count + candidate.first >= needed_count &&
-             CanFit(add_blocks(free_counts, candidate.second), demand.block_counts, {});
-    });
-    const auto [block_count, id] = *next;
-    candidates.erase(next);
-    const Resident& resident = host.residents.at(id);
-    const Demand displaced = GetCurrentDemand(resident);
-    const std::optional<SwitchId> destination = ChooseSwitch(scratch, displaced, switch_id);
-    if (!destination) continue;
-    Resident moved = resident;
-    moved.layout = FitNewLayout(scratch, *destination, displaced);
-    if (!series) series = {0, {id, switch_id, *destination, moved.layout}};
-    scratch.SetResident(*destination, id, std::move(moved));
-    series->copied_block_count += block_count;
-    free_counts = add_blocks(free_counts, id);
-    if (CanFit(free_counts, demand.block_counts, {})) return series;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Demand GetCurrentDemand(const Resident& resident) {
@@ -388,23 +206,6 @@ absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
     if (!destination) return DescribeRefusal(memory, demand, source);
   }
   return Move{allocation_id, source, *destination, FitNewLayout(memory, *destination, demand)};
-}
-
-std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand) {
-  const FleetMemory scratch = memory.CopyWithoutResidents();
-  std::optional<EvictionSeries> best;
-  for (const SwitchId id : ListEmptiestSwitches(memory, demand, kMaxSwitchesSearched)) {
-    const SwitchMemory& host = memory.switches().at(id);
-    // The switches that follow lack even more blocks.
-    if (best && host.free_blocks.total_count() + best->copied_block_count <= SumBlocks(demand))
-      break;
-    auto series = SimulateEvictions(host, id, demand, scratch);
-    if (series && (!best || series->copied_block_count < best->copied_block_count)) {
-      best = std::move(series);
-    }
-  }
-  if (!best) return std::nullopt;
-  return std::move(best->first);
 }
 
 std::optional<Move> PlanRebalance(const FleetMemory& memory, SwitchId source, double min_load,

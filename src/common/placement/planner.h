@@ -49,6 +49,12 @@ struct Plan {
   Reservation reservation = {};
 };
 
+// The allocation that a resize is for.
+struct Requester {
+  SwitchId switch_id = 0;
+  AllocationId allocation_id = 0;
+};
+
 // What `resident` needs on another switch.
 Demand GetCurrentDemand(const Resident& resident);
 // Whether the constraints of `demand` allow `candidate`, and it has room.
@@ -71,9 +77,9 @@ absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
                               std::optional<SwitchId> destination);
 
 // For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
-// with a destination for each displaced resident. The caller runs the first move, reserves the
-// whole switch meanwhile, and plans again.
-std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand);
+// with a destination for each displaced resident. The caller runs the first move and plans again.
+std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand,
+                                 std::optional<Requester> requester = std::nullopt);
 
 enum class LoadMetric : uint8_t { kPacketRate, kCoreShare };
 

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import check_promise, known_bug, make_spec, poll_until, start_fleet
 
 
@@ -100,8 +101,8 @@ def test_drain_moves_an_affinity_group_to_another_rack():
     assert len({allocation.rack for allocation in api.list_allocations()}) == 1
 
 
-@known_bug("K23")
-def test_free_words_in_too_few_stages_cause_no_refusal():
+@pytest.mark.parametrize("queue_timeout_ms", [20_000, pytest.param(0, marks=known_bug("K23"))])
+def test_free_words_in_too_few_stages_cause_no_refusal(queue_timeout_ms):
     api = start_fleet().connect_api()
     # 70% of every stage.
     for switch_id in [1, 2, 3, 4] * 10:
@@ -109,10 +110,29 @@ def test_free_words_in_too_few_stages_cause_no_refusal():
         api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
 
     # 25% of a switch, but each array needs the free words of two stages.
-    result = api.try_call("CreateAllocation", spec=make_spec(30000, 11))
+    spec = make_spec(30000, 11)
+    result = api.try_call("CreateAllocation", spec=spec, queue_timeout_ms=queue_timeout_ms)
 
     check_promise(result.code != "RESOURCE_EXHAUSTED", f"30% of the fleet is free: {result}")
     assert result.ok
+
+
+def test_drain_moves_an_affinity_group_that_is_on_two_switches():
+    api = start_fleet(4, rack_count=2).connect_api()
+    for switch_id in (1, 2):
+        member = api.create_allocation(6000, 20, racks={"affinity_group": "pair"})
+        api.call("MoveAllocation", allocation_id=member.id, switch_id=switch_id)
+    for _ in range(2):
+        api.create_allocation(59000, 20, rack=0)
+
+    api.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 1})
+
+    def list_members():
+        return [entry for entry in api.list_allocations() if entry.spec.racks.affinity_group]
+
+    has_moved = poll_until(lambda: all(member.rack == 1 for member in list_members()), 20)
+    check_promise(has_moved, "the drain stalled beside an empty rack")
+    assert [member.epoch for member in list_members()] == [1, 1]
 
 
 def test_allocations_that_fitted_return_after_a_power_loss():

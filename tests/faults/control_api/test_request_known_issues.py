@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import check_promise, known_bug, make_spec, poll_until, start_fleet, wait_until
+from harness import check_promise, make_spec, poll_until, start_fleet, wait_until
 
 
 def create_on_switches(api, placements):
@@ -17,7 +17,7 @@ def count_new_epochs(api):
     return sum(entry.epoch > 1 and entry.switch_id != 0 for entry in api.list_allocations())
 
 
-@pytest.mark.parametrize("are_empty", [True, pytest.param(False, marks=known_bug("B239"))])
+@pytest.mark.parametrize("are_empty", [True, False])
 def test_allocations_of_two_crashed_switches_return_on_two_other_switches(are_empty):
     fleet = start_fleet(4)
     api = fleet.connect_api()
