@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "client/notice_queue.h"
+#include "client/probe_rounds.h"
 #include "client/scripted_switch.h"
 
 namespace capsule::client {
@@ -70,6 +71,39 @@ TEST_F(ProberTest, IdleHandleFollowsARedirect) {
     for (const ReceivedRequest& probe : source.Receive()) source.Redirect(probe, destination);
     return !destination.Receive().empty();
   }));
+}
+
+// Answers the copy `answered_copy` of one probe after `round_trip`, in each of 30 rounds.
+size_t FindSettledSendCount(ProbeRounds& rounds, Duration round_trip, size_t answered_copy) {
+  for (uint64_t round = 1; round <= 30; ++round) {
+    rounds.StartRound(round << 32, 3);
+    TimePoint now = TimePoint() + 100ms * round;
+    uint64_t first_id = rounds.RecordSend(now);
+    for (size_t copy = 0; copy < answered_copy; ++copy) {
+      first_id = rounds.RecordSend(now += rounds.GetSendInterval());
+    }
+    EXPECT_EQ(rounds.RecordReply(first_id + 2, now + round_trip), 2);
+  }
+  return rounds.GetSendCount();
+}
+
+TEST(ProbeRoundsTest, DelayReducesTheCopiesAndLossDoesNot) {
+  ProbeRounds rounds(100ms);
+  EXPECT_EQ(FindSettledSendCount(rounds, 1ms, 3), ProbeRounds::kMaxSendCount);
+  EXPECT_EQ(FindSettledSendCount(rounds, 30ms, 0), ProbeRounds::kMinSendCount);
+  EXPECT_GT(rounds.GetSendInterval(), 30ms);
+  EXPECT_EQ(FindSettledSendCount(rounds, 1ms, 0), ProbeRounds::kMaxSendCount);
+}
+
+TEST(ProbeRoundsTest, ReplyAfterItsRoundAnswersNothingAndReducesTheCopies) {
+  ProbeRounds rounds(100ms);
+  rounds.StartRound(0, 1);
+  for (uint64_t round = 1; round <= 30; ++round) {
+    const uint64_t id = rounds.RecordSend({});
+    rounds.StartRound(round << 32, 1);
+    EXPECT_FALSE(rounds.RecordReply(id, {}));
+  }
+  EXPECT_EQ(rounds.GetSendCount(), ProbeRounds::kMinSendCount);
 }
 
 TEST(RouteTest, ReadersNeverSeeAPartialUpdate) {

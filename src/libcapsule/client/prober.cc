@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "client/probe_rounds.h"
 #include "client/staged_send.h"
 #include "client_limits/limits.h"
 #include "wire/udp_socket.h"
@@ -21,9 +22,6 @@ namespace {
 constexpr uint32_t kRoundsPerRefresh = 10;
 // And after this round, just after the leader has declared a silent switch down.
 constexpr uint32_t kDeclarationMissCount = 13;
-// An unanswered probe is sent this often in its round, so that packet loss does not look like
-// silence.
-constexpr int kSendsPerRound = 5;
 
 }  // namespace
 
@@ -55,9 +53,9 @@ class Prober::Impl {
     while (!stop.stop_requested()) {
       const TimePoint round_end = Clock::now() + interval_;
       PrepareRound();
-      for (int send = 0; send < kSendsPerRound && unanswered_count_ > 0; ++send) {
-        SendProbes();
-        const TimePoint resend_time = Clock::now() + interval_ / kSendsPerRound;
+      for (size_t send = 0; send < rounds_.GetSendCount() && unanswered_count_ > 0; ++send) {
+        SendProbes(/*includes_unreachable=*/send < ProbeRounds::kMinSendCount);
+        const TimePoint resend_time = Clock::now() + rounds_.GetSendInterval();
         while (unanswered_count_ > 0 && Clock::now() < resend_time && !stop.stop_requested()) {
           socket_->WaitUntilReadable(
               std::clamp<Duration>(resend_time - Clock::now(), {}, kMaxProbeReceiveWait));
@@ -89,11 +87,12 @@ class Prober::Impl {
     }
     std::ranges::sort(probes_, {},
                       [](const Probe& probe) { return probe.route.GetSwitchAddress(); });
-    first_request_id_ = random_();
+    rounds_.StartRound(random_(), probes_.size());
     unanswered_count_ = probes_.size();
   }
 
-  void SendProbes() {
+  void SendProbes(bool includes_unreachable) {
+    const uint64_t first_request_id = rounds_.RecordSend(Clock::now());
     for (size_t first = 0; first < probes_.size(); first += kMaxProbesPerSend) {
       ReceiveReplies();
       StagedSend send(*socket_);
@@ -101,10 +100,11 @@ class Prober::Impl {
       for (size_t i = first; i < std::min(probes_.size(), first + kMaxProbesPerSend); ++i) {
         const RouteState& route = probes_[i].route;
         if (route.switch_port == 0 || probes_[i].is_answered) continue;
+        if (probes_[i].miss_count > kProbeMissLimit && !includes_unreachable) continue;
         const wire::Target target{route.allocation_id, route.tenant_id, route.adopted_epoch,
                                   route.GetToken()};
         while (buffer == nullptr || buffer->destination() != route.GetSwitchAddress() ||
-               !buffer->AppendProbe(target, first_request_id_ + i)) {
+               !buffer->AppendProbe(target, first_request_id + i)) {
           buffer = &send.OpenBuffer(route.GetSwitchAddress());
         }
       }
@@ -121,9 +121,9 @@ class Prober::Impl {
   }
 
   void HandleReply(const wire::ReplyView& reply, Address source) {
-    const uint64_t index = reply.header->request_id - first_request_id_;
-    if (index >= probes_.size() || source != probes_[index].route.GetSwitchAddress()) return;
-    Probe& probe = probes_[index];
+    const std::optional<size_t> index = rounds_.RecordReply(reply.header->request_id, Clock::now());
+    if (!index || source != probes_[*index].route.GetSwitchAddress()) return;
+    Probe& probe = probes_[*index];
     const auto tracker = probe.tracker.lock();
     if (!std::exchange(probe.is_answered, true)) --unanswered_count_;
     if (!tracker) return;
@@ -186,9 +186,9 @@ class Prober::Impl {
   wire::ReceiveBuffer receive_buffer_;
   std::mt19937_64 random_{std::random_device()()};
 
-  // The current round, by switch address. Probe i has the request ID first_request_id_ + i.
+  // The current round, by switch address.
   std::vector<Probe> probes_;
-  uint64_t first_request_id_ = 0;
+  ProbeRounds rounds_{interval_};
   size_t unanswered_count_ = 0;
   // Last, so that it is joined before the other members are destroyed.
   std::jthread thread_;
