@@ -213,6 +213,22 @@ TEST(FailoverTest, AStalledOrIsolatedLeaderDeclaresNothingLost) {
   EXPECT_EQ(fleet.Increment(allocation), 1);
 }
 
+TEST(FailoverTest, OneSwitchThatConfirmsNoCommandReplacesTheLeaderOfALargerFleetLater) {
+  RunningFleet fleet({.switches_per_cell = 64, .cell_count = 2, .idle_switch_step_count = 10});
+  const proto::Allocation allocation = fleet.Create(100);
+  const uint64_t incarnation =
+      fleet.GetSwitch(allocation.switch_id()).process->peer().incarnation();
+  fleet.node_message_filter = [incarnation](const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation;
+  };
+  fleet.Submit(MakeResize(allocation, {200}));
+  const auto has_stepped_down = [&fleet, leader_id = fleet.FindLeader()] {
+    return fleet.FindLeader() != leader_id;
+  };
+  EXPECT_FALSE(fleet.RunUntil(has_stepped_down, seconds(8)));
+  EXPECT_TRUE(fleet.RunUntil(has_stepped_down, seconds(3)));
+}
+
 TEST(FailoverTest, ALedgerOfANewerFormatIsLeftAlone) {
   TestFleet fleet({});
   proto::LedgerHead head;

@@ -87,6 +87,9 @@ inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(5
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 // After this many more, the leader steps down as an isolated one does.
 inline constexpr uint32_t kMaxStalledHeartbeats = 45;
+// An election delays every switch, so a larger fleet waits for that many stalled heartbeats for
+// each this many switches.
+inline constexpr size_t kSwitchesPerStall = 64;
 // For this long it then hands the leadership over whenever it is elected.
 inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
 // Of one cell. See journal/one-lease.md.
@@ -193,7 +196,8 @@ inline constexpr size_t kFrontEndThreadCount = 4;
 // The descriptors that the control API leaves to the bus, the store and files, within an eighth and
 // a half of all.
 inline constexpr size_t kReservedDescriptorCount = 1024;
-inline constexpr size_t kReservedDescriptorsPerSwitch = 4;
+// One connection in each direction, and one that the switch has abandoned in a partition.
+inline constexpr size_t kReservedDescriptorsPerSwitch = 3;
 // See LoadShedder. The first is 200 ms of work at 5,000 changes/s.
 inline constexpr size_t kMaxBacklogCount = 1024;
 inline constexpr uint32_t kMaxTenantBacklogCount = 8;

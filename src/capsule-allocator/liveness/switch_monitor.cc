@@ -215,7 +215,12 @@ bool SwitchMonitor::IsIsolated() const {
 }
 
 bool SwitchMonitor::HasStalledSwitch() const {
-  return std::ranges::any_of(stalled_ids_, [this](SwitchId id) { return IsResponsive(id); });
+  size_t heartbeat_count = 0;
+  for (const SwitchId id : stalled_ids_) {
+    if (IsResponsive(id)) heartbeat_count += contacts_.at(id).stalled_heartbeat_count;
+  }
+  return heartbeat_count >
+         kMaxStalledHeartbeats * std::max<size_t>(1, state_.switches().size() / kSwitchesPerStall);
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {

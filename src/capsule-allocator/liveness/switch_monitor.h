@@ -57,8 +57,8 @@ class SwitchMonitor {
   // Of the current round of probes.
   uint64_t probe_counter() const { return probe_counter_; }
 
-  // Most switches have been silent, or one has been stalled, for so long that another replica might
-  // do better.
+  // Most switches have been silent, or some have been stalled, for so long that another replica
+  // might do better.
   bool IsIsolated() const;
   // The second of those cases.
   bool HasStalledSwitch() const;

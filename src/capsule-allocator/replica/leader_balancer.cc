@@ -82,15 +82,11 @@ void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
 void LeaderBalancer::TransferToBetterReplica() {
   const std::optional<uint32_t> best_id = FindBestCandidate();
   const ReadyReplica best = best_id ? ready_replicas_.at(*best_id) : ReadyReplica();
-  isolated_tick_count_ =
-      best.reachable_switch_count > reachable_switch_count_ ? isolated_tick_count_ + 1 : 0;
+  const bool is_behind = reachability_.UpdateComparison(best.reachable_switch_count, Clock::now());
   // An election takes no account of a replica that declines.
   const bool is_declining = runner_.DeclinesLeadership() && !best.declines_leadership &&
                             best.reachable_switch_count >= reachable_switch_count_;
-  if (best_id &&
-      (is_declining || isolated_tick_count_ * kHeartbeatInterval >= kReachabilitySettleTime)) {
-    runner_.TransferLeadership(*best_id);
-  }
+  if (best_id && (is_declining || is_behind)) runner_.TransferLeadership(*best_id);
 }
 
 void LeaderBalancer::TransferIfCutOff(proto::ReplicaHeartbeat& heartbeat) {

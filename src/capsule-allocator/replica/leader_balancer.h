@@ -60,9 +60,6 @@ class LeaderBalancer {
   std::map<uint32_t, ReadyReplica> ready_replicas_;
   SwitchReachability reachability_{fleet_};
   uint32_t reachable_switch_count_ = 0;
-  // The last ticks in a row at which another replica reached more switches, so that a pause of this
-  // replica does not count.
-  int64_t isolated_tick_count_ = 0;
   // The last ticks in a row at which this replica led and was cut off.
   int64_t cut_off_tick_count_ = 0;
   bool is_stopping_ = false;

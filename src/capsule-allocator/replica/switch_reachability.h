@@ -2,6 +2,7 @@
 // file does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -78,6 +79,18 @@ class SwitchReachability {
         switches_, [&](const auto& entry) { return now - entry.second.answer_time < timeout; });
   }
 
+  // Call it in each heartbeat interval, with the highest count of another replica. True once that
+  // has been higher for kReachabilitySettleTime. Every switch that has answered in that time counts
+  // for this replica, so switches that answer all replicas irregularly make none look better.
+  bool UpdateComparison(uint32_t other_count, TimePoint now) {
+    const Duration timeout =
+        kReachabilityTimeout +
+        std::min<Duration>(behind_tick_count_ * kHeartbeatInterval, kReachabilitySettleTime);
+    behind_tick_count_ =
+        other_count > CountReachableSwitches(now, timeout) ? behind_tick_count_ + 1 : 0;
+    return behind_tick_count_ * kHeartbeatInterval >= kReachabilitySettleTime;
+  }
+
  private:
   struct Entry {
     bool IsReachable(TimePoint now) const { return now - answer_time < kReachabilityTimeout; }
@@ -88,6 +101,9 @@ class SwitchReachability {
   };
 
   uint64_t tick_count_ = 0;
+  // The last ticks in a row at which another replica reached more switches. They are counted, so
+  // that a pause of this replica does not count.
+  int64_t behind_tick_count_ = 0;
   // By node address.
   std::map<Address, Entry> switches_;
 };
