@@ -6,6 +6,7 @@ import json
 import socket
 import statistics
 import time
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -91,16 +92,55 @@ def print_totals(title: str, reports: list[dict[str, Any]]) -> None:
         )
 
 
+def print_hosts(
+    records: list[list[dict[str, Any]]], start_unix_s: float, end_unix_s: float
+) -> None:
+    hosts = [
+        [s for s in samples if start_unix_s < s["unix_s"] <= end_unix_s] for samples in records
+    ]
+    hosts = [samples for samples in hosts if samples]
+    if not hosts:
+        return
+    for key in ("busy_ratio", "steal_ratio"):
+        means = [round(statistics.mean(s[key] for s in samples), 3) for samples in hosts]
+        print(f"  {key} (lowest, median, highest host): {format_spread(means)}")
+    probes = [s["round_trips_ms"].values() for samples in hosts for s in samples]
+    times_ms = [time_ms for peers in probes for peer in peers for time_ms in peer]
+    if len(times_ms) > 1:
+        percentiles = statistics.quantiles(times_ms, n=100, method="inclusive")
+        print(f"  bare round trip: p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms")
+
+
+def print_times(key: str, reports: list[dict[str, Any]]) -> None:
+    """Merges the shards' groups of events that are less than half a second apart."""
+    merged: list[dict[str, Any]] = []
+    for group in sorted((g for r in reports for g in r[key]), key=itemgetter("first_s")):
+        if merged and group["first_s"] <= merged[-1]["last_s"] + 0.5:
+            merged[-1]["last_s"] = max(merged[-1]["last_s"], group["last_s"])
+            merged[-1]["count"] += group["count"]
+        else:
+            merged.append(dict(group))
+    for group in merged:
+        print(f"{key}: {group['count']} from {group['first_s']} s to {group['last_s']} s")
+
+
 def summarize_reports(arguments: argparse.Namespace) -> None:
     reports = [json.loads(path.read_text()) for path in arguments.reports]
+    records = [list(map(json.loads, path.read_text().splitlines())) for path in arguments.records]
     print(f"{sum(report['passed'] for report in reports)} of {len(reports)} shards passed")
-    for key in ("tenant_count", "violation_count", "loss_notice_count"):
-        print(f"{key}: {sum(report[key] for report in reports)}")
-    for key in ("utilization", "cpu_steal_ratio"):
+    for key in ("tenant", "violation", "loss_notice", "unnotified", "unrecovered"):
+        print(f"{key}_count: {sum(report[f'{key}_count'] for report in reports)}")
+    for key in ("utilization", "end_utilization", "cpu_steal_ratio"):
         print(f"{key}: {format_spread([report[key] for report in reports])}")
+    print_times("loss_notice_groups", reports)
+    print_times("recovery_groups", reports)
     print_totals("Whole run", reports)
-    for index, phases in enumerate(zip(*(report["phases"] for report in reports), strict=True)):
-        print_totals(f"Phase {index}", list(phases))
+    start_unix_s = min(report["start_unix_s"] for report in reports)
+    for phases in zip(*(report["phases"] for report in reports), strict=True):
+        start_s = phases[0]["at_s"]
+        end_s = start_s + phases[0]["duration_s"]
+        print_totals(f"From {start_s} s to {end_s} s", list(phases))
+        print_hosts(records, start_unix_s + start_s, start_unix_s + end_s)
 
 
 def main() -> None:
@@ -121,6 +161,7 @@ def main() -> None:
     record.set_defaults(run=record_host)
     summary = commands.add_parser("summarize", help="merge the shards' JSON reports")
     summary.add_argument("reports", nargs="+", type=Path)
+    summary.add_argument("--records", nargs="+", type=Path, default=[], help="outputs of record")
     summary.set_defaults(run=summarize_reports)
     arguments = parser.parse_args()
     arguments.run(arguments)

@@ -33,6 +33,25 @@ TEST_F(NoticeCheckerTest, TimesTheLostNoticeApartFromAnAcceptedUnreachableNotice
   EXPECT_EQ(checker_.ComputeVerdict(false).max_lost_delay_ms, 5000);
 }
 
+TEST_F(NoticeCheckerTest, FollowsALossWithoutARecordedFault) {
+  const auto record = [this](uint64_t revision, AllocationState state, int64_t time_ms) {
+    AllocationInfo info = {.id = 1, .revision = revision, .switch_id = 6};
+    info.state = state;
+    info.epoch = revision == 2 ? 1 : 2;
+    checker_.RecordAllocation(info, time_ms * kMs);
+    return checker_.ComputeVerdict(true);
+  };
+  EXPECT_EQ(record(2, AllocationState::kServing, 0).unnotified_count, 0);
+  EXPECT_EQ(record(3, AllocationState::kLost, 1000).unnotified_count, 1);
+  Notify(NoticeKind::kLost, 1001);
+  EXPECT_EQ(record(4, AllocationState::kInstalling, 1200).unrecovered_count, 1);
+  record(5, AllocationState::kServing, 1500);
+  const NoticeVerdict verdict = record(6, AllocationState::kServing, 1700);
+  EXPECT_THAT(verdict.recovery_times_ns, ElementsAre(1500 * kMs));
+  EXPECT_EQ(verdict.unrecovered_count, 0);
+  EXPECT_EQ(verdict.unnotified_count, 0);
+}
+
 TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {
   checker_.BeginSwitchFault({5}, true, 1000 * kMs);
   Notify(NoticeKind::kUnreachable, 1400);

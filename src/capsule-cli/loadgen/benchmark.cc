@@ -27,15 +27,21 @@ constexpr uint64_t kFirstWorkerStream = 100;
 // Tenants that are created together are placed in any order, so they must be a small part of all.
 constexpr size_t kTenantsPerSetupThread = 64;
 constexpr size_t kMinSetupThreadCount = 32;
-constexpr size_t kMaxSetupThreadCount = 256;
-constexpr size_t kProgressTenantCount = 2000;
+// Of all shards together. More would make the allocators shed load.
+constexpr size_t kMaxFleetSetupThreadCount = 256;
+constexpr size_t kMinShardSetupThreadCount = 4;
+constexpr int kMaxSetupAttemptCount = 5;
+constexpr Duration kSetupProgressInterval = std::chrono::seconds(5);
 // For the tenants that join.
 constexpr size_t kSpareModelBytes = 64 << 20;
 
-void RunInParallel(size_t count, const std::function<void(size_t)>& function) {
+void RunInParallel(size_t count, double share_fraction,
+                   const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(std::clamp(
-      count / kTenantsPerSetupThread, std::min(count, kMinSetupThreadCount), kMaxSetupThreadCount));
+  const auto max_thread_count =
+      std::max<size_t>(kMaxFleetSetupThreadCount * share_fraction, kMinShardSetupThreadCount);
+  std::vector<std::jthread> threads(std::min(
+      {count, std::max(count / kTenantsPerSetupThread, kMinSetupThreadCount), max_thread_count}));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (size_t index = 0; (index = next_index++) < count;) function(index);
@@ -75,9 +81,11 @@ class Benchmark {
   absl::Status OpenWorkers();
   absl::Status Connect();
   absl::Status CreateTenants();
+  // Starts again after a call or a capsule has got no answer.
+  absl::Status AddInitialTenant(uint32_t rank);
   void AgeFleet(Churn& churn);
   absl::Status RunTraffic();
-  void MonitorTraffic();
+  void MonitorTraffic(Churn& churn);
   // Returns when every thread is prepared. The threads then wait for `start_latch`.
   std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
   // Until then they may wait for their last answers.
@@ -143,6 +151,9 @@ absl::Status Benchmark::OpenWorkers() {
 absl::Status Benchmark::Connect() {
   ClientOptions options = environment_.client_options;
   options.timeout = std::max<milliseconds>(options.timeout, kControlTimeout);
+  if (const std::optional<uint32_t> interval_ms = state_.workload.tenants.probe_interval_ms) {
+    options.probe_interval = milliseconds(*interval_ms);
+  }
   // There is no notice before the population creates an allocation.
   options.on_notice = [this](const Notice& notice) { population_->HandleNotice(notice); };
   CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(options));
@@ -161,6 +172,21 @@ absl::Status Benchmark::Connect() {
   return absl::OkStatus();
 }
 
+absl::Status Benchmark::AddInitialTenant(uint32_t rank) {
+  const TenantShape& shape = sizer_.GetInitialShapes()[state_.ToOverallRank(rank)];
+  for (int attempt = 1;; ++attempt) {
+    absl::Status status = attempt == 1 ? absl::OkStatus() : population_->ReclaimRank(rank);
+    if (status.ok())
+      status = population_->AddTenant(rank, shape, sizer_.MakeTables(shape), std::nullopt);
+    const bool is_unanswered =
+        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsUnknown(status);
+    if (!is_unanswered || attempt == kMaxSetupAttemptCount || state_.is_cancelled()) return status;
+    const std::string warning = "a tenant's set-up is repeated: " + std::string(GetMessage(status));
+    options_.on_progress(warning);
+    state_.warnings.Add(warning);
+  }
+}
+
 absl::Status Benchmark::CreateTenants() {
   options_.on_progress(fmt::format("Creating {} tenants", state_.tenant_count));
   const TimePoint start = Clock::now();
@@ -171,17 +197,16 @@ absl::Status Benchmark::CreateTenants() {
   }
   std::mutex mutex;
   absl::Status error;
-  RunInParallel(ranks.size(), [&](size_t index) {
+  TimePoint progress_time = start + kSetupProgressInterval;
+  RunInParallel(ranks.size(), environment_.share_fraction, [&](size_t index) {
     if (const std::lock_guard lock(mutex); measurements_.setup.failed > 0) return;
     if (state_.is_cancelled()) return;
-    if (index > 0 && index % kProgressTenantCount == 0) {
-      options_.on_progress(fmt::format("  {} requested", index));
-    }
-    const uint32_t rank = ranks[index];
-    const TenantShape& shape = sizer_.GetInitialShapes()[state_.ToOverallRank(rank)];
-    const absl::Status status =
-        population_->AddTenant(rank, shape, sizer_.MakeTables(shape), std::nullopt);
+    const absl::Status status = AddInitialTenant(ranks[index]);
     const std::lock_guard lock(mutex);
+    if (Clock::now() > progress_time) {
+      progress_time = Clock::now() + kSetupProgressInterval;
+      options_.on_progress(fmt::format("  {} created", measurements_.setup.completed));
+    }
     CountChange(status, ChangeKind::kJoin, measurements_.setup, state_.warnings);
     if (!status.ok() && (error.ok() || absl::IsResourceExhausted(error))) error = status;
   });
@@ -199,7 +224,8 @@ absl::Status Benchmark::CreateTenants() {
 void Benchmark::AgeFleet(Churn& churn) {
   const size_t count = state_.workload.tenants.ageing_change_count * environment_.share_fraction;
   if (count > 0) options_.on_progress(fmt::format("Ageing the fleet with {} changes", count));
-  RunInParallel(count, [&, utilization = population_->GetUtilization()](size_t index) {
+  const double utilization = population_->GetUtilization();
+  RunInParallel(count, environment_.share_fraction, [&](size_t index) {
     if (!state_.is_cancelled()) churn.PerformAgeingChange(index, utilization);
   });
 }
@@ -265,7 +291,7 @@ absl::Status Benchmark::RunTraffic() {
     measurements_.residence_p99s_us =
         MeasureResidenceP99Us(state_, *client_, environment_.share.switches);
   });
-  MonitorTraffic();
+  MonitorTraffic(churn);
   rebalancer_thread.join();
   measurements_.cpu_steal_ratio = GetStealRatio(stolen_s, state_.workload.duration_s);
   churn_end.get();
@@ -282,7 +308,7 @@ absl::Status Benchmark::RunTraffic() {
   return fault_status.get();
 }
 
-void Benchmark::MonitorTraffic() {
+void Benchmark::MonitorTraffic(Churn& churn) {
   const double duration_s = state_.workload.duration_s;
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
@@ -304,9 +330,9 @@ void Benchmark::MonitorTraffic() {
     measurements_.mean_utilization += measurements_.end_utilization / step_count;
     measurements_.end_tenant_count = population_->GetTenantCount();
     options_.on_progress(fmt::format(
-        "{:6.1f} s of {}: {:.0f} verified/s, {} tenants, {} wrong answers", time_s, duration_s,
+        "{:6.1f} s of {}: {:.0f} verified/s, {} tenants, {} wrong answers; {}", time_s, duration_s,
         (count - std::exchange(previous_count, count)) * step_count / duration_s,
-        measurements_.end_tenant_count, state_.wrong_answers.GetCount()));
+        measurements_.end_tenant_count, state_.wrong_answers.GetCount(), churn.TakeProgress()));
   }
 }
 

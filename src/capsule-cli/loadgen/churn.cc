@@ -20,6 +20,11 @@ constexpr size_t kMinWaitingThreadCount = 32;
 constexpr size_t kMaxWaitingThreadCount = 128;
 constexpr int kMaxJoinAttempts = 3;
 
+// Only the message tells this refusal from one for lack of memory.
+bool IsShed(const absl::Status& status) {
+  return GetMessage(status).find("the allocator is overloaded") != std::string::npos;
+}
+
 }  // namespace
 
 void CountChange(const absl::Status& status, ChangeKind kind, ChangeCounts& counts,
@@ -74,6 +79,14 @@ void Churn::Run() {
   for (std::jthread& thread : threads) thread = std::jthread([this] { RunThread(); });
 }
 
+std::string Churn::TakeProgress() {
+  const std::lock_guard lock(mutex_);
+  const Histogram resizes = std::exchange(recent_resizes_, {});
+  return fmt::format("{} changes, {} refused or failed, resize p50 {:.1f} and p99 {:.1f} ms",
+                     std::exchange(recent_change_count_, 0), std::exchange(recent_error_count_, 0),
+                     resizes.GetQuantileUs(0.5) / 1e3, resizes.GetQuantileUs(0.99) / 1e3);
+}
+
 void Churn::RunThread() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -119,7 +132,12 @@ std::optional<Churn::ScheduledChange> Churn::TakeNextChange() {
     const auto time_ns = static_cast<int64_t>(schedule_ns_);
     if (!churn.interleave || (IsChurnWindow(state_.workload.seed, time_ns / kWindowNs) &&
                               time_ns % kWindowNs < kActiveWindowNs)) {
-      const auto kind = static_cast<ChangeKind>(WeightedSampler(churn.mix).DrawIndex(random_));
+      auto kind = static_cast<ChangeKind>(WeightedSampler(churn.mix).DrawIndex(random_));
+      // No leave is shed, so an overload would otherwise empty the fleet.
+      if (kind == ChangeKind::kLeave && shed_join_count_ >= 2) {
+        shed_join_count_ -= 2;
+        kind = ChangeKind::kJoin;
+      }
       return ScheduledChange{time_ns, phase_index_, kind, Random(random_(), 0)};
     }
   }
@@ -187,11 +205,14 @@ void Churn::PerformChange(ScheduledChange& change) {
   ChurnStats& stats = phase_stats_[change.phase_index];
   CountChange(result->status(), change.kind, stats.counts[static_cast<size_t>(change.kind)],
               state_.warnings);
+  ++(result->ok() ? recent_change_count_ : recent_error_count_);
+  if (change.kind == ChangeKind::kJoin && IsShed(result->status())) ++shed_join_count_;
   if (!result->ok()) return;
   const AllocationChange& outcome = **result;
   if (change.kind == ChangeKind::kGrow || change.kind == ChangeKind::kShrink) {
     const bool has_move = outcome.moved || outcome.moved_neighbor_count > 0;
     (has_move ? stats.resize_with_move : stats.resize_in_place).Record(latency_ns);
+    recent_resizes_.Record(latency_ns);
   }
   if (outcome.moved) stats.move_pauses.Record(int64_t{outcome.move_pause_us} * 1000);
   stats.move_count += (outcome.moved ? 1 : 0) + outcome.moved_neighbor_count;

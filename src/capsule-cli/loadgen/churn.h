@@ -27,6 +27,9 @@ class Churn {
   // Returns when the last change that was scheduled before the end of the run has completed.
   void Run();
 
+  // Describes the changes that have ended since the previous call. Thread-safe.
+  std::string TakeProgress();
+
   // These require that Run has returned.
   const ChangeCounts& GetAgeingCounts() const { return ageing_counts_; }
   const std::vector<ChurnStats>& GetPhaseStats() const { return phase_stats_; }
@@ -67,8 +70,14 @@ class Churn {
   Random random_;
   double schedule_ns_ = 0;
   size_t phase_index_ = 0;
+  // Joins that an overloaded allocator has refused, and that no later change has made up for.
+  uint64_t shed_join_count_ = 0;
   ChangeCounts ageing_counts_;
   std::vector<ChurnStats> phase_stats_;
+  // Since the last TakeProgress.
+  uint64_t recent_change_count_ = 0;
+  uint64_t recent_error_count_ = 0;
+  Histogram recent_resizes_;
 };
 
 }  // namespace capsule::loadgen

@@ -4,8 +4,16 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace capsule::loadgen {
+namespace {
+
+bool HasContents(AllocationState state) {
+  return state != AllocationState::kLost && state != AllocationState::kInstalling;
+}
+
+}  // namespace
 
 bool NoticeChecker::IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const {
   // The allocator may act on a fault for as long after its end as it may take to report it.
@@ -38,6 +46,13 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
     }
     if (history.switch_id != 0) RecordArrival(history, info.switch_id, now_ns);
   }
+  if (history.served_epoch != 0 && info.epoch > history.served_epoch && !history.first_loss_ns) {
+    history.first_loss_ns = now_ns;
+  }
+  if (HasContents(info.state) && info.state != AllocationState::kDeleted &&
+      info.epoch > history.served_epoch && std::exchange(history.served_epoch, info.epoch) != 0) {
+    history.recovery_times_ns.push_back(now_ns);
+  }
   history.revision = info.revision;
   history.state = info.state;
   history.epoch = info.epoch;
@@ -67,8 +82,7 @@ void NoticeChecker::BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bo
   for (auto& [id, history] : histories_) {
     const bool is_resident = std::ranges::count(switch_ids, history.switch_id) > 0;
     if (is_resident || std::ranges::count(switch_ids, history.move_destination) > 0) {
-      const bool has_contents = is_resident && history.state != AllocationState::kLost &&
-                                history.state != AllocationState::kInstalling;
+      const bool has_contents = is_resident && HasContents(history.state);
       history.exposures.push_back(
           {now_ns, history.epoch, is_crash && has_contents, history.switch_id});
     }
@@ -126,6 +140,22 @@ std::optional<int64_t> NoticeChecker::FindClientNoticeTime(const History& histor
   return unreachable_ns;
 }
 
+void NoticeChecker::CountLosses(const History& history, NoticeVerdict& verdict) const {
+  if (!history.first_loss_ns) return;
+  std::ranges::copy(history.recovery_times_ns, std::back_inserter(verdict.recovery_times_ns));
+  if (history.leave_ns == INT64_MAX && history.epoch > history.served_epoch) {
+    ++verdict.unrecovered_count;
+  }
+  std::set<uint32_t> told_clients;
+  for (const ReceivedNotice& received : history.notices) {
+    if (received.notice.kind == NoticeKind::kLost) told_clients.insert(received.client_index);
+  }
+  if (told_clients.size() < client_count_ &&
+      history.leave_ns > *history.first_loss_ns + kNoticeDeadlineNs) {
+    ++verdict.unnotified_count;
+  }
+}
+
 void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                                  NoticeVerdict& verdict) const {
   for (const auto& [time_ns, client_index, notice] : history.notices) {
@@ -170,8 +200,11 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
 NoticeVerdict NoticeChecker::ComputeVerdict(bool has_unknown_faults) const {
   const std::lock_guard lock(mutex_);
   NoticeVerdict verdict;
-  for (const auto& [id, history] : histories_)
+  for (const auto& [id, history] : histories_) {
     JudgeHistory(id, history, has_unknown_faults, verdict);
+    CountLosses(history, verdict);
+  }
+  std::ranges::sort(verdict.recovery_times_ns);
   std::ranges::sort(verdict.loss_times_ns);
   return verdict;
 }

@@ -22,6 +22,12 @@ struct NoticeVerdict {
   double max_lost_delay_ms = 0;
   // When each kLost notice of a first client arrived, in order.
   std::vector<int64_t> loss_times_ns;
+  // When a lost allocation was first seen to serve again, in order.
+  std::vector<int64_t> recovery_times_ns;
+  // Allocations that are still lost at the end.
+  uint64_t unrecovered_count = 0;
+  // Allocations whose record shows a loss, of which a client was not told.
+  uint64_t unnotified_count = 0;
   std::vector<std::string> violations;
 };
 
@@ -75,6 +81,10 @@ class NoticeChecker {
     uint32_t epoch = 0;
     uint64_t revision = 0;
     int64_t leave_ns = INT64_MAX;
+    // The last epoch that was seen to serve, or 0, and when a record first showed a later one.
+    uint32_t served_epoch = 0;
+    std::optional<int64_t> first_loss_ns;
+    std::vector<int64_t> recovery_times_ns;
     std::vector<Exposure> exposures;
     std::vector<ReceivedNotice> notices;
   };
@@ -87,6 +97,7 @@ class NoticeChecker {
                                               uint32_t client_index) const;
   // When the last client was told. Absent if one was not.
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
+  void CountLosses(const History& history, NoticeVerdict& verdict) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                     NoticeVerdict& verdict) const;
 

@@ -60,6 +60,9 @@ class Population {
   // Creates the tenant of traffic rank `rank`, which must be vacant.
   absl::Status AddTenant(uint32_t rank, const TenantShape& shape,
                          const std::vector<TableSpec>& tables, std::optional<uint32_t> rack);
+  // Prepares another AddTenant after one has failed: deletes the allocation that it may have left.
+  // The library has repeated its request ID until the timeout, which outlasts the stored result.
+  absl::Status ReclaimRank(uint32_t rank);
   // Gives the flooding tenant an allocation that `worker` alone sends to, and that takes no part in
   // churn.
   absl::Status AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables);

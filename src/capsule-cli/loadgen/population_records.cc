@@ -63,6 +63,21 @@ absl::StatusOr<TenantClients*> Population::RegisterTenantName(const std::string&
   return clients_by_name_.try_emplace(name, *std::move(clients)).first->second.get();
 }
 
+absl::Status Population::ReclaimRank(uint32_t rank) {
+  const std::string name = share_.tenant_prefix + std::to_string(rank);
+  CAPSULE_ASSIGN_OR_RETURN(const auto allocations,
+                           client_.ListAllocations({.tenant_prefix = name}));
+  for (const AllocationInfo& info : allocations) {
+    if (info.tenant != name) continue;
+    notices_.RecordLeave(info.id, state_.GetNowNs());
+    const absl::Status status = client_.DeleteAllocation(info.id);
+    if (!absl::IsNotFound(status)) CAPSULE_RETURN_IF_ERROR(status);
+  }
+  const std::lock_guard lock(mutex_);
+  vacant_ranks_.erase(rank);
+  return absl::OkStatus();
+}
+
 absl::Status Population::DeleteTenants() {
   CAPSULE_RETURN_IF_ERROR(
       CallForEach(ListExpectedAllocations(), [this](const auto& entry, const auto& on_status) {

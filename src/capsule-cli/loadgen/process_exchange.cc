@@ -12,7 +12,8 @@ namespace capsule::loadgen {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BystanderSummary, name, p99_increases_us, loss_increases,
                                    pooled_p99_increase_us, pooled_loss_increase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeCounts, completed, refused)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeVerdict, loss_times_ns, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeVerdict, loss_times_ns, recovery_times_ns,
+                                   unrecovered_count, unnotified_count, violations)
 // The fields that a tenant process measures, apart from those with histograms.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, setup, thread_verified_counts, sent_count,
                                    batch_count, generator_busy_ratio, start_utilization,
@@ -160,6 +161,10 @@ absl::Status ProcessExchange::MergeResult(uint32_t process_index, RunState& stat
   std::ranges::copy(part.notices.violations, std::back_inserter(notices.violations));
   std::ranges::copy(part.notices.loss_times_ns, std::back_inserter(notices.loss_times_ns));
   std::ranges::sort(notices.loss_times_ns);
+  std::ranges::copy(part.notices.recovery_times_ns, std::back_inserter(notices.recovery_times_ns));
+  std::ranges::sort(notices.recovery_times_ns);
+  notices.unrecovered_count += part.notices.unrecovered_count;
+  notices.unnotified_count += part.notices.unnotified_count;
   return absl::OkStatus();
 }
 

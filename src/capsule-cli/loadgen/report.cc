@@ -143,6 +143,16 @@ Json DescribeNoticeGroups(const std::vector<int64_t>& times_ns) {
   return groups;
 }
 
+Json DescribeLosses(const NoticeVerdict& verdict) {
+  return {{"loss_notice_count", verdict.loss_times_ns.size()},
+          {"loss_notice_max_ms", RoundTo(verdict.max_delay_ms, 10)},
+          {"lost_notice_max_ms", RoundTo(verdict.max_lost_delay_ms, 10)},
+          {"loss_notice_groups", DescribeNoticeGroups(verdict.loss_times_ns)},
+          {"recovery_groups", DescribeNoticeGroups(verdict.recovery_times_ns)},
+          {"unrecovered_count", verdict.unrecovered_count},
+          {"unnotified_count", verdict.unnotified_count}};
+}
+
 Json DescribeFaults(const Measurements& measurements) {
   Json faults = Json::array();
   for (const FaultRecord& record : measurements.faults) {
@@ -209,10 +219,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
       RoundTo(state.ToUtilization(FindWordCountAtFirstRefusal(measurements.memory_events)), 1e4);
   report.update(DescribeBystanders(measurements.bystanders.back()));
   report.update(DescribeGaps(measurements.service_gaps_ns.front()));
-  report["loss_notice_count"] = measurements.notices.loss_times_ns.size();
-  report["loss_notice_max_ms"] = RoundTo(measurements.notices.max_delay_ms, 10);
-  report["lost_notice_max_ms"] = RoundTo(measurements.notices.max_lost_delay_ms, 10);
-  report["loss_notice_groups"] = DescribeNoticeGroups(measurements.notices.loss_times_ns);
+  report.update(DescribeLosses(measurements.notices));
   report["start_unix_s"] = measurements.start_unix_s;
   report["faults"] = DescribeFaults(measurements);
   if (measurements.flood)

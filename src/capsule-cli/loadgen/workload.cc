@@ -78,6 +78,9 @@ TenantConfig ReadTenants(const TomlReader& table, const FleetConfig& fleet) {
       table.GetInteger("ageing_changes", tenants.ageing_change_count, 0, 1'000'000);
   tenants.has_own_credentials = table.GetBool("own_credentials", false);
   tenants.watcher_count = table.GetInteger("watchers", tenants.watcher_count, 1, 256);
+  if (table.Has("probe_interval_ms")) {
+    tenants.probe_interval_ms = table.GetInteger("probe_interval_ms", 0, 0, 60'000);
+  }
   if (!tenants.has_own_credentials && table.Has("watchers")) {
     table.Fail("watchers", "needs own_credentials");
   }

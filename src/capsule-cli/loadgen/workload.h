@@ -63,6 +63,8 @@ struct TenantConfig {
   // Each tenant makes its changes with its own credential, and has `watcher_count` clients.
   bool has_own_credentials = false;
   uint32_t watcher_count = 1;
+  // Absent: the library's default.
+  std::optional<uint32_t> probe_interval_ms;
   uint32_t key_bytes = 8;
   // Each cache tenant draws one of these.
   std::vector<uint32_t> value_bytes = {8, 16, 32, 64, 128};
