@@ -47,3 +47,22 @@ The hints raised the services' instructions from 443 to 540, so their budget ros
 
 With 48 switches on 10 cores, eight cores have five switches and two have four. At 14.4 M/s, 12 switch cores, 3 control cores and 17 workers had a p99 of 97, 5.1 and 1.3 ms, against
 128, 23 and 2.3 ms with 10, 4 and 18, in the same three runs. The default is now 12, 4 and 16, which the general rule for an even number of switches gives. It was not timed against 10 in one run.
+
+## Compiler options, and the writer's load
+
+Neither was kept. On 32 vCPUs, in three alternating runs of 3 s at saturation:
+
+| Build | M/s |
+|---|---|
+| `-O3` | 23.1, 21.6, 22.0 |
+| Link-time optimization | 20.3, 20.5, 24.8 |
+| `-march=x86-64-v3` | 21.6, 22.7, 21.6 |
+| Profile-guided | 20.5, 20.7, 22.5 |
+
+A ring's writer loads the line after its frame, to erase an old stamp. That load had 23% of the samples in `Submit`, and 54% in `RelayReply`. A private copy of each
+line's first byte removed it. Separate runs of one build varied from 13.8 to 18.9 M/s, so both variants ran in one process and alternated every 30 ms.
+With saturated switches the copy gained 3.0 and 3.8%. With saturated tenants it lost 2.5 and 3.6%, probably because the load also fetched the next frame's line.
+The same method showed that the prefetch for a write gains the library 4 to 5%, and the switch 7 to 9%. A counter reset spoiled the third run of each.
+
+A log of each worker's rounds, with half of the fleet on 16 cores at 12 M/s, shows where the tail starts. A round takes 12 to 20 us, and every 50 ms one takes 0.1 to 0.9 ms.
+A worker also slows down by a factor of two or more for 50 to 100 ms at a time, without steal. Near saturation it then falls behind faster than servers can leave it.
