@@ -27,7 +27,7 @@ install(TARGETS capsule_shared EXPORT CapsuleTargets INCLUDES DESTINATION ${CMAK
 install(DIRECTORY include/capsule TYPE INCLUDE)
 install(DIRECTORY go/ DESTINATION ${CMAKE_INSTALL_DATADIR}/gocode/src/capsule PATTERN *_test.go EXCLUDE)
 install(EXPORT CapsuleTargets NAMESPACE Capsule:: DESTINATION ${package_directory})
-write_basic_package_version_file(CapsuleConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(CapsuleConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/CapsuleConfig.cmake ${PROJECT_BINARY_DIR}/CapsuleConfigVersion.cmake
         DESTINATION ${package_directory})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)

@@ -1,6 +1,7 @@
 # A tenant's project. package_test.sh builds a copy of it against the installed package.
 cmake_minimum_required(VERSION 3.25)
 project(Consumer LANGUAGES CXX)
-find_package(Capsule 0.3 REQUIRED)
+# As in the manual of release 0.2.1, whose programs must still build.
+find_package(Capsule 0.2 REQUIRED)
 add_executable(consumer main.cc)
 target_link_libraries(consumer PRIVATE Capsule::capsule)
