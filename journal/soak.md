@@ -125,3 +125,34 @@ There were 71,731 changes, no failed request, no loss notice and no leaked block
 | 48 switches, resident MiB | 1,429 | 1,442 | 1,444 | 1,465 | 1,466 | 1,473 | 1,478 |
 | 3 allocators | 94 | 101 | 105 | 106 | 106 | 107 | 108 |
 | 3 etcd members | 388 | 373 | 382 | 414 | 413 | 412 | 436 |
+
+## After the single ledger, lanes and shards
+
+Two short runs had raised doubts: the leader grew from 22 to 44 MiB in ten minutes, and etcd reached 2 GiB at 1,024 switches.
+This run took 31 minutes on `f87394b1`, with the clients of [the independent check](independent-check.md) and no faults. It had 6 switches
+and 96 allocations of the three services, on cores that other work kept at a load average of 100 to 220.
+
+It made 436,072 resizes, moves and rotations, which is 234 a second of the 300 offered, since each allocation had one at a time. 5,834 tenants joined,
+each with its own credential and connections, and left again. All 7,460,288 operations succeeded and passed the check, and no epoch was lost.
+
+| MiB | Minute 1 | 5 | 10 | 15 | 20 | 25 | 31 | Descriptors |
+|---|---|---|---|---|---|---|---|---|
+| The leader, resident | 43 | 51 | 52 | 54 | 53 | 54 | 56 | 109-115 |
+| One follower | 37 | 41 | 41 | 42 | 42 | 42 | 42 | 106-114 |
+| 6 switches | 343 | 408 | 405 | 407 | 398 | 407 | 404 | 686-724 |
+| 3 etcd members | 554 | 560 | 577 | 680 | 686 | 646 | 629 | 109-112 |
+| The largest database file | 35 | 46 | 52 | 52 | 52 | 52 | 52 | |
+| A client, anonymous | 7.9 | 8.0 | 8.1 | 8.3 | 8.5 | 8.8 | 8.8 | 172 |
+| An origin with backends, anonymous | 12.8 | 14.6 | 15.9 | 16.5 | 16.6 | 16.7 | 16.7 | 166-198 |
+| The process of the changes, anonymous | 15.0 | 15.6 | 15.9 | 16.3 | 16.4 | 16.6 | 16.7 | 62-69 |
+| The process of the joining tenants, anonymous | 35 | 51 | 59 | 64 | 68 | 70 | 71 | 12-99 |
+
+The tenants' figures leave out their record, which is a mapped file.
+
+The switches, the followers, etcd and its file level off within 15 minutes. The leader's samples lie between 53 and 56 MiB from minute 15 on.
+So a leak of up to about 10 bytes for each change would not show.
+
+The last row was still rising. It is memory that malloc keeps in the arenas of ended threads, and no leak: once its tenants had left, the process had
+879 KiB of heap in use after 66 of them, and 901 KiB in another run after 2,317.
+
+This run says nothing about etcd at 1,024 switches.
