@@ -73,10 +73,26 @@ def start_fleet(testbed: Testbed, udp: bool, polls: bool = True) -> None:
         testbed.call("taskset", "-a", "-p", "-c", testbed.spare_core, pid)
 
 
+def start_agent(testbed: Testbed) -> None:
+    """On the server core. Every tenant that starts afterwards uses it, as on another host."""
+    testbed.environment["CAPSULE_TRANSPORT"] = "agent"
+    testbed.environment["CAPSULE_SOCKET_DIRECTORY"] = str(testbed.directory / "sockets")
+    options = ["--switch-network=127.0.0.0/8", "--busy-poll-us=0"]
+    program = testbed.capsule.with_name("capsule-agent")
+    testbed.start(testbed.server_core, "server", program, *options)
+    wait_until((testbed.directory / "sockets" / "agent").exists, "the agent")
+
+
 def start_program(
-    testbed: Testbed, udp: bool = False, polls: bool = True, resizes: bool = False
+    testbed: Testbed,
+    udp: bool = False,
+    polls: bool = True,
+    resizes: bool = False,
+    agent: bool = False,
 ) -> None:
     start_fleet(testbed, udp, polls)
+    if agent:
+        start_agent(testbed)
     output = testbed.call(testbed.capsule, "alloc", "create", "words", "--rows", 100_000, "--json")
     allocation = json.loads(output)["id"]
     if resizes:
@@ -85,8 +101,12 @@ def start_program(
     testbed.client_options = {"protocol": "capsule", "allocation": allocation}
 
 
-def start_cache(testbed: Testbed, udp: bool = False, cores: int = 1, narrow: bool = False) -> None:
+def start_cache(
+    testbed: Testbed, udp: bool = False, cores: int = 1, narrow: bool = False, agent: bool = False
+) -> None:
     start_fleet(testbed, udp, polls=cores == 2)
+    if agent:
+        start_agent(testbed)
     core = testbed.server_core if cores == 1 else testbed.spare_core
     command = [testbed.peer_load, "origin", f"narrow={narrow:d}"]
     allocation = testbed.start(core, "server", *command, announces=True)
@@ -172,6 +192,7 @@ JOBS: dict[str, tuple[dict[str, object], Systems]] = {
         MEMCACHED
         | RESP
         | add_transports("Capsule", start_program)
+        | {"Capsule, agent": partial(start_program, polls=False, agent=True)}
         | {"Capsule, UDP, no polling": partial(start_program, udp=True, polls=False)}
         | {"Capsule, UDP, 40 resizes/s": partial(start_program, udp=True, resizes=True)},
     ),
@@ -181,6 +202,7 @@ JOBS: dict[str, tuple[dict[str, object], Systems]] = {
         MEMCACHED
         | RESP
         | add_transports("Capsule", start_cache)
+        | {"Capsule, agent": partial(start_cache, agent=True)}
         | add_transports("Capsule on 2 cores", start_cache, cores=2)
         | add_transports("capsule memcached", start_front_end)
         | {"capsule memcached on 2 cores, lanes": partial(start_front_end, cores=2)},

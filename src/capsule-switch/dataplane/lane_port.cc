@@ -348,7 +348,8 @@ bool LanePort::PrepareToSleep() {
   ReleaseReadFrames();
   for (Lane* lane : polled_lanes_) {
     const uint32_t read_count = lane->reader.read_count();
-    if (std::exchange(lane->doorbell_count, read_count) != read_count)
+    // The gateway writes to a relayed lane on this thread, and a scan follows.
+    if (!lane->is_relayed && std::exchange(lane->doorbell_count, read_count) != read_count)
       lane->reader.RequestDoorbell();
   }
   lane::FenceRings();
