@@ -33,6 +33,20 @@ TEST(ThreadPlanTest, GivesWorkersTheCoresThatTheSwitchesLeave) {
   EXPECT_TRUE(plan.dedicates_cores);
 }
 
+TEST(ThreadPlanTest, GivesAgentsAndSwitchesTheCoresThatTenantsOnOtherHostsDoNotNeed) {
+  Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
+  workload.generator.host_count = 4;
+  for (const auto& [rate, worker_count, agent_count] :
+       {std::tuple(50'000, 8, 8), {100'000, 8, 8}, {300'000, 12, 4}}) {
+    workload.phases[0].traffic.rate_per_switch = rate;
+    const ThreadPlan plan = PlanThreads(workload, 48, 32, /*has_local_cluster=*/true);
+    EXPECT_TRUE(plan.dedicates_cores) << rate;
+    EXPECT_EQ(plan.worker_core_count, worker_count) << rate;
+    EXPECT_EQ(plan.agent_core_count, agent_count) << rate;
+    EXPECT_EQ(plan.cluster.switch_core_count, 28 - worker_count - agent_count) << rate;
+  }
+}
+
 TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
   Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
   workload.generator.wait = WaitMode::kEpoll;

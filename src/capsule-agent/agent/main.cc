@@ -9,6 +9,18 @@
 #include "base/status.h"
 #include "fleet/logging.h"
 
+namespace {
+
+// A thread's round takes about 12 us for each of its switches. A thread without load sleeps.
+uint32_t CountDefaultThreads() {
+  constexpr size_t kCoresPerThread = 8;
+  constexpr size_t kMaxThreadCount = 4;
+  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
+                            kMaxThreadCount);
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   CLI::App app("Relays the lanes of this host's tenants to other hosts until SIGTERM or SIGINT",
                "capsule-agent");
@@ -21,8 +33,10 @@ int main(int argc, char** argv) {
       ->check([](const std::string& text) {
         return std::string(capsule::Network::Parse(text).status().message());
       });
-  app.add_option("--threads", options.thread_count, "Threads among which the switches are divided")
-      ->capture_default_str()
+  options.thread_count = CountDefaultThreads();
+  app.add_option("--threads", options.thread_count,
+                 "Threads among which the switches are divided (default: one for every 8 "
+                 "cores, from 1 to 4)")
       ->check(CLI::Range(1, 64));
   uint32_t busy_poll_us = options.busy_poll_duration / std::chrono::microseconds(1);
   app.add_option("--busy-poll-us", busy_poll_us, "As for capsule-switch")

@@ -41,6 +41,12 @@ constexpr double kMaxSwitchCoreFraction = 0.25;
 constexpr uint32_t kSwitchesPerPollingCore = 6;
 constexpr uint32_t kCoresPerControlCore = 8;
 constexpr double kMinWorkerCoreFraction = 0.85;
+// With hosts: the workers' part of the cores for traffic, and the agents' part of the rest.
+// See journal/remote-lane-speed.md.
+constexpr double kMinHostWorkerCoreFraction = 0.3;
+constexpr double kMaxHostWorkerCoreFraction = 0.45;
+constexpr double kAgentCoreFraction = 0.42;
+constexpr uint32_t kMinLinksPerAgentThread = 8;
 constexpr size_t kMinCoreCountToDedicate = 4;
 constexpr double kMinControlCoreCount = 2;
 constexpr double kControlCoreFraction = 0.2;
@@ -171,6 +177,34 @@ uint32_t CountWorkers(const Workload& workload, double load, uint32_t core_limit
   return std::min(count, (may_double ? 2 : 1) * socket_count);
 }
 
+// Fills in the thread counts that a workload with hosts leaves open. A round of an agent or a switch
+// takes a system call for each link at any rate, so the cores that the workers do not need go there.
+GeneratorConfig ChooseHostThreadCounts(const Workload& workload, uint32_t switch_count,
+                                       uint32_t core_count) {
+  GeneratorConfig config = workload.generator;
+  const uint32_t host_count = config.host_count;
+  const bool polls = host_count > 0 && UsesLanes(workload, /*has_local_cluster=*/true) &&
+                     NeedsPolling(workload, switch_count, core_count);
+  const double host_core_count =
+      1.0 * (core_count - core_count / kCoresPerControlCore) / std::max(host_count, 1U);
+  if (polls && config.thread_count == 0 && workload.fleet.switch_core_count == 0) {
+    const double load = EstimatePeakLoad(workload, switch_count, kRingWorkerCost) / host_count;
+    const double count = std::clamp(std::ceil(load / kTargetLoadPerWorker),
+                                    host_core_count * kMinHostWorkerCoreFraction,
+                                    host_core_count * kMaxHostWorkerCoreFraction);
+    config.thread_count = std::max<uint32_t>(count, 1) * host_count;
+  }
+  if (config.agent_thread_count > 0) return config;
+  config.agent_thread_count = 1;
+  if (polls && workload.fleet.switch_core_count == 0) {
+    const double count =
+        std::min((host_core_count - 1.0 * config.thread_count / host_count) * kAgentCoreFraction,
+                 1.0 * switch_count / kMinLinksPerAgentThread);
+    config.agent_thread_count = std::max(count, 1.0);
+  }
+  return config;
+}
+
 // Busy tenant processes stay off the fleet's cores. Others get what a user gets who sets nothing.
 ThreadPlan PlanProcesses(const Workload& workload, uint32_t switch_count, uint32_t core_count) {
   ThreadPlan plan;
@@ -194,14 +228,9 @@ ThreadPlan PlanProcesses(const Workload& workload, uint32_t switch_count, uint32
   return plan;
 }
 
-}  // namespace
-
-ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t core_count,
+ThreadPlan PlanWorkers(const Workload& workload, uint32_t switch_count, uint32_t core_count,
                        bool has_local_cluster) {
   const GeneratorConfig& config = workload.generator;
-  if (config.process_count > 0) {
-    return has_local_cluster ? PlanProcesses(workload, switch_count, core_count) : ThreadPlan();
-  }
   const auto [load, switch_load] =
       EstimateLoads(workload, switch_count, core_count, has_local_cluster);
   ThreadPlan plan;
@@ -228,7 +257,8 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   const uint32_t fixed_count = workload.fleet.switch_core_count;
   const bool uses_lanes = UsesLanes(workload, has_local_cluster) && config.wait != WaitMode::kEpoll;
   const uint32_t control_count =
-      std::min<uint32_t>(CountControlCores(workload, load, switch_load, free_count, uses_lanes),
+      std::min<uint32_t>(CountControlCores(workload, load, switch_load,
+                                           free_count + plan.agent_core_count, uses_lanes),
                          free_count - std::min(std::max(fixed_count, 1U), free_count));
   plan.client_core_count = workload.fleet.control_core_count > 0
                                ? std::min(control_count, 1U)
@@ -257,6 +287,18 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
     plan.cluster = {switch_core_count, control_count - plan.client_core_count, config.pin_switches};
   }
   return plan;
+}
+
+}  // namespace
+
+ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t core_count,
+                       bool has_local_cluster) {
+  if (workload.generator.process_count > 0) {
+    return has_local_cluster ? PlanProcesses(workload, switch_count, core_count) : ThreadPlan();
+  }
+  Workload complete_workload = workload;
+  complete_workload.generator = ChooseHostThreadCounts(workload, switch_count, core_count);
+  return PlanWorkers(complete_workload, switch_count, core_count, has_local_cluster);
 }
 
 }  // namespace capsule::loadgen

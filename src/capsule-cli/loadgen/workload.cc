@@ -279,7 +279,7 @@ GeneratorConfig ReadGenerator(const TomlReader& table, const Workload& workload)
   generator.has_containers = table.GetBool("containers", false);
   if (generator.has_containers && generator.host_count == 0)
     table.Fail("containers", "needs hosts");
-  generator.agent_thread_count = table.GetInteger("agent_threads", 1U, 1, 64);
+  generator.agent_thread_count = table.GetInteger("agent_threads", 0U, 1, 64);
   const double warmup_s = std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
   generator.warmup_s =
       table.GetDouble("warmup_s", opens_many_sockets ? warmup_s : 0, 0, kMaxWarmupS);

@@ -158,8 +158,8 @@ struct GeneratorConfig {
   uint32_t host_count = 0;
   // The tenants of each host run behind its NAT, without privileges.
   bool has_containers = false;
-  // Of each host's agent, if there is a core for each.
-  uint32_t agent_thread_count = 1;
+  // Of each host's agent, if there is a core for each. 0: by the load and the cores.
+  uint32_t agent_thread_count = 0;
   WaitMode wait = WaitMode::kAuto;
   // How long after its scheduled time a capsule is still offered.
   double max_lag_ms = 1000;
