@@ -177,8 +177,9 @@ uint32_t CountWorkers(const Workload& workload, double load, uint32_t core_limit
   return std::min(count, (may_double ? 2 : 1) * socket_count);
 }
 
-// Fills in the thread counts that a workload with hosts leaves open. A round of an agent or a switch
-// takes a system call for each link at any rate, so the cores that the workers do not need go there.
+// Fills in the thread counts that a workload with hosts leaves open. A round of an agent or a
+// switch takes a system call for each link at any rate, so the cores that the workers do not need
+// go there.
 GeneratorConfig ChooseHostThreadCounts(const Workload& workload, uint32_t switch_count,
                                        uint32_t core_count) {
   GeneratorConfig config = workload.generator;

@@ -90,9 +90,11 @@ void Link::AddRecord(RecordType type, uint32_t stream_id, std::span<const std::b
 // ---- Input ----
 
 size_t Link::ReadRecords(ReceiveBuffer& buffer, RecordHandler handle_record, bool peeks) {
+  DiscardInput(buffer);
   const std::span bytes = std::as_writable_bytes(std::span(buffer));
   const std::span free_bytes = bytes.subspan(partial_record_.size());
-  const ssize_t received_count = recv(socket_.get(), free_bytes.data(), free_bytes.size(), peeks ? MSG_PEEK : 0);
+  const ssize_t received_count =
+      recv(socket_.get(), free_bytes.data(), free_bytes.size(), peeks ? MSG_PEEK : 0);
   has_failed_ |= received_count == 0 || (received_count < 0 && errno != EAGAIN);
   if (received_count <= 0) return 0;
   if (peeks) peeked_byte_count_ = received_count;

@@ -69,7 +69,7 @@ class Link {
   size_t Peek(ReceiveBuffer& buffer, RecordHandler handle_record) {
     return ReadRecords(buffer, handle_record, /*peeks=*/true);
   }
-  // Required after Peek, before the next read. It may overwrite `buffer`.
+  // The next read also does this. It may overwrite `buffer`.
   void DiscardInput(ReceiveBuffer& buffer);
   // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
   size_t Send(TimePoint now);
