@@ -59,6 +59,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Batched cache reads against Valkey and memcached](peers.md)
 - [Sharded allocations](sharded-allocations.md)
 - [Consolidation: spare switches for large requests](consolidation.md)
+- [Elastic allocations](elastic-allocations.md)
 - [Drains and lost allocations in a full fleet](drains.md)
 - [Rebalancing a surge within a second](rebalancing.md)
 - [Usage totals](usage-totals.md)

@@ -88,6 +88,7 @@ class CacheServer(_native.CacheServer):
         store: MutableMapping[bytes, bytes] | None = None,
         *,
         max_age: float = 86_400.0,
+        target_hit_ratio: float = 1.0,
     ) -> None:
         """Becomes the origin of `allocation`, whose endpoint 0 must be `address`.
 
@@ -97,12 +98,12 @@ class CacheServer(_native.CacheServer):
 
         A store whose keys expire also has `get_ttl(key)`, which returns the seconds that remain or
         None, and `set_with_ttl(key, value, seconds)`. The switch serves no value for longer than
-        `max_age` seconds.
+        `max_age` seconds. An elastic cache asks for no more memory than `target_hit_ratio` needs.
 
         Keys that a killed origin was writing are not cached for 5.6 s, or until the optional
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
-        self._serve([allocation], store, max_age)
+        self._serve([allocation], store, max_age, target_hit_ratio)
         self._allocations[allocation.id] = allocation
 
     def serve_shards(
@@ -111,10 +112,11 @@ class CacheServer(_native.CacheServer):
         store: MutableMapping[bytes, bytes] | None = None,
         *,
         max_age: float = 86_400.0,
+        target_hit_ratio: float = 1.0,
     ) -> None:
         """`serve` for all `shards` at once. After an error the other shards are still served."""
         self._allocations.update({shard.id: shard for shard in shards})
-        self._serve(shards, store, max_age)
+        self._serve(shards, store, max_age, target_hit_ratio)
 
     def serve_concurrently(
         self,
@@ -122,12 +124,13 @@ class CacheServer(_native.CacheServer):
         stores: Sequence[MutableMapping[bytes, bytes]],
         *,
         max_age: float = 86_400.0,
+        target_hit_ratio: float = 1.0,
     ) -> None:
         """`serve` with a thread for each of `stores`, which are connections to the same data.
 
         A thread-safe store may be listed several times.
         """
-        self._serve_concurrently(allocation, stores, max_age)
+        self._serve_concurrently(allocation, stores, max_age, target_hit_ratio)
         self._allocations[allocation.id] = allocation
 
     def __enter__(self) -> Self:

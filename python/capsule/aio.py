@@ -70,6 +70,7 @@ class Client:
     move_allocation = _run_in_thread(_native.Client.move_allocation)
     set_endpoints = _run_in_thread(_native.Client.set_endpoints)
     set_metadata = _run_in_thread(_native.Client.set_metadata)
+    set_desired_word_count = _run_in_thread(_native.Client.set_desired_word_count)
     rotate_token = _run_in_thread(_native.Client.rotate_token)
     delete_allocation = _run_in_thread(_native.Client.delete_allocation)
     take_snapshot = _run_in_thread(_native.Client.take_snapshot)

@@ -59,6 +59,9 @@ class AllocationInfo(NamedTuple):
     # Both are 0 unless the allocation is a shard.
     shard_count: int
     shard_index: int
+    # Both are 0 unless the allocation is elastic.
+    max_word_count: int
+    desired_word_count: int
 
 
 class Change(NamedTuple):

@@ -159,16 +159,19 @@ class MappingStore final : public services::CacheStore {
 };
 
 void Serve(ClosableServer& self, const std::vector<Allocation>& shards, const py::object& mapping,
-           double max_age_s) {
-  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
+           double max_age_s, double target_hit_ratio) {
+  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age"),
+                                                target_hit_ratio};
   std::shared_ptr<services::CacheStore> store = std::make_shared<services::MemoryStore>();
   if (!mapping.is_none()) store = std::make_shared<MappingStore>(mapping, self);
   ThrowIfError(self.Run([&](auto& server) { return ServeShards(server, shards, store, options); }));
 }
 
 void ServeConcurrently(ClosableServer& self, const Allocation& allocation,
-                       const std::vector<py::object>& mappings, double max_age_s) {
-  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
+                       const std::vector<py::object>& mappings, double max_age_s,
+                       double target_hit_ratio) {
+  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age"),
+                                                target_hit_ratio};
   std::vector<std::shared_ptr<services::CacheStore>> stores;
   stores.reserve(mappings.size());
   for (const py::object& mapping : mappings) {
@@ -213,8 +216,9 @@ void BindCacheServer(py::module_& module) {
           [](ClosableServer& self) {
             return self.Run([](auto& server) { return server.GetAddress().ToString(); });
           })
-      .def("_serve", Serve, "shards"_a, "store"_a, "max_age"_a)
-      .def("_serve_concurrently", ServeConcurrently, "allocation"_a, "stores"_a, "max_age"_a)
+      .def("_serve", Serve, "shards"_a, "store"_a, "max_age"_a, "target_hit_ratio"_a)
+      .def("_serve_concurrently", ServeConcurrently, "allocation"_a, "stores"_a, "max_age"_a,
+           "target_hit_ratio"_a)
       .def("get_counters", GetCounters, "allocation"_a,
            "The operations that reached the origin, and why reads were not cached.")
       .def("close", &ClosableServer::CloseAndWait,

@@ -20,7 +20,8 @@ py::object MakeInfo(const AllocationInfo& info) {
                    has_switch ? py::cast(info.switch_address.ToString()) : py::none(),
                    MakeTables(info.spec.tables), info.spec.endpoints,
                    info.is_rate_unknown ? NAN : info.packets_per_s, py::bytes(info.spec.metadata),
-                   info.spec.metadata_version, info.spec.shard_count, info.spec.shard_index);
+                   info.spec.metadata_version, info.spec.shard_count, info.spec.shard_index,
+                   info.spec.max_word_count, info.spec.desired_word_count);
 }
 
 py::object MakeNotice(const std::optional<Notice>& notice) {
@@ -49,7 +50,7 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
                   const std::string& affinity_group, const std::string& anti_affinity_group,
                   uint32_t expected_packets_per_s, uint32_t ttl_s, const std::string& tenant,
                   double queue_timeout, const std::string& request_id, const std::string& metadata,
-                  uint32_t shard_count) {
+                  uint32_t shard_count, uint64_t max_word_count) {
   AllocationSpec spec{name,
                       ConvertTables(tables),
                       endpoints,
@@ -60,6 +61,7 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
                       ttl_s,
                       metadata};
   spec.shard_count = shard_count;
+  spec.max_word_count = max_word_count;
   const CallOptions options{tenant, request_id,
                             ConvertToMilliseconds(queue_timeout, "queue_timeout")};
   return GetOrThrow(
@@ -130,6 +132,11 @@ py::object SetMetadata(ClosableClient& self, const Allocation& allocation,
                        const std::string& metadata, std::optional<uint64_t> expected_version) {
   return Update(self, allocation,
                 {.metadata = metadata, .expected_metadata_version = expected_version});
+}
+
+py::object SetDesiredWordCount(ClosableClient& self, const Allocation& allocation,
+                               uint64_t word_count) {
+  return Update(self, allocation, {.desired_word_count = word_count});
 }
 
 py::object RotateToken(ClosableClient& self, const Allocation& allocation, double ttl) {
@@ -230,7 +237,7 @@ void BindClient(py::module_& module) {
            "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
-           "metadata"_a = py::bytes(), "shard_count"_a = 0,
+           "metadata"_a = py::bytes(), "shard_count"_a = 0, "max_word_count"_a = 0,
            "Returns once a switch serves the zeroed memory.")
       .def("fetch_request_id", FetchRequestId, "A new ID with which a change can be repeated.")
       .def("open_allocation", Open, KeepClientAlive(), "allocation_id"_a)
@@ -246,6 +253,8 @@ void BindClient(py::module_& module) {
       .def("set_metadata", SetMetadata, "allocation"_a, "metadata"_a, py::kw_only(),
            "expected_version"_a = py::none(),
            "Fails with the code \"aborted\" unless `expected_version` is the `metadata_version`.")
+      .def("set_desired_word_count", SetDesiredWordCount, "allocation"_a, "word_count"_a,
+           "For an elastic allocation. The origin of a cache calls it by itself.")
       .def("rotate_token", RotateToken, "allocation"_a, "previous_token_ttl"_a = 5.0)
       .def("delete_allocation", Delete, "allocation"_a)
       .def("take_snapshot", TakeSnapshot, "allocation"_a, py::kw_only(), "clear"_a = false,

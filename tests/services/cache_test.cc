@@ -89,6 +89,31 @@ TEST(RowPlannerTest, AdmitsOnlyAKeyThatIsReadMoreOftenAlsoAfterGrowth) {
   }
 }
 
+TEST(RowPlannerTest, AResizeKeepsTheRecordOfExactlyTheItemsThatReadsStillFind) {
+  // In buckets 0 and 32, which are one in 32 rows.
+  constexpr Word kParentHash = Word{1} << 50 | 1;
+  constexpr Word kChildHash = Word{2} << 50 | Word{32} << kBucketShift | 2;
+  RowPlanner planner;
+  planner.SetRowCount(64);
+  planner.RaiseSeed(kChildHash, 5);
+  for (const Word hash : {kParentHash, kChildHash}) {
+    for (int count = 0; count < 9; ++count) planner.RecordMiss(hash, false);
+    planner.PlaceItem(hash, 8);
+  }
+  planner.SetRowCount(32);
+  EXPECT_EQ(planner.GetSeed(kParentHash), 5);
+  EXPECT_EQ(planner.CountPlacedRows(kChildHash), 1);
+  EXPECT_EQ(planner.GetReadCount(kChildHash), 9);
+  // Its row is the one that the parent's key had.
+  constexpr Word kColdHash = Word{3} << kBucketShift | 1;
+  planner.RecordMiss(kColdHash, false);
+  EXPECT_TRUE(planner.ShouldAdmit(kColdHash, 8));
+
+  planner.SetRowCount(64);
+  planner.RaiseSeed(kParentHash, 6);
+  EXPECT_EQ(planner.CountPlacedRows(kChildHash), 1);
+}
+
 TEST(RowPlannerTest, ChunksAvoidTheRowsOfOtherItems) {
   constexpr Word kWideHash = Word{20} << 24;
   RowPlanner planner;

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "services/admission_policy.h"
+#include "services/cache_desired_size.h"
 #include "services/cache_steps.h"
 #include "services/simulated_origin.h"
 
@@ -211,6 +212,38 @@ TEST(HitRatioEstimatorTest, SizesIncludeTheCurrentAndTheLargest) {
     EXPECT_EQ(row_counts.back(), kStageWords);
     EXPECT_TRUE(std::ranges::is_sorted(row_counts));
   }
+}
+
+TEST(DesiredSizeTest, IsTheSmallestThatReachesTheTargetOrGainsNoMore) {
+  const std::vector<HitRatioEstimate> estimates = {{100, 0.2}, {200, 0.6}, {400, 0.8}, {800, 0.8}};
+  EXPECT_EQ(ChooseDesiredWordCount(estimates, 0.1), 0);
+  EXPECT_EQ(ChooseDesiredWordCount(estimates, 0.69), 300);
+  EXPECT_EQ(ChooseDesiredWordCount(estimates, 1), 390);
+  const std::vector<HitRatioEstimate> scan_estimates = {{100, 0}, {200, 0.005}, {400, 0.009}};
+  EXPECT_EQ(ChooseDesiredWordCount(scan_estimates, 1), 0);
+}
+
+TEST(DesiredSizeTest, OnlyARisingSizeIsExtrapolated) {
+  SizeForecast forecast;
+  EXPECT_EQ(forecast.PredictWordCount(1000, 100), 1500);
+  EXPECT_EQ(forecast.PredictWordCount(1000, 1'000'000), 1000);
+  EXPECT_EQ(forecast.PredictWordCount(1200, 1), 1400);
+  EXPECT_EQ(forecast.PredictWordCount(800, 1), 800);
+}
+
+TEST(DesiredSizeTest, AnIdleCacheDesiresItsMinimum) {
+  CacheWorld world(1, MakeCacheTables(5000, kWideLayout).value());
+  world.record.spec.max_word_count = world.record.spec.desired_word_count = 100'000;
+  SimulatedStore store;
+  SimulatedOrigin origin(world, store, 0);
+  ASSERT_TRUE(origin.Serve(0));
+  world.RunFor(std::chrono::seconds(55));
+  EXPECT_EQ(world.record.spec.desired_word_count, 100'000);
+  world.RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(world.record.spec.desired_word_count, 0);
+  const uint64_t revision = world.record.revision;
+  world.RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(world.record.revision, revision);
 }
 
 }  // namespace

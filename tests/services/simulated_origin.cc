@@ -79,6 +79,11 @@ bool SimulatedOrigin::ConfirmRecord(TimePoint time) {
 }
 
 void SimulatedOrigin::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) {
+  if (update.desired_word_count) {
+    world_.record.spec.desired_word_count = *update.desired_word_count;
+    ++world_.record.revision;
+    return callback(absl::OkStatus());
+  }
   world_.Schedule(world_.DrawNetworkDelay(), [this, change = update.origin.value(), callback] {
     AllocationSpec& spec = world_.record.spec;
     const bool is_expected = spec.origin_generation == change.expected_generation;

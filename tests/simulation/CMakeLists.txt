@@ -1,5 +1,5 @@
 capsule_add_library(capsule_simulation
-  SOURCES fault_injector.cc ledger_checker.cc memory_checker.cc placement_checker.cc
+  SOURCES elastic_checker.cc fault_injector.cc ledger_checker.cc memory_checker.cc placement_checker.cc
           retry_checker.cc simulation.cc workload.cc
   DEPENDS capsule_allocator_test_support)
 target_include_directories(capsule_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -24,6 +24,12 @@ allocator::FleetShape DrawShape(Random& random, uint64_t seed) {
   const FaultProfile profile = GetProfile(seed);
   allocator::FleetShape shape;
   shape.has_replica_heartbeats = seed >= kFirstUpgradeSeed && seed / 8 % 4 != 3;
+  // Elastic allocations fill a smaller fleet, in which requests must reclaim.
+  if (seed >= kFirstElasticSeed) {
+    shape.switches_per_cell = random.DrawBetween(3, 6);
+    shape.switches_per_rack = random.DrawBetween(1, 2);
+    return shape;
+  }
   if (seed >= kFirstConsolidationSeed) {
     shape.cell_count = random.DrawBetween(1, 2);
     shape.switches_per_cell = 18 / shape.cell_count;
@@ -99,7 +105,8 @@ SimulationResult RunSimulation(uint64_t seed) {
               seed >= kFirstExitReportSeed,
               seed >= kFirstRetrySeed,
               seed >= kFirstShardSeed,
-              seed >= kFirstConsolidationSeed};
+              seed >= kFirstConsolidationSeed,
+              seed >= kFirstElasticSeed};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);

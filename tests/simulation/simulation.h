@@ -21,6 +21,8 @@ inline constexpr uint64_t kFirstShardSeed = 1'000'000;
 // From this seed, the fleet is large and full enough to consolidate, tenants have quotas and rack
 // groups, and half of the runs continue after the restore of a backup.
 inline constexpr uint64_t kFirstConsolidationSeed = 2'000'000;
+// From this seed, half of the allocations are elastic.
+inline constexpr uint64_t kFirstElasticSeed = 3'000'000;
 
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.

@@ -27,6 +27,8 @@ INSTANTIATE_TEST_SUITE_P(RetrySeeds, SimulationTest,
                          testing::Range<int>(kFirstRetrySeed, kFirstRetrySeed + 12, 4));
 INSTANTIATE_TEST_SUITE_P(ShardSeeds, SimulationTest,
                          testing::Range<int>(kFirstShardSeed, kFirstShardSeed + 16, 4));
+INSTANTIATE_TEST_SUITE_P(ElasticSeeds, SimulationTest,
+                         testing::Range<int>(kFirstElasticSeed, kFirstElasticSeed + 16, 8));
 
 class ConsolidationSimulationTest : public testing::TestWithParam<int> {};
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "allocator/requests.h"
+#include "simulation/elastic_checker.h"
 #include "simulation/placement_checker.h"
 
 namespace capsule::simulation {
@@ -34,6 +35,7 @@ template <typename Request, typename Function>
 auto VisitChange(Request& request, Function function) {
   if (request.has_resize()) return function(*request.mutable_resize());
   if (request.has_move()) return function(*request.mutable_move());
+  if (request.has_update()) return function(*request.mutable_update());
   return function(*request.mutable_remove());
 }
 
@@ -107,6 +109,9 @@ proto::LedgerRequest Workload::DrawCreate() {
   if (world_.has_shards && random.DrawChance(0.5)) {
     request.mutable_create()->mutable_spec()->set_shard_count(random.DrawBetween(1, 4));
   }
+  if (world_.has_elastic && random.DrawChance(0.5)) {
+    AddElasticTable(random, *request.mutable_create()->mutable_spec());
+  }
   if (!world_.is_consolidating) return request;
   proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
   const std::string group = std::to_string(random.DrawBetween(1, 2));
@@ -121,7 +126,12 @@ proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
     return allocator::MakeDelete(tenants_.at(GetSetId(allocation)).acknowledged);
   }
   proto::LedgerRequest request;
-  if (random.DrawChance(0.5)) {
+  const uint32_t max_word_count = allocation.spec().max_word_count();
+  if (max_word_count != 0 && random.DrawChance(0.8)) {
+    request = allocator::MakeUpdate(allocation);
+    request.mutable_update()->set_desired_word_count(
+        random.DrawChance(0.5) ? max_word_count : random.DrawBetween(0, max_word_count));
+  } else if (max_word_count == 0 && random.DrawChance(0.5)) {
     const uint32_t row_count = random.DrawBetween(1, max_row_count_);
     memory_.NoteResize(allocation.id(), row_count, false);
     request = allocator::MakeResize(allocation, {row_count});
@@ -269,7 +279,7 @@ proto::LedgerResponse Workload::RunQuery(const proto::LedgerRequest& request) {
 
 proto::AllocationList Workload::ListAllocations() {
   proto::LedgerRequest request = allocator::MakeOperatorRequest();
-  request.mutable_list();
+  request.mutable_list()->set_include_layout(world_.has_elastic);
   return RunQuery(request).allocations();
 }
 
@@ -332,7 +342,8 @@ void Workload::CheckRelocations() {
   const TimePoint deadline = world_.fleet.now() + kRelocationTimeout;
   while (true) {
     const proto::AllocationList list = ListAllocations();
-    const std::string pending = FindPendingRelocation(list, GetStatus());
+    const std::string pending = world_.has_elastic ? FindElasticExcess(list, GetStatus())
+                                                   : FindPendingRelocation(list, GetStatus());
     if (pending.empty()) return;
     if (world_.fleet.now() >= deadline) return world_.ReportViolation("liveness: {}", pending);
     world_.fleet.RunFor(milliseconds(500));
@@ -361,7 +372,8 @@ void Workload::CheckAcknowledgedState() {
   for (const AllocationId id : live_ids_) {
     proto::Allocation expected = tenants_.at(id).acknowledged;
     const proto::Allocation& actual = listed[id];
-    if (actual.spec().SerializeAsString() != expected.spec().SerializeAsString()) {
+    if (ResetToMinimum(actual.spec()).SerializeAsString() !=
+        ResetToMinimum(expected.spec()).SerializeAsString()) {
       world_.ReportViolation("P2: allocation {:x} is '{}', expected '{}'", id,
                              actual.spec().ShortDebugString(), expected.spec().ShortDebugString());
       continue;

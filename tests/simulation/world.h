@@ -59,6 +59,8 @@ struct World {
   bool has_shards = false;
   // See kFirstConsolidationSeed.
   bool is_consolidating = false;
+  // Some allocations are elastic.
+  bool has_elastic = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

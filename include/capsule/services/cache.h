@@ -54,7 +54,7 @@ struct CacheOptions {
   std::optional<uint32_t> repeat_window{};
   // Reports each read to the origin, for Cache::EstimateHitRatios. It is off because it costs a
   // socket, a capsule for every 128 reads, and time and memory at the origin. Turn it on to choose
-  // a size. See journal/cache-hit-ratios.md.
+  // a size. It is always on for an elastic allocation. See journal/cache-hit-ratios.md.
   bool sample_reads = false;
 };
 

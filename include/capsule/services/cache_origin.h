@@ -90,6 +90,8 @@ struct CacheOriginOptions {
   // The switch serves a value for at most this long, which bounds the staleness after a change to
   // the store that nobody invalidates. From 10 ms to kMaxCacheAge.
   std::chrono::milliseconds max_age = kMaxCacheAge;
+  // An elastic cache asks for no more memory than this hit ratio needs. From 0 to 1.
+  double target_hit_ratio = 1;
 };
 
 // Each counts operations, however many capsules they take.

@@ -57,6 +57,7 @@ void Leader::Tick() {
   maintenance_.Tick();
   consolidator_.Tick();
   filler_.Tick();
+  elastic_sizer_.Tick();
   usage_.Tick();
   moves_.Tick();
   RunWorkList();
@@ -197,6 +198,7 @@ void Leader::RunWorkList() {
   for (const AllocationId id : advanced_ids) {
     if (!is_busy(id)) relocator_.Resume(id);
     if (!is_busy(id)) filler_.Resume(id);
+    if (!is_busy(id)) elastic_sizer_.Resume(id);
   }
   GrantFreedMemory();
   for (const AllocationId id : advanced_ids) {

@@ -12,6 +12,7 @@
 #include "liveness/policy_barrier.h"
 #include "request_handling/usage_meter.h"
 #include "scheduling/consolidator.h"
+#include "scheduling/elastic_sizer.h"
 #include "scheduling/maintenance.h"
 #include "scheduling/move_coordinator.h"
 #include "scheduling/relocator.h"
@@ -95,6 +96,7 @@ class Leader {
   Maintenance maintenance_;
   Consolidator consolidator_;
   SwitchFiller filler_;
+  ElasticSizer elastic_sizer_{context_, state_};
   Administration administration_;
   Verifier verifier_;
   PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_};

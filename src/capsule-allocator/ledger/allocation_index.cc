@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "allocator_limits/limits.h"
+#include "ledger/elastic_tables.h"
 
 namespace capsule::allocator {
 namespace {
@@ -131,6 +132,13 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   update_group(GroupKind::kAffinity, record.spec().racks().affinity_group());
   update_group(GroupKind::kAntiAffinity, record.spec().racks().anti_affinity_group());
 
+  if (IsElastic(record.spec()) && record.has_primary()) {
+    const proto::Residency& target =
+        record.move().has_destination() ? record.move().destination() : record.primary();
+    const auto entry = elastic_ids_.try_emplace(target.host().switch_id()).first;
+    UpdateSet(entry->second, id, is_added);
+    if (entry->second.empty()) elastic_ids_.erase(entry);
+  }
   if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
   if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
   for (const proto::ReplacedToken& replaced : ListReplacedTokens(record)) {

@@ -67,6 +67,8 @@ class AllocationIndex {
   // Records with a move.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
+  // By the switch that each has, or is moving to. No set is empty.
+  const std::map<SwitchId, AllocationIdSet>& elastic_ids() const { return elastic_ids_; }
   // By expiry of the previous token, in Unix milliseconds.
   const std::set<std::pair<int64_t, AllocationId>>& token_expiries() const {
     return token_expiries_;
@@ -85,6 +87,7 @@ class AllocationIndex {
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;
+  std::map<SwitchId, AllocationIdSet> elastic_ids_;
   std::set<std::pair<int64_t, AllocationId>> token_expiries_;
 };
 

@@ -257,6 +257,21 @@ placement::Resident LedgerState::MakeResident(const Record& record,
           .core_share = is_target ? GetAllocationTraffic(record.id()).core_share.value_or(0) : 0};
 }
 
+void LedgerState::VisitSettledMemory(
+    std::vector<TrialLayout> layouts,
+    absl::FunctionRef<void(const placement::FleetMemory&)> function) {
+  const auto swap_layouts = [&] {
+    for (auto& [switch_id, id, layout] : layouts) {
+      placement::Resident resident = memory_.switches().at(switch_id).residents.at(id);
+      std::swap(resident.layout, layout);
+      memory_.SetResident(switch_id, id, std::move(resident));
+    }
+  };
+  swap_layouts();
+  memory_.VisitSettled(function);
+  swap_layouts();
+}
+
 bool LedgerState::IsLive(const proto::Residency& residency) const {
   const proto::SwitchRecord* host = FindSwitch(residency.host().switch_id());
   return host != nullptr && host->generation() == residency.generation();

@@ -80,6 +80,15 @@ class LedgerState {
   void VisitSettledMemory(absl::FunctionRef<void(const placement::FleetMemory&)> function) {
     memory_.VisitSettled(function);
   }
+  // A part of the blocks of a resident.
+  struct TrialLayout {
+    SwitchId switch_id = 0;
+    AllocationId allocation_id = 0;
+    placement::BlockLayout layout;
+  };
+  // The same while those residents have only `layouts`.
+  void VisitSettledMemory(std::vector<TrialLayout> layouts,
+                          absl::FunctionRef<void(const placement::FleetMemory&)> function);
 
   // The switch still has the contents of `residency`.
   bool IsLive(const proto::Residency& residency) const;

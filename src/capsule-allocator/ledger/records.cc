@@ -5,6 +5,7 @@
 #include "allocator_limits/limits.h"
 #include "base/check.h"
 #include "base/status.h"
+#include "ledger/elastic_tables.h"
 #include "ledger/validation.h"
 
 namespace capsule::allocator {
@@ -117,6 +118,7 @@ uint64_t CountGrantedWords(const Tables& tables) {
 
 uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&)) {
   if (!IsVisible(record)) return 0;
+  if (IsElastic(record.spec())) return count_words(MakeLargestTables(record.spec()));
   const Tables& tables = record.spec().tables();
   const RowCounts& target = record.operation().row_counts();
   if (target.empty()) return count_words(tables);

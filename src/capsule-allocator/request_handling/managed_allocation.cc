@@ -65,7 +65,8 @@ bool IsLedgerOnlyUpdate(const proto::UpdateAllocationRequest& update, const Reco
   if (update.has_endpoints() || update.rotate_token()) return false;
   if (record.operation().marks_managed() || update.cleared_epoch() != 0)
     return !record.has_primary();
-  return update.has_metadata() || update.marks_managed() || update.has_origin();
+  return update.has_metadata() || update.marks_managed() || update.has_origin() ||
+         update.has_desired_word_count();
 }
 
 }  // namespace capsule::allocator

@@ -5,10 +5,12 @@
 #include "allocator_limits/limits.h"
 #include "base/forwarding_lease.h"
 #include "base/status.h"
+#include "ledger/elastic_tables.h"
 #include "ledger/spec_limits.h"
 #include "ledger/validation.h"
 #include "request_handling/managed_allocation.h"
 #include "request_handling/queries.h"
+#include "scheduling/elastic_reclaim.h"
 #include "scheduling/lifecycle.h"
 #include "scheduling/shard_sets.h"
 
@@ -87,13 +89,14 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   if (!request.has_tenant()) return MakeInvalidArgument("a create request must name a tenant");
   CAPSULE_RETURN_IF_ERROR(ValidateSpec(request.create().spec()));
   *record.mutable_spec() = request.create().spec();
+  CAPSULE_RETURN_IF_ERROR(InitializeElasticSpec(*record.mutable_spec()));
   *record.mutable_tenant() = request.tenant();
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  Tables all_tables = record.spec().tables();
+  Tables all_tables = MakeLargestTables(record.spec());
   for (uint32_t index = 1; index < record.spec().shard_count(); ++index) {
-    all_tables.MergeFrom(record.spec().tables());
+    all_tables.MergeFrom(MakeLargestTables(record.spec()));
   }
   CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), {}, all_tables));
   CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
@@ -140,6 +143,11 @@ AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& re
 
 absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
                                                   const Record& record) const {
+  if (IsElastic(record.spec())) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "allocation {:016x} is elastic; update its desired_word_count instead",
+                     record.id());
+  }
   const RowCounts& row_counts = request.resize().row_counts();
   const Tables& current = record.spec().tables();
   if (row_counts.size() != current.size()) {
@@ -241,7 +249,7 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
                                                  record.id(), demand.racks, destination));
     return placement::Plan{move.destination, move.layout, std::nullopt};
   };
-  return WaitForRelease(change, record, plan_move).value_or(status);
+  return WaitForRoom(change, record, plan_move).value_or(status);
 }
 
 AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
@@ -254,6 +262,7 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
   CAPSULE_RETURN_IF_ERROR(ApplyManagedUpdate(context_, update, record));
+  CAPSULE_RETURN_IF_ERROR(ApplyElasticUpdate(update, spec));
   const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||
       (update.has_endpoints() &&
@@ -313,11 +322,23 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
     state_.AddReservation(move.allocation_id, plan->reservation);
     return WaitFor(move.allocation_id);
   }
-  if (std::optional<AttemptResult> wait = WaitForRelease(change, record, planner))
+  if (std::optional<AttemptResult> wait = WaitForRoom(change, record, planner))
     return *std::move(wait);
   shortages_.Push({record.tenant().id(), record.id(), demand, context_.now});
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
+  return result;
+}
+
+std::optional<AttemptResult> ChangeHandler::WaitForRoom(PendingChange& change, const Record& record,
+                                                        Planner planner) {
+  std::optional<AttemptResult> wait = WaitForRelease(change, record, planner);
+  if (wait) return wait;
+  const std::optional<AllocationId> donor_id = ReclaimElasticMemory(state_, record, planner);
+  if (!donor_id) return std::nullopt;
+  change.release_deadline.reset();
+  AttemptResult result = WaitFor(*donor_id);
+  result.retry_time = context_.now + kPendingMoveCheckInterval;
   return result;
 }
 

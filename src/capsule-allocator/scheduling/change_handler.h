@@ -80,6 +80,9 @@ class ChangeHandler {
   AttemptResult HandleShortage(PendingChange& change, const Record& record,
                                const placement::Demand& demand,
                                const absl::StatusOr<placement::Plan>& plan, Planner planner);
+  // WaitForRelease, or else a wait for memory that it reclaims from elastic allocations.
+  std::optional<AttemptResult> WaitForRoom(PendingChange& change, const Record& record,
+                                           Planner planner);
   // Absent unless `planner` would grant the request once the changes in progress have ended, or a
   // move in the anti-affinity group of `record` is about to free a rack.
   std::optional<AttemptResult> WaitForRelease(PendingChange& change, const Record& record,

@@ -75,6 +75,11 @@ void ApplyAntiAffinity(const LedgerState& state, const Record& record,
   }
 }
 
+// 0: unlimited.
+uint64_t GetQuotaWords(const LedgerState& state, const proto::Tenant& tenant) {
+  return tenant.quota_words() * (tenant.is_quota_per_cell() ? state.CountCells() : 1);
+}
+
 struct TwoStepLayouts {
   placement::BlockLayout shrunk;
   placement::BlockLayout grown;
@@ -142,8 +147,7 @@ std::optional<AllocationId> FindMemberInTwoRacks(const LedgerState& state, const
 
 absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
                         const Tables& current, const Tables& target) {
-  const uint64_t quota =
-      tenant.quota_words() * (tenant.is_quota_per_cell() ? state.CountCells() : 1);
+  const uint64_t quota = GetQuotaWords(state, tenant);
   const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(tenant.id());
   const uint64_t used_words = usage.CountQuotaWords();
   const uint64_t target_words = usage.CountQuotaWords(current, target);
@@ -157,6 +161,11 @@ absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
                    "block padding beyond {} words; shrink or delete an allocation, or ask the "
                    "operator for a larger quota",
                    tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
+}
+
+bool ExceedsQuota(const LedgerState& state, const proto::Tenant& tenant) {
+  const uint64_t quota = GetQuotaWords(state, tenant);
+  return quota != 0 && state.allocations().GetTenantUsage(tenant.id()).CountQuotaWords() > quota;
 }
 
 void AssignPrimary(const LedgerState& state, Record& record, const placement::Plan& plan) {

@@ -35,6 +35,9 @@ std::optional<AllocationId> FindMemberInTwoRacks(const LedgerState& state, const
 absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
                         const Tables& current, const Tables& target);
 
+// As after the operator has lowered it.
+bool ExceedsQuota(const LedgerState& state, const proto::Tenant& tenant);
+
 // Gives a record without a switch the primary that `plan` names.
 void AssignPrimary(const LedgerState& state, Record& record, const placement::Plan& plan);
 

@@ -7,6 +7,7 @@
 #include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "placement/stage_fit.h"
+#include "scheduling/elastic_reclaim.h"
 #include "scheduling/group_moves.h"
 #include "scheduling/lifecycle.h"
 
@@ -199,7 +200,10 @@ void Relocator::Relocate(AllocationId id) {
     searches_.erase(id);
     return;
   }
-  if (record->has_operation()) return FinishCreate(*record, refusal);
+  if (record->has_operation()) {
+    if (demand.ok() && ReclaimForRelocation(state_, *record, *demand)) return;
+    return FinishCreate(*record, refusal);
+  }
 
   const auto [entry, is_new] = searches_.try_emplace(id);
   Search& search = entry->second;
@@ -306,6 +310,7 @@ bool Relocator::IsSearchDue(const Search& search) const {
 
 bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
                               Search& search) {
+  if (ReclaimForRelocation(state_, record, demand)) return true;
   const std::optional<placement::Move> move = search.neighbor_move_count < kMaxNeighborMoves
                                                   ? placement::PlanEviction(state_.memory(), demand)
                                                   : std::nullopt;

@@ -1,7 +1,7 @@
 // Finds a switch for each allocation that is lost or on a draining switch. It tries, in order:
 //
 // 1. A switch that has room.
-// 2. Moving other allocations to make room.
+// 2. Shrinking elastic allocations, or moving others, to make room.
 // 3. For a member of a rack group, moving other members.
 //
 // If all fail, it records the reason and starts again after a delay. Its state is in memory only:

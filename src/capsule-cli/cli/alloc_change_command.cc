@@ -101,6 +101,8 @@ void AddCreateCommand(CLI::App& alloc, Context& context) {
       ->transform(MakeUnsignedTransform());
   command.add_option("--shards", spec.shard_count, "Create this many, on distinct switches")
       ->transform(MakeUnsignedTransform());
+  command.add_option("--max-words", spec.max_word_count, "Make it elastic, up to this size")
+      ->transform(MakeUnsignedTransform());
   AddRequestOptions(command, options->call, /*may_queue=*/true);
   context.SetAction(command, [&context, options]() -> absl::Status {
     Program program;
@@ -171,13 +173,18 @@ void AddUpdateCommand(CLI::App& alloc, Context& context) {
   AddSecondsOption(command, "--previous-token-ttl", options->update.previous_token_ttl,
                    "How long the replaced token stays valid")
       ->needs("--rotate-token");
+  command
+      .add_option("--desired-words", options->update.desired_word_count,
+                  "The size that an elastic allocation has a use for")
+      ->transform(MakeUnsignedTransform());
   AddRequestOptions(command, options->call, /*may_queue=*/false);
   SetAllocationAction(command, context, *options, [&, options](Client& client, const auto& info) {
     AllocationUpdate& update = options->update;
     if (options->clear_endpoints || !options->endpoints.empty())
       update.endpoints = options->endpoints;
-    if (!update.endpoints && !update.rotate_token) {
-      return MakeInvalidArgument("pass --endpoint, --clear-endpoints or --rotate-token");
+    if (!update.endpoints && !update.rotate_token && !update.desired_word_count) {
+      return MakeInvalidArgument(
+          "pass --endpoint, --clear-endpoints, --rotate-token or --desired-words");
     }
     return RunChange(context, client, options->call, [&](const auto& call, auto callback) {
       client.UpdateAllocationAsync(info.id, update, call, std::move(callback));

@@ -77,6 +77,11 @@ Json ToJson(const AllocationInfo& info) {
     object["shard_count"] = info.spec.shard_count;
     object["shard_index"] = info.spec.shard_index;
   }
+  if (info.spec.max_word_count > 0) {
+    object["min_row_counts"] = info.spec.min_row_counts;
+    object["max_word_count"] = info.spec.max_word_count;
+    object["desired_word_count"] = info.spec.desired_word_count;
+  }
   if (!info.array_blocks.empty()) object["array_blocks"] = info.array_blocks;
   return object;
 }

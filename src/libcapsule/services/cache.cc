@@ -64,7 +64,7 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
   Cache cache(allocation, CachePrograms::Get(*layout), options);
   cache.shard_count_ = spec.shard_count;
   cache.shard_index_ = spec.shard_index;
-  if (options.sample_reads) {
+  if (options.sample_reads || spec.max_word_count != 0) {
     CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.max_pending = kMaxPendingCapsules}));
     cache.sampler_ = std::make_shared<ReadSampler>(allocation, std::move(channel));
   }

@@ -8,7 +8,9 @@ OriginCore::OriginCore(OriginIo& io, Allocation allocation, const CacheLayout& l
       programs_(CachePrograms::Get(layout)),
       ownership_(io, std::move(allocation), std::move(takeover), tag_prefix),
       filler_(io, programs_, ownership_, tag_prefix, options.max_age),
-      tag_prefix_(tag_prefix) {}
+      tag_prefix_(tag_prefix),
+      sizer_(io, ownership_.allocation(), programs_.GetShape(), filler_, options.target_hit_ratio) {
+}
 
 void OriginCore::HandleForward(const Forward& forward) {
   bool is_valid = false;
@@ -62,6 +64,7 @@ void OriginCore::HandleStoreResult(const StoreCall& call, const StoreResult& res
   answers_.RemoveOldAnswers(now);
   transfers_.RemoveExpiredTransfers(now);
   RefuseOverdueMisses(now);
+  if (sizer_.IsReportDue(now) && !ownership_.is_replaced()) sizer_.ReportDesiredSize(now);
   if (ownership_.has_earlier_writes() && !ownership_.is_replaced() &&
       fence_state_ == FenceState::kUnfenced) {
     fence_state_ = FenceState::kPending;

@@ -132,7 +132,7 @@ class OriginCore {
   std::deque<uint32_t> waiting_indexes_;
   CacheTransfers transfers_{ownership_.generation()};
   FenceState fence_state_ = FenceState::kUnfenced;
-  CacheSizer sizer_{io_, ownership_.allocation(), programs_.GetShape(), filler_};
+  CacheSizer sizer_;
 };
 
 }  // namespace capsule::services

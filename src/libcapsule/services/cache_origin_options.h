@@ -19,6 +19,10 @@ inline absl::StatusOr<CacheLayout> ValidateOriginArguments(const Allocation& all
     return MakeInvalidArgument("max_age is {} ms, but must be from 10 ms to {} hours",
                                options.max_age.count(), kMaxCacheAge.count());
   }
+  if (!(options.target_hit_ratio >= 0 && options.target_hit_ratio <= 1)) {
+    return MakeInvalidArgument("target_hit_ratio is {}, but must be from 0 to 1",
+                               options.target_hit_ratio);
+  }
   const std::optional<CacheLayout> layout = FindCacheLayout(allocation.GetInfo().spec.tables);
   if (!layout) return MakeWrongTablesError(allocation, "Cache");
   return *layout;

@@ -28,12 +28,33 @@ uint16_t MakeFingerprint(Word key_hash) { return key_hash >> 47; }
 void RowPlanner::SetRowCount(uint32_t row_count) {
   if (row_count == rows_.size()) return;
   const std::vector<Row> old_rows = std::exchange(rows_, std::vector<Row>(row_count));
-  for (uint32_t index = 0; index < row_count && !old_rows.empty(); ++index) {
-    rows_[index].bucket = old_rows[GetLinearHashRow(index, old_rows.size())].bucket;
+  if (old_rows.empty()) return;
+  const uint32_t common_count = std::min<size_t>(row_count, old_rows.size());
+  for (uint32_t index = 0; index < common_count; ++index) {
+    rows_[index].bucket = {old_rows[index].bucket.counters, old_rows[index].bucket.seed};
+  }
+  // As the switch splits and merges seeds. A counter does not tell which half of a split it is in.
+  for (uint32_t index = common_count; index < row_count; ++index) {
+    Bucket& parent = rows_[GetLinearHashRow(index, common_count)].bucket;
+    parent.counters = {};
+    rows_[index].bucket.seed = parent.seed;
+  }
+  for (uint32_t index = common_count; index < old_rows.size(); ++index) {
+    Word& seed = rows_[GetLinearHashRow(index, common_count)].bucket.seed;
+    seed = std::max(seed, old_rows[index].bucket.seed);
   }
   for (uint32_t index = 0; index < old_rows.size(); ++index) {
     const Item& item = old_rows[index].item;
-    if (GetLinearHashRow(item.key_hash + item.seed, old_rows.size()) == index) InsertItem(item);
+    if (item.row_count == 0 ||
+        GetLinearHashRow(item.key_hash + item.seed, old_rows.size()) != index)
+      continue;
+    if (GetReadCount(item.key_hash) == 0) {
+      AddReads(item.key_hash, std::lround(item.weight * static_cast<float>(item.row_count)));
+    }
+    // Under another seed no read finds the item, so its rows are free.
+    if (item.seed != static_cast<uint32_t>(GetSeed(item.key_hash))) continue;
+    InsertItem(item);
+    AddMember(item.key_hash);
   }
 }
 
@@ -177,6 +198,11 @@ uint32_t RowPlanner::PlaceItem(Word key_hash, size_t value_size) {
     item = FindPlacement(key_hash, value_size, GetSeed(key_hash));
   }
   InsertItem(item);
+  AddMember(key_hash);
+  return item.placement;
+}
+
+void RowPlanner::AddMember(Word key_hash) {
   Bucket& bucket = GetBucket(key_hash);
   auto& members = bucket.members;
   auto* member = std::ranges::find(members, static_cast<uint32_t>(key_hash));
@@ -185,7 +211,6 @@ uint32_t RowPlanner::PlaceItem(Word key_hash, size_t value_size) {
         members, [&](uint32_t other) { return FindMember(bucket, other) == nullptr; });
   }
   if (member != members.end()) *member = key_hash;
-  return item.placement;
 }
 
 void RowPlanner::InsertItem(Item item) {

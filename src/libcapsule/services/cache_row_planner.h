@@ -79,6 +79,7 @@ class RowPlanner {
   // The placement that evicts the least weight, which is then the item's `weight`.
   Item FindPlacement(Word key_hash, size_t value_size, Word seed) const;
   void AddReads(Word key_hash, uint32_t read_count);
+  void AddMember(Word key_hash);
   // Sets its weight.
   void InsertItem(Item item);
   void EvictItem(uint32_t row_index);
