@@ -339,6 +339,16 @@ func BenchmarkCacheGet(b *testing.B) {
 	})
 }
 
+func TestBadShardCountsAndSizesAreRefused(t *testing.T) {
+	client, _ := connect(t)
+	_, err := client.CreateAllocation(background,
+		capsule.Spec{Layout: capsule.Tables{{RowCount: 64}}, ShardCount: 65})
+	expectError(t, err, capsule.ErrInvalidArgument, "shard_count is 65")
+	_, err = client.CreateAllocation(background,
+		capsule.Spec{Layout: capsule.Tables{{RowCount: 0}}, ShardCount: 2})
+	expectError(t, err, capsule.ErrInvalidArgument, "row_count 0")
+}
+
 func TestKeysSelectShards(t *testing.T) {
 	client, _ := connect(t)
 	first := requireValue(client.CreateAllocation(background,

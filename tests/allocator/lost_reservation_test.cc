@@ -208,6 +208,18 @@ TEST(LostReservationTest, NoCreateDisplacesAMemberWhoseSwitchIsDown) {
   }
 }
 
+// The expected failure of the known issue B239.
+TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentThatFits) {
+  ReservationFleet fleet({.switches_per_cell = 3});
+  for (const uint32_t percent : {30, 20, 20, 20}) fleet.CreateMember(1, percent, {});
+  fleet.CreateConfinedToRack(2, 60);
+  fleet.CreateConfinedToRack(3, 50);
+
+  fleet.CrashSwitches({1});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+}
+
 // The expected failure of the known issue B368.
 TEST(LostReservationTest, AWaitingMemberYieldsItsBlocksToAnotherLostAllocation) {
   ReservationFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});

@@ -256,6 +256,22 @@ TEST(MoveGroupTest, ADrainMovesAGroupOfWhichAMemberIsAlwaysBusy) {
   for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
 }
 
+TEST(MoveGroupTest, ADrainMovesOtherAllocationsToMakeRoomForAGroup) {
+  constexpr uint32_t kTenthRows = kBlocksPerStage / 10 * kBlockWords;
+  GroupFleet fleet({.switches_per_cell = 3}, {1, 1});
+  for (const proto::Allocation& member : fleet.members)
+    fleet.RunChange(MakeResize(member, {kStageCount * 3 * kTenthRows}));
+  for (uint32_t index = 0; index < 12; ++index)
+    fleet.CreateOn(2 + index % 2, kTenthRows, kStageCount);
+
+  fleet.StartDrain();
+  fleet.RunWithChecks(seconds(2));
+
+  EXPECT_TRUE(fleet.IsDrained());
+  EXPECT_EQ(fleet.CheckMembers(), 2);
+  fleet.ExpectConsistent();
+}
+
 // The expected failure of the known issue K18.
 TEST(MoveGroupTest, ADrainMovesAGroupThatFitsNoSingleSwitch) {
   GroupFleet fleet({.switches_per_rack = 2}, {1, 2});

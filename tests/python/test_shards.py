@@ -64,3 +64,26 @@ def test_command_line_creates_and_deletes_every_shard(cluster: CliRunner) -> Non
     assert "has 2 shards" in cluster.run("alloc update counters --rotate-token", exit_code=1)[1]
     cluster.run("alloc delete counters")
     assert "counters" not in cluster.run("alloc list")[0]
+
+
+def test_bad_counts_and_sizes_get_an_error_and_create_nothing(cluster: CliRunner) -> None:
+    with capsule.Client(cluster.profile_path) as client:
+        ids = {info.id for info in client.list_allocations()}
+        for row_count, shard_count, message in [
+            (10, 65, "shard_count is 65; the limit is 64"),
+            (10, 2**32 - 1, "the limit is 64"),
+            (0, 2, "row_count 0"),
+            (2**31, 2, "row"),
+        ]:
+            with pytest.raises(capsule.InvalidArgumentError, match=message):
+                client.create_allocation([capsule.Table(row_count)], shard_count=shard_count)
+            command = f"alloc create counters --rows {row_count} --shards {shard_count}"
+            assert message in cluster.run(command, exit_code=1)[1]
+        with pytest.raises(capsule.RefusedError, match="each of the 64 shards needs"):
+            client.create_allocation([capsule.Table(10)], shard_count=64)
+        for shard_count in (-1, 2**32):
+            with pytest.raises((TypeError, ValueError), match="shard_count"):
+                client.create_allocation([capsule.Table(10)], shard_count=shard_count)
+            command = f"alloc create counters --rows 10 --shards {shard_count}"
+            assert "--shards" in cluster.run(command, exit_code=2)[1]
+        assert {info.id for info in client.list_allocations()} == ids

@@ -40,6 +40,14 @@ absl::Status GroupMover::MoveGroup(const Record& record) {
   ReleaseMembers(group);
   if (destination_id.ok()) {
     group.tried_switch_ids.insert(*destination_id);
+  } else if (absl::IsResourceExhausted(group.error)) {
+    const auto move = group.neighbor_move_count < kMaxNeighborMoves
+                          ? PlanEvictionForGroup(state_, record)
+                          : std::nullopt;
+    group.neighbor_move_count = move ? group.neighbor_move_count + 1 : 0;
+    if (!move) return group.error;
+    StartEviction(state_, *move);
+    return absl::OkStatus();
   } else if (absl::IsAborted(group.error)) {
     group.tried_switch_ids.clear();
     Postpone(group);

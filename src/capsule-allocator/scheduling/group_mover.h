@@ -1,4 +1,4 @@
-// Starts the proto::MoveGroups that take affinity groups to other racks. For each group it avoids
+// Starts the proto::MoveGroups that take affinity groups to other racks. For each group it makes room, avoids
 // the destinations that a move has failed to reach, and holds back the changes of busy members.
 #pragma once
 
@@ -19,7 +19,7 @@ class GroupMover {
   void Tick();
 
   // `record` is in an affinity group. OK: the moves have started, or a later call will start them
-  // once the members' changes in progress have ended. The errors are those of StartMoveGroup.
+  // once the members' changes in progress have ended, or a neighbor has moved to make room. The errors are those of StartMoveGroup.
   absl::Status MoveGroup(const Record& record);
 
  private:
@@ -30,6 +30,8 @@ class GroupMover {
     absl::Status error;
     std::vector<AllocationId> held_ids;
     TimePoint hold_deadline;
+    // Since the last refusal for lack of room.
+    uint32_t neighbor_move_count = 0;
     // Of the last call.
     TimePoint use_time;
   };

@@ -1,6 +1,7 @@
 #include "scheduling/group_moves.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "allocator_limits/limits.h"
@@ -235,6 +236,32 @@ absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record
     return switch_id;
   }
   return error;
+}
+
+std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state, const Record& record) {
+  const std::vector<Member> members = ListMembers(state, record);
+  const absl::StatusOr<uint32_t> source_rack = FindSourceRack(state, members);
+  if (!source_rack.ok()) return std::nullopt;
+  // One array for each stage, with the blocks that the members have in it now.
+  placement::Demand demand;
+  demand.block_counts.assign(kStageCount, 0);
+  demand.may_move_neighbor = false;
+  demand.racks.excluded = {*source_rack};
+  for (const Member& member : members) {
+    for (const auto& [switch_id, host] : state.memory().switches()) {
+      if (!member.demand.racks.Accepts(host.rack) && demand.racks.Accepts(host.rack))
+        demand.racks.excluded.push_back(host.rack);
+    }
+    if (!member.record->has_primary()) continue;
+    const placement::BlockLayout layout = DecodeBlocks(member.record->primary().layout());
+    for (const placement::BlockId block : layout.blocks())
+      ++demand.block_counts[placement::GetStage(block)];
+  }
+  if (std::reduce(demand.block_counts.begin(), demand.block_counts.end()) > kBlocksPerSwitch)
+    return std::nullopt;
+  for (uint32_t& count : demand.block_counts) count = std::clamp(count, 1U, kBlocksPerStage);
+  if (placement::PlanCreate(state.memory(), demand).ok()) return std::nullopt;
+  return placement::PlanEviction(state.memory(), demand);
 }
 
 void MoveGroupsToReservedRacks(LedgerState& state) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_state.h"
+#include "placement/planner.h"
 
 namespace capsule::allocator {
 
@@ -16,6 +17,10 @@ bool MoveAffinityGroup(LedgerState& state, const Record& record);
 // Any other error names what prevents the move, and is UNAVAILABLE while a member is busy.
 absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
                                         const std::set<SwitchId>& excluded_ids);
+
+// For a group that StartMoveGroup has found no room for: the first of the moves of other allocations
+// that make room for its serving members on one switch of another rack.
+std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state, const Record& record);
 
 // The members of the affinity group of `record`. Empty if it has none.
 const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record);

@@ -252,6 +252,13 @@ void StartPlannedMove(LedgerState& state, const placement::Move& move) {
   StartMove(state, *record, move.destination, record->spec().tables(), move.layout);
 }
 
+void StartEviction(LedgerState& state, const placement::Move& move) {
+  StartPlannedMove(state, move);
+  placement::Reservation reservation{.switch_id = move.source};
+  reservation.block_counts.fill(kBlocksPerStage);
+  state.AddReservation(move.allocation_id, reservation);
+}
+
 absl::Status PlanAndStartMove(LedgerState& state, Record record,
                               std::optional<SwitchId> destination) {
   const Tables tables = record.spec().tables();

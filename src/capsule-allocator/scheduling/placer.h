@@ -51,6 +51,9 @@ proto::MoveRecord& BeginMove(const LedgerState& state, Record& record, SwitchId 
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(LedgerState& state, const placement::Move& move);
 
+// The same for a move of PlanEviction. No plan uses its source until it has ended.
+void StartEviction(LedgerState& state, const placement::Move& move);
+
 // Starts a resize in place to `tables`, of which none grows.
 void BeginShrink(const LedgerState& state, Record& record, const Tables& tables);
 
