@@ -34,6 +34,7 @@ Gathering the group on the draining switch first needs no change of the switches
 a second copy, and a switch that was reported empty would fill again.
 
 `GroupMover` holds back the members' next changes until all are idle, and remembers the failed destinations of each group, also for a lost member.
+If no switch has room for the whole group, it moves other allocations away, as a drain does for a single allocation.
 
 ## Still open
 

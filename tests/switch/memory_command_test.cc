@@ -290,46 +290,47 @@ TEST_F(MemoryCommandTest, HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove) {
   EXPECT_EQ(result->arrays(0).words(0), 1U);
 }
 
-// Holds 48 snapshots of 16 kB, and starts a move.
-class SnapshotMoveTest : public MemoryCommandTest {
- protected:
-  static constexpr Word kSnapshotCount = 48;
-
-  void RunMoveAndExpectSnapshots() {
-    for (Word index = 0; index < kSnapshotCount; ++index) {
-      for (Word count = 0; count <= index; ++count) AddToCounters();
-      ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok());
-    }
-    StartMove();
-    fleet_.RunFor(std::chrono::seconds(2));
-    node_ = &fleet_.GetSwitch(2);
-    node_->Configure({{move_.serve}});
-    for (Word index = 0; index < kSnapshotCount; ++index) {
-      const auto result = RunCommand(MakeRequest(std::to_string(index), true, true));
-      ASSERT_TRUE(result.ok()) << result.status();
-      EXPECT_EQ(result->arrays(1).words(kRowCount - 1), index + 1);
-    }
+TEST_F(MemoryCommandTest, AMoveSendsSnapshotsInChunksAlsoOnALossyLink) {
+  constexpr Word kSnapshotCount = 48;
+  for (Word index = 0; index < kSnapshotCount; ++index) {
+    for (Word count = 0; count <= index; ++count) AddToCounters();
+    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok());
   }
-};
-
-TEST_F(SnapshotMoveTest, SendsSnapshotsInChunksAlsoOnALossyLink) {
   size_t max_bytes = 0;
   fleet_.set_filter([&, count = 0](const OutgoingMessage& outgoing) mutable {
     max_bytes = std::max(max_bytes, outgoing.message.ByteSizeLong());
     return ++count % 7 != 0;
   });
-  RunMoveAndExpectSnapshots();
+  StartMove();
+  fleet_.RunFor(std::chrono::seconds(2));
+
   EXPECT_LT(max_bytes, memory::CollectJob::kChunkWords * sizeof(Word) + 200);
+  node_ = &fleet_.GetSwitch(2);
+  node_->Configure({{move_.serve}});
+  for (Word index = 0; index < kSnapshotCount; ++index) {
+    const auto result = RunCommand(MakeRequest(std::to_string(index), true, true));
+    ASSERT_TRUE(result.ok()) << result.status();
+    EXPECT_EQ(result->arrays(1).words(kRowCount - 1), index + 1);
+  }
 }
 
-TEST_F(SnapshotMoveTest, SendsThemInChunk0ToADestinationOfAnEarlierRelease) {
-  fleet_.set_filter([](const OutgoingMessage& outgoing) {
-    auto& message = const_cast<proto::NodeMessage&>(outgoing.message);
-    if (message.has_transfer_ack()) message.mutable_transfer_ack()->clear_accepts_snapshot_parts();
-    EXPECT_TRUE(message.transfer().snapshot_part().empty());
-    return true;
+TEST_F(MemoryCommandTest, TakesSnapshotsFromChunk0AsAnEarlierReleaseSendsThem) {
+  AddToCounters();
+  const proto::AccessMemoryRequest request = MakeRequest("held", true, true);
+  ASSERT_TRUE(RunCommand(request).ok());
+  // Drops chunk 0 until it has seen the one part, which it then moves there.
+  std::string part;
+  fleet_.set_filter([&](const OutgoingMessage& outgoing) {
+    if (!outgoing.message.has_transfer() || outgoing.message.transfer().query()) return true;
+    auto& chunk = const_cast<proto::Transfer&>(outgoing.message.transfer());
+    if (chunk.ends_snapshots()) part = std::exchange(*chunk.mutable_snapshot_part(), {});
+    return chunk.chunk_index() > 0 || (!part.empty() && chunk.MergeFromString(part));
   });
-  RunMoveAndExpectSnapshots();
+  StartMove();
+  fleet_.RunFor(std::chrono::seconds(1));
+  node_ = &fleet_.GetSwitch(2);
+  node_->Configure({{move_.serve}});
+  EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 1U);
 }
 
 TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {

@@ -1,5 +1,6 @@
-// Starts the proto::MoveGroups that take affinity groups to other racks. For each group it makes room, avoids
-// the destinations that a move has failed to reach, and holds back the changes of busy members.
+// Starts the proto::MoveGroups that take affinity groups to other racks. For each group it makes
+// room, avoids the destinations that a move has failed to reach, and holds back the changes of busy
+// members.
 #pragma once
 
 #include <map>
@@ -19,7 +20,8 @@ class GroupMover {
   void Tick();
 
   // `record` is in an affinity group. OK: the moves have started, or a later call will start them
-  // once the members' changes in progress have ended, or a neighbor has moved to make room. The errors are those of StartMoveGroup.
+  // once the members' changes in progress have ended, or a neighbor has moved to make room. The
+  // errors are those of StartMoveGroup.
   absl::Status MoveGroup(const Record& record);
 
  private:

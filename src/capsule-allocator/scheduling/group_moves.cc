@@ -238,7 +238,8 @@ absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record
   return error;
 }
 
-std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state, const Record& record) {
+std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
+                                                    const Record& record) {
   const std::vector<Member> members = ListMembers(state, record);
   const absl::StatusOr<uint32_t> source_rack = FindSourceRack(state, members);
   if (!source_rack.ok()) return std::nullopt;

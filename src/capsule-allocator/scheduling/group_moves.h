@@ -18,8 +18,8 @@ bool MoveAffinityGroup(LedgerState& state, const Record& record);
 absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
                                         const std::set<SwitchId>& excluded_ids);
 
-// For a group that StartMoveGroup has found no room for: the first of the moves of other allocations
-// that make room for its serving members on one switch of another rack.
+// For a group that StartMoveGroup has found no room for: the first of the moves of other
+// allocations that make room for its serving members on one switch of another rack.
 std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state, const Record& record);
 
 // The members of the affinity group of `record`. Empty if it has none.

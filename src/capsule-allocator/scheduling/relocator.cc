@@ -316,10 +316,7 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
                                                   : std::nullopt;
   if (!move) return MoveGroupMembers(record, search);
   ++search.neighbor_move_count;
-  StartPlannedMove(state_, *move);
-  placement::Reservation reservation{.switch_id = move->source};
-  reservation.block_counts.fill(kBlocksPerStage);
-  state_.AddReservation(move->allocation_id, reservation);
+  StartEviction(state_, *move);
   neighbor_move_ = {move->allocation_id, record.id()};
   return true;
 }

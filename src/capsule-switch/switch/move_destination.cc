@@ -26,7 +26,6 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
       blocks_(std::move(blocks)),
       seal_barrier_(context.seal_barriers, placement.message.move_group()),
       activation_barrier_(context.activation_barriers, placement.message.move_group()) {
-  ack_.set_accepts_snapshot_parts(true);
   ack_.set_allocation_id(placement.message.allocation_id());
   ack_.set_epoch(placement.message.epoch());
   ack_.set_move_version(placement.message.move_version());

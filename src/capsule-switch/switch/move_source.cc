@@ -39,29 +39,17 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   }
   job_ = std::make_unique<memory::CollectJob>(placement.peer_data_address);
   share_.emplace(context.transfer_shares, message.tenant_id(), message.peer().switch_id());
-  proto::Transfer& chunk = first_chunk_.emplace(header_);
+  proto::Transfer chunk = header_;
   for (const proto::Table& table : message.layout().tables()) {
     chunk.add_row_counts(table.row_count());
   }
   *chunk.mutable_memory_commands() = command_history;
-  *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
   former_switches.Export(chunk);
-  if (chunk.snapshots().empty() || chunk.ByteSizeLong() <= share_->GetChunkWords() * sizeof(Word)) {
-    SendFirstChunk(/*accepts_snapshot_parts=*/false);
-  } else {
-    SendQuery();
-  }
-}
-
-void MoveSource::SendFirstChunk(bool accepts_snapshot_parts) {
-  proto::Transfer chunk = *std::exchange(first_chunk_, std::nullopt);
-  if (accepts_snapshot_parts) {
-    proto::Transfer snapshots;
-    snapshots.mutable_snapshots()->Swap(chunk.mutable_snapshots());
-    snapshot_bytes_ = snapshots.SerializeAsString();
-  }
   chunk.set_time_us(GetAllocationTimeUs());
   SendChunk(std::move(chunk));
+  proto::Transfer snapshots;
+  *snapshots.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
+  snapshot_bytes_ = snapshots.SerializeAsString();
 }
 
 void MoveSource::SendSnapshotPart() {
@@ -91,13 +79,12 @@ void MoveSource::Cancel() {
   if (IsSealed()) return;
   phase_ = Status::PHASE_CANCELLED;
   share_.reset();
-  first_chunk_.reset();
   job_.reset();
   unacknowledged_chunks_.clear();
 }
 
 std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(pipeline::Bounds bounds) {
-  while (job_ != nullptr && !first_chunk_ && !job_->IsComplete() &&
+  while (job_ != nullptr && !job_->IsComplete() &&
          unacknowledged_chunks_.size() <
              (job_->IsBetweenPasses() && snapshot_bytes_.empty() ? 1 : kWindowChunks)) {
     if (!snapshot_bytes_.empty()) {
@@ -138,9 +125,10 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
 }
 
 void MoveSource::HandleAck(const proto::TransferAck& ack) {
-  if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version()) return;
-  if (first_chunk_) return SendFirstChunk(ack.accepts_snapshot_parts());
-  if (unacknowledged_chunks_.empty()) return;
+  if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version() ||
+      unacknowledged_chunks_.empty()) {
+    return;
+  }
   handover_key_ = ParseCipherKey(ack.handover_key());
   UpdateClockSample(ack);
   const TimePoint remote_time(std::chrono::nanoseconds(ack.sent_at_ns()));
@@ -166,20 +154,16 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
 }
 
 TimePoint MoveSource::QueryIfDue() {
-  if (unacknowledged_chunks_.empty() && !first_chunk_) return TimePoint::max();
+  if (unacknowledged_chunks_.empty()) return TimePoint::max();
   if (context_.now >= last_activity_time_ + query_timeout_) {
     query_timeout_ = std::min(2 * query_timeout_, kMaxQueryTimeout);
-    SendQuery();
+    last_activity_time_ = context_.now;
+    proto::Transfer& query = *context_.effects.AddMessage(destination_).mutable_transfer();
+    query = header_;
+    query.set_chunk_index(next_chunk_index_);
+    query.set_query(true);
   }
   return last_activity_time_ + query_timeout_;
-}
-
-void MoveSource::SendQuery() {
-  last_activity_time_ = context_.now;
-  proto::Transfer& query = *context_.effects.AddMessage(destination_).mutable_transfer();
-  query = header_;
-  query.set_chunk_index(next_chunk_index_);
-  query.set_query(true);
 }
 
 int64_t MoveSource::GetAllocationTimeUs() const {

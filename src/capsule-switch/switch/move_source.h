@@ -22,7 +22,7 @@ namespace capsule::control {
 // first pass of every move of the group. Stored snapshots precede the first pass.
 class MoveSource {
  public:
-  // `placement` has the role SEND. Sends nothing if the move is already cancelled.
+  // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
              const proto::RequestHistory& command_history, const FormerSwitches& former_switches,
              int64_t time_offset_us, bool was_used);
@@ -74,12 +74,10 @@ class MoveSource {
   int64_t GetAllocationTimeUs() const;
   void UpdateClockSample(const proto::TransferAck& ack);
   void FinishMove(const proto::TransferAck& ack);
-  void SendFirstChunk(bool accepts_snapshot_parts);
   void SendSnapshotPart();
   // Returns true if the seal must wait for the acknowledgement of a chunk that it has sent.
   bool SendChunkBeforeSeal();
   void SendChunk(proto::Transfer chunk);
-  void SendQuery();
 
   SwitchContext& context_;
   const Address destination_;
@@ -88,9 +86,7 @@ class MoveSource {
   bool must_await_group_;
   // Until the first pass ends.
   std::optional<TransferShare> share_;
-  // Chunk 0, until the destination has told how it takes snapshots that exceed one chunk.
-  std::optional<proto::Transfer> first_chunk_;
-  // The parts' bytes. Empty once `sent_snapshot_bytes_` has reached the end.
+  // See Transfer.snapshot_part. Empty once `sent_snapshot_bytes_` has reached the end.
   std::string snapshot_bytes_;
   size_t sent_snapshot_bytes_ = 0;
   // The fields that every chunk has.
