@@ -20,6 +20,8 @@
 | The relay sends a heartbeat after silence, and reads from `TCP_INFO` whether the peer's kernel acknowledges | Chosen. A busy link costs nothing, and an idle one ten sends a second |
 
 A tenant now also asks its own relay five times instead of once, because a link may fail between its greeting and the acceptance.
+An independent tester then found about 80 timeouts when the block began just as lanes returned to the agent. They waited for the agent's link to stall,
+and then for the idle link of their own relay. That link now has heartbeats too.
 Writing `spec/relays.pml` showed that the end of an abandoned request removed a lane whose first stream had never started. Only the first generation's does so now.
 
-**Tests.** `AgentClusterTest.EachCapsuleExecutesOnceWhenAFirewallBlocksTcpInMidFlight` and the two after it, `GatewayTest`, `SegmentStreamTest` and `StallDetectorTest`.
+**Tests.** `AgentClusterTest.EachCapsuleExecutesOnceWhenAFirewallBlocksTcpInMidFlight` and the two after it, `GatewayTest`, `OwnRelayTest`, `SegmentStreamTest` and `StallDetectorTest`.

@@ -1,4 +1,4 @@
-capsule_add_test(relay_test SOURCES agent_test.cc link_test.cc segment_stream_test.cc
+capsule_add_test(relay_test SOURCES agent_test.cc link_test.cc relay_test.cc segment_stream_test.cc
                  stall_detector_test.cc DEPENDS capsule_agent)
 capsule_add_test(gateway_test LABEL threads SOURCES gateway_test.cc
                  DEPENDS capsule_dataplane)

@@ -328,9 +328,8 @@ TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
   })) << "the second tenant has no lane";
   EXPECT_EQ(count_executed_capsules(), kCount);
 
-  // The lane stays open. The switch learns of the update a little later.
+  // The lane stays open.
   ASSERT_OK(client_->UpdateTenant("second", {.limits = outside}));
-  ASSERT_TRUE(WaitUntil([&] { return count_executed_capsules() < kCount; }));
   EXPECT_EQ(count_executed_capsules(), 0);
 }
 

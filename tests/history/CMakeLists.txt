@@ -31,16 +31,23 @@ set(scenarios
     drain_faults cells_drain_faults cells_drain_random cells_quota flood cell_kill duplicates
     tenants_old_disk restart_wiped_disk lossy_leader_pause lossy_one_way_partition shards
     consolidation)
+function(add_history_test name scenario transport)
+  add_test(NAME History.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
+                   --transport ${transport} ${scenario})
+  set_tests_properties(History.${name} PROPERTIES
+                       LABELS history ${CAPSULE_REALTIME_PROPERTIES} SKIP_RETURN_CODE 77 TIMEOUT 600
+                       SKIP_REGULAR_EXPRESSION "0 passed, 1 inconclusive, 0 unsupported, 0 failed")
+endfunction()
 foreach(scenario IN LISTS scenarios)
   list(GET transports 0 transport)
   list(REVERSE transports)
-  add_test(NAME History.${scenario}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
-                   --transport ${transport} ${scenario})
-  set_tests_properties(History.${scenario} PROPERTIES
-                       LABELS history ${CAPSULE_REALTIME_PROPERTIES} SKIP_RETURN_CODE 77 TIMEOUT 600
-                       SKIP_REGULAR_EXPRESSION "0 passed, 1 inconclusive, 0 unsupported, 0 failed")
+  add_history_test(${scenario} ${scenario} ${transport})
 endforeach()
+# Through an agent: lost and repeated datagrams, and then also its faults and lost TCP segments.
+add_history_test(agent.lossy_network lossy_network agent)
+add_history_test(faulty_agent.duplicates duplicates faulty_agent)
+add_history_test(faulty_agent.lossy_leader_pause lossy_leader_pause faulty_agent)
 # It resolves 1 ms, which a neighbor on other cores can still disturb.
 set_tests_properties(History.bystander_latency PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME History.EveryScenarioIsATest

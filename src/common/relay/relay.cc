@@ -323,12 +323,11 @@ bool Relay::CheckConnectingLink(SwitchLink& link, TimePoint now) {
 }
 
 bool Relay::CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint now) {
-  if (link.link.has_failed()) return false;
-  if (link.streams.empty()) {
-    link.stall_detector = {};
-    return now < link.deadline;
-  }
-  link.deadline = now + kLinkIdleTimeout;
+  if (!link.streams.empty()) link.deadline = now + kLinkIdleTimeout;
+  if (link.link.has_failed() || now >= link.deadline) return false;
+  // A lane that leaves the agent's stalled link must not find the idle link of its own relay, and
+  // wait for that to stall too.
+  if (link.streams.empty() && kind_ == Kind::kAgent) return true;
   if (now >= link.check_time && heartbeat_count < kSendsPerTurn) {
     link.check_time = now + kLinkCheckInterval;
     if (std::exchange(link.has_input, false)) {
