@@ -34,6 +34,8 @@ inline constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(4);
 // It doubles up to this many times.
 inline constexpr Duration kTunnelRetransmissionTimeout = std::chrono::milliseconds(10);
 inline constexpr int kMaxTunnelBackoffCount = 4;
+// The relay repeats its request meanwhile, so a new attempt would only lose a slow answer.
+inline constexpr Duration kTunnelConnectTimeout = std::chrono::milliseconds(500);
 // A relay that ends waits this long for the switch to acknowledge its last bytes.
 inline constexpr Duration kTunnelLingerTimeout = std::chrono::milliseconds(200);
 

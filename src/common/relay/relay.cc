@@ -108,10 +108,11 @@ void Relay::Connect(SwitchLink& link, TimePoint now) {
   if (kind_ == Kind::kInProcess &&
       (link.link.has_failed() || link.remaining_tcp_attempt_count-- == 0)) {
     OpenTunnel(link, now);
+    link.connect_deadline = now + kTunnelConnectTimeout;
   } else {
     link.link.ReplaceSocket(ConnectLinkSocket(link.address));
+    link.connect_deadline = now + (link.connect_timeout *= 2);
   }
-  link.connect_deadline = now + (link.connect_timeout *= 2);
   next_check_time_ = std::min(next_check_time_, link.connect_deadline);
   const int descriptor = link.link.descriptor();
   if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
