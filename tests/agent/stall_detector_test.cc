@@ -32,10 +32,10 @@ class StallDetectorTest : public testing::Test {
   // Returns whether `byte_count` more bytes, and then kLinkStallTimeout, end in a stall.
   bool IsStalledAfterSend(size_t byte_count) {
     const std::vector<char> bytes(byte_count);
-    detector_.IsStalled(client_.get(), now_);
+    detector_.MeasureStall(client_.get(), now_);
     send(client_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    return detector_.IsStalled(client_.get(), now_ += kLinkStallTimeout);
+    return detector_.MeasureStall(client_.get(), now_ += kLinkStallTimeout) >= kLinkStallTimeout;
   }
 
   const FileDescriptor client_{socket(AF_INET, SOCK_STREAM, 0)};

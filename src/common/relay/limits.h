@@ -16,11 +16,11 @@ inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
 inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
-// A relay sends a heartbeat on a link that was silent for the first time, and ends a link whose
-// bytes are unacknowledged for the second. So its lanes continue within a channel's default
-// timeout.
-inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(100);
-inline constexpr Duration kLinkStallTimeout = 2 * kLinkCheckInterval;
+// A relay sends heartbeats on a link that has been silent for one check, and ends a link whose bytes
+// stay unacknowledged. So its lanes continue well within a channel's default timeout.
+inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kLinkHeartbeatInterval = 2 * kLinkCheckInterval;
+inline constexpr Duration kLinkStallTimeout = 3 * kLinkCheckInterval;
 // Up to kMaxSendBurst sends, and then this mean interval, no frame waits for its link.
 inline constexpr Duration kSendInterval = std::chrono::microseconds(50);
 inline constexpr int kMaxSendBurst = 4;

@@ -334,7 +334,9 @@ bool Relay::CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint n
     if (std::exchange(link.has_input, false)) {
       link.stall_detector = {};
     } else {
-      if (link.stall_detector.IsStalled(link.link.descriptor(), now)) return false;
+      const Duration stall = link.stall_detector.MeasureStall(link.link.descriptor(), now);
+      if (stall >= kLinkStallTimeout) return false;
+      if (stall == Duration::zero()) link.check_time = now + kLinkHeartbeatInterval;
       link.link.AddRecord(RecordType::kHeartbeat, /*stream_id=*/0);
       link.link.SendNow();
       ++heartbeat_count;

@@ -7,11 +7,9 @@
 
 #include <utility>
 
-#include "relay/limits.h"
-
 namespace capsule::relay {
 
-bool StallDetector::IsStalled(int descriptor, TimePoint now) {
+Duration StallDetector::MeasureStall(int descriptor, TimePoint now) {
   tcp_info info = {};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
@@ -19,7 +17,7 @@ bool StallDetector::IsStalled(int descriptor, TimePoint now) {
       info.tcpi_snd_wnd == 0) {
     progress_time_ = now;
   }
-  return now >= progress_time_ + kLinkStallTimeout;
+  return now - progress_time_;
 }
 
 }  // namespace capsule::relay

@@ -11,9 +11,9 @@ namespace capsule::relay {
 
 class StallDetector {
  public:
-  // Whether the peer has had room and has acknowledged nothing for kLinkStallTimeout. Requires a
-  // send after each call. Always false for another kind of socket, and before Linux 5.4.
-  bool IsStalled(int descriptor, TimePoint now);
+  // For how long the peer has had room and has acknowledged nothing, as the calls have seen it.
+  // Requires a send after each call. Always 0 for another kind of socket, and before Linux 5.4.
+  Duration MeasureStall(int descriptor, TimePoint now);
 
  private:
   std::optional<uint64_t> acknowledged_byte_count_;
