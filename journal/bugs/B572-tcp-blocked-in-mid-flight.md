@@ -20,8 +20,16 @@
 | The relay sends a heartbeat after silence, and reads from `TCP_INFO` whether the peer's kernel acknowledges | Chosen. A busy link costs nothing, and an idle one ten sends a second |
 
 A tenant now also asks its own relay five times instead of once, because a link may fail between its greeting and the acceptance.
-An independent tester then found about 80 timeouts when the block began just as lanes returned to the agent. They waited for the agent's link to stall,
-and then for the idle link of their own relay. That link now has heartbeats too.
 Writing `spec/relays.pml` showed that the end of an abandoned request removed a lane whose first stream had never started. Only the first generation's does so now.
+
+**The first version was too slow on starved cores.** An independent tester still saw about 80 timeouts, and so did runs of 45 s with blocks of 1.2 s, killed agents and 50 moves a second,
+at a load of 200 on 16 cores. A trace showed 450 ms to notice the block, 80 ms for TCP, 150 ms for the new memory files and 150 ms to catch up.
+
+| Change | Failed capsules in two runs | Longest wait |
+|---|---|---|
+| First version | 0 and 2 | Over 1 s |
+| Heartbeats on the idle link of an own relay, so that two stalls do not add up. That was the first guess, and not the cause | 82 and 195 | 1.6 s |
+| A tunnel gets 500 ms for its greeting instead of 100, at a load of 150 | 0 and 0 | 0.94 s |
+| Checks every 50 ms instead of 100, and a stall after 150 ms instead of 200 | 0 and 0 | 0.60 s |
 
 **Tests.** `AgentClusterTest.EachCapsuleExecutesOnceWhenAFirewallBlocksTcpInMidFlight` and the two after it, `GatewayTest`, `OwnRelayTest`, `SegmentStreamTest` and `StallDetectorTest`.

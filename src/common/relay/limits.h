@@ -16,8 +16,8 @@ inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
 inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
-// A relay sends heartbeats on a link that has been silent for one check, and ends a link whose bytes
-// stay unacknowledged. So its lanes continue well within a channel's default timeout.
+// A relay sends heartbeats on a link that has been silent for one check, and ends a link whose
+// bytes stay unacknowledged. So its lanes continue well within a channel's default timeout.
 inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kLinkHeartbeatInterval = 2 * kLinkCheckInterval;
 inline constexpr Duration kLinkStallTimeout = 3 * kLinkCheckInterval;
