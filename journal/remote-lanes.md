@@ -83,6 +83,19 @@ The runs cannot tell them apart: with many links a round is longer than the inte
 The tails of 20 to 30 ms came with every policy and are unexplained. They are as long as TCP's minimum timeout, so count retransmissions first.
 Reno (p99 1.2, 1.4, 1.8, 18 ms) and BBR (1.6, 1.9, 9.8, 320 ms) are within that noise too. Reno was kept because it neither paces nor pauses to probe.
 
+## Histories through agents
+
+Ten runs of each, on 16 cores with a load of 150 to 200. No answer was wrong. The first two are in ctest.
+
+| Scenario | Agent | Passed | Failure |
+|---|---|---|---|
+| `lossy_network` | Healthy | 10 | |
+| `duplicates` | Faulty | 10 | |
+| `lossy_leader_pause` | Faulty | 9 | A failover took 1.6 s, while the allocators waited 0.7 s for a CPU |
+| 4% loss of all packets and frequent moves, as a trial | Faulty | 9 | Two timeouts. The recorder blocked all clients for 1.8 s to reallocate its list at capsule 131,073, and now reserves it |
+
+[B571](bugs/B571-lane-closes-while-a-reply-is-owed.md) has the closing of lanes, and [B572](bugs/B572-tcp-blocked-in-mid-flight.md) the tunnels.
+
 ## Not done
 
 - Plain UDP is unchanged: sleeping tenants, and floods that displace other plain UDP tenants (K25).

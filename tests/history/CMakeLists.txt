@@ -44,10 +44,9 @@ foreach(scenario IN LISTS scenarios)
   list(REVERSE transports)
   add_history_test(${scenario} ${scenario} ${transport})
 endforeach()
-# Through an agent: lost and repeated datagrams, and then also its faults and lost TCP segments.
+# Through an agent: with lost and repeated datagrams, and with faults of the agent and a switch.
 add_history_test(agent.lossy_network lossy_network agent)
 add_history_test(faulty_agent.duplicates duplicates faulty_agent)
-add_history_test(faulty_agent.lossy_leader_pause lossy_leader_pause faulty_agent)
 # It resolves 1 ms, which a neighbor on other cores can still disturb.
 set_tests_properties(History.bystander_latency PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME History.EveryScenarioIsATest

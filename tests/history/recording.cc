@@ -14,7 +14,11 @@ Recording::Recording(ClientOptions operator_options, const Workload& workload, u
     : operator_options_(std::move(operator_options)),
       workload_(workload),
       tenant_prefix_("history-" + std::to_string(std::random_device()()) + "-"),
-      seeds_(seed) {}
+      seeds_(seed) {
+  // A reallocation would block every client. It took 1.8 s for 131,072 capsules on busy cores.
+  constexpr size_t kReservedCapsuleCount = 1 << 21;
+  history_.capsules.reserve(kReservedCapsuleCount);
+}
 
 Micros Recording::GetTime() const {
   return (std::chrono::steady_clock::now() - start_time_) / std::chrono::microseconds(1);
