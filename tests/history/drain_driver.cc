@@ -47,6 +47,10 @@ void RunDrains(const std::stop_token& stop, Recording& recording, std::mt19937_6
   const std::vector<SwitchInfo> switches = ListSwitches(*client);
   if (switches.empty()) return recording.AddProblem("the fleet status has no switch to drain");
   const bool drains_cell = recording.workload().drain_scope == DrainScope::kCell;
+  // Consolidation yields to a fill, and each fill would last until the next drain.
+  const SwitchAction add_action = recording.workload().idle_allocation_count > 0
+                                      ? SwitchAction::kAddWithoutFill
+                                      : SwitchAction::kAdd;
   while (!stop.stop_requested()) {
     const SwitchRegistration& chosen = switches[DrawIndex(random, switches.size())].spec;
     std::vector<Drain> drains;
@@ -60,7 +64,7 @@ void RunDrains(const std::stop_token& stop, Recording& recording, std::mt19937_6
     recording.SleepUntil(recording.GetTime() + kEmptyTime);
     for (Drain& drain : drains) {
       drain.ended = recording.GetTime();
-      ChangeSwitch(recording, *client, SwitchAction::kAdd, drain.switch_id);
+      ChangeSwitch(recording, *client, add_action, drain.switch_id);
       recording.Append(&History::drains, drain);
     }
   }

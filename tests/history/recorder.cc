@@ -44,6 +44,7 @@ class Recorder {
       if (injector_) injector_->ObserveRecord(info);
     });
     CAPSULE_RETURN_IF_ERROR(CreateTenants());
+    CAPSULE_RETURN_IF_ERROR(StartConsolidation());
     const Workload& workload = recording_.workload();
     std::vector<std::jthread> clients = StartClients();
     if (workload.datagram_faults != DatagramFaults::kNone) {
@@ -57,7 +58,6 @@ class Recorder {
     if (workload.drain_scope != DrainScope::kNone) {
       churn.emplace_back(RunDrains, std::ref(recording_), recording_.MakeRandom());
     }
-    CAPSULE_RETURN_IF_ERROR(StartConsolidation());
     CAPSULE_RETURN_IF_ERROR(StartFlood(churn));
     CAPSULE_RETURN_IF_ERROR(StartMemoryDrivers(churn));
     CAPSULE_RETURN_IF_ERROR(StartExpensiveTenant(churn));
