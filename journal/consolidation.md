@@ -55,11 +55,45 @@ with delays is no destination. No run had a wrong answer.
 **What failed.** With 3,000 unpaced ageing changes in a few seconds, and then traffic on an overloaded machine, the first refusal
 stayed at 69%: 20 moves a second cannot follow 1,000 changes a second.
 
+## At 90% full
+
+`growth.toml` never stays at one utilization, so `full.toml` holds 90% for 60 s. With the first policy the emptiest switch was 46 to 80% full
+most of the time. The cause was the rate, not the choice of moves: a move was checked only every 50 ms, which gave 12 a second, and a replay of the workload's
+shapes through the planner refused 0.6% at that rate and nothing at twice that. The replay had six seeds and about 6,700 joins and growths:
+
+| Change, by itself | Moves for each change | Refused at 90% | At 92% | Background copies at 90% |
+|---|---|---|---|---|
+| First policy | 0.3 | 0.64% | | 1.43 |
+| **A move every 20 ms instead of 50** | 1.25 | 0 | 0.38% | 2.56 |
+| **Sources beyond the spares only while no spare is empty** | 1.25 | 0 | 0.48% | 1.82 |
+| Evictions that make room for a spare's stuck resident | 1.25 | 0 | 0.24% | 2.34 |
+| The largest possible move of all sources | 1.25 | 0 | 0.39% | 2.66 |
+| 4 sources | 1.25 | 0 | 0.77% | 2.26 |
+| 32 sources | 1.25 | 0 | 0.35% | 2.78 |
+
+The two bold rows were kept. Evictions for stuck residents gain little, and lose the proof that moves end. A switch with delays is now a destination
+below 10,000 capsules/s, where placement ignores rates too. That gain was not measured by itself.
+
+Real processes, seeds 1 to 3, in the 60 s at 90%. The first two rows ran side by side on the same 8 cores, which overloaded them.
+
+| | Refused | Copies for each word granted | Last move after the changes | Bystanders' p99 |
+|---|---|---|---|---|
+| Before | 14, 24 and 16 of about 1,180 | 1.5-1.9 | 2.3-3.0 s | Noise of several ms |
+| After | 8, 4 and 7 of about 1,160 | 2.9-3.0 | 0-0.3 s | Noise of several ms |
+| After, alone | 5, 2 and 1 of about 1,110 | 2.7-3.0 | 0-0.5 s | +0.5, +0.2 and +1.5 ms |
+
+So a third of the refusals costs 1.7 times the copies. No run had a wrong answer or a proven violation of P4, but the host took 3 and 6% of the CPU in the last two,
+and the third estimate is above the limit of 1 ms. One earlier run of the first policy met a stall of the whole machine and is left out. It refused 3.5%.
+
+## In the simulator and the history check
+
+Seeds from 2,000,000 have 18 switches that are 60 to 95% full, with shards, rack groups, a quota, drains and every fault. Half restore a backup of a random step and
+continue. They check the rack groups and quotas of the stored ledger, that sets are whole, and that consolidation ends. 384 seeds had no violation.
+The history scenario `consolidation` first ran almost none: its back-to-back drains each began a fill, to which consolidation yields. It now adds switches without one.
+
 ## Open
 
 - The effect on the main job is not measured. Its fleet is 70% full, so it gets spares while its tenants are created. Its traffic then
   exceeds the load limits, which ends consolidation but leaves the allocations on fewer switches.
-- A fleet that is small, less than half full or busy has no spares, and refuses large requests as before.
+- A fleet that is small, less than half full or busy has no spares. It [makes room after a refusal](bugs/K23-refusals-with-free-memory.md).
 - The number of spares and the rate of moves do not grow with the fleet.
-- The fleet simulator has at most 12 switches, so it does not consolidate. With the thresholds lowered to 3 switches, any utilization and
-  one spare, seeds 1 to 80 passed, with 808 consolidation moves in 58 of them.
