@@ -55,7 +55,7 @@ With 15 sizes, a sample takes the origin 1.6 us in the default shape and 0.08 us
 50,000 samples a second keeps that under a tenth of a core. Dropping samples keeps the keys' shares, but hides reuse over short times.
 
 A first version tested for a sampler after each `SubmitRead`, and the services' instructions for each capsule rose from 501 to 512 (one run each). The test of the
-key's size and that for shards are now one comparison, which also covers sampling. A miss tests one more pointer.
+key's size and that for shards are now one comparison, which also covers sampling. A miss tests one more pointer. The count is then 496 (one run).
 
 ## Not modeled
 

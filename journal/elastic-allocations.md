@@ -40,11 +40,18 @@ Share of all reads that hit, and share of the tenants' hours that meet the goal,
 | Rows, and a tenant's peak keys | Static | First version | And the fix of [B680](bugs/B680-row-planner-loses-track-in-a-resize.md) | And a forecast | Optimum |
 |---|---|---|---|---|---|
 | 16,384 and 4,500 | 89.7%, 63% | | 90.0%, 52% | 90.9%, 81% | 95.0% |
-| 16,384 and 5,250 | 87.3%, 54% | 87.8%, 15% | 89.3%, 45% | 89.4%, 57% | |
-| 65,536 and 18,000 | 89.4%, 59% | 86.9%, 6% | | | 94.1% |
+| 16,384 and 5,250 | 87.3%, 54% | 87.8%, 15% | 89.3%, 45% | 89.4%, 57% | 92.2% |
+| 65,536 and 18,000 | 89.4%, 59% | 86.9%, 6% | | 89.7%, 30% | 94.1% |
 
 The first version was worse than static shares. The smaller switch was added to tell the cost of warming up from that of the policy: it has four times the reads for each key.
 Shrinks cost far more than their evictions, which was B680. After that, a tenant missed its goal in every hour of rising demand, because an estimate describes the last
 65,000 reads and new rows are empty. The origin now adds to a rising size its distance from its own moving average.
 
-The target for goals is missed.
+Seeds 2 and 3 of the first row gave 90.9% and 90.8% hits, with 83% and 80% of the goals. Their static runs and optima were equal to those of seed 1.
+
+- **Total hits** are 2.9 to 4.7% below the optimum, so that target is met. Static shares are 5.0 to 5.6% below it.
+- **Goals** are met 1.3, 1.05 and 0.5 times as often as with static shares, so that target is missed. Static shares meet 54 to 63% of them here, which bounds the ratio at 1.6 to 1.8.
+  In the second row the desires exceed the switch, and fair shares leave every large tenant just short. In the third, a tenant's hour has about 12 reads for each key, and the
+  cache is still filling its new rows when the hour ends.
+
+Not tried: raising the desire by the gap between the model and the real hit ratio, and a day with more reads.

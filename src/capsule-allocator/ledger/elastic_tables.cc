@@ -31,7 +31,7 @@ absl::Status InitializeElasticSpec(proto::AllocationSpec& spec) {
   }
   for (const proto::Table& table : spec.tables()) spec.add_min_row_counts(table.row_count());
   const absl::Status status = ValidateTables(MakeLargestTables(spec));
-  if (status.ok()) return status;
+  if (status.ok()) return absl::OkStatus();
   return MakeInvalidArgument("at max_word_count {}, {}", spec.max_word_count(), GetMessage(status));
 }
 
