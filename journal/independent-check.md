@@ -20,24 +20,25 @@ records and link no product code. They are kept outside the repository, so that 
 | Flows keep their backend, and a removed one gets nothing | services.md | Each change of a backend follows an eviction, a removal or a new epoch |
 | Sketches never undercount, and each addition is in one report | services.md | Estimates and totals against the acknowledged and the possible additions |
 | A set has all shards or none, on distinct switches | shards.md | Lists during the faults, and after each refused create and each delete |
+| An elastic allocation stays within its bounds, and keeps every other promise | elastic.md | Each list, while desires exceed the fleet's memory |
 | Rack groups hold during drains | allocator.md | 20 lists a second |
 | A control call takes effect at most once, and quotas, TTLs and tokens hold | control-api.md | Repeated request IDs, cancellations, and capsules with replaced tokens |
 | A revocation is in force when its call returns | control-api.md | No reply after a change of networks, a suspension or a deletion, on a lane that was busy |
 | An agent's failure costs no answer | agent.md | Such faults explain no failed operation |
 | An upgrade keeps contents and epochs | deployment.md | One record that starts on 0.2.1 and ends after the last switch's upgrade |
 
-It does not cover the p99 of bystanders, which needs idle cores, nor fsync, clock drift, DPDK, the memcached front end, the UDP proxy or cache expiry.
+It does not cover the p99 of bystanders, which needs idle cores, nor fsync, clock drift, DPDK, the memcached front end, the UDP proxy, cache expiry or the fairness of elastic shares.
 
 ## The scenarios
 
-Each of 29 runs for 15 to 30 s on 4 to 16 switches. Most offer 10,000 to 30,000 operations and 40 to 100 changes a second, while tenants join and leave. Up to three
+Each of 31 runs for 15 to 30 s on 4 to 16 switches. Most offer 10,000 to 30,000 operations and 40 to 100 changes a second, while tenants join and leave. Up to three
 faults overlap: kills, power losses, pauses, partitions and drains of switches and racks; kills, pauses, partitions, empty disks and old disks of allocators;
 kills and pauses of agents, origins and clients; lost and repeated datagrams; blocked and reset TCP.
 
 | Group | Scenarios |
 |---|---|
 | Sharded caches, heavy hitters and programs, beside balancers | Lanes, UDP, agents, containers, containers with an agent, and one spare switch |
-| Placement | Consolidation, full memory, affinity groups, and shards in rack groups |
+| Placement | Consolidation, full memory, affinity groups, shards in rack groups, and elastic allocations with and without shards |
 | Remote tenants | Faults of agents and of TCP, each also with packet loss, and lossy UDP |
 | Overload | Up to 600,000 operations a second on three transports, 2,000 changes a second, and two concurrent origins |
 | Control plane | Two histories of calls, and revocations on three transports |
@@ -58,8 +59,9 @@ The machine had a load average of 100 to 220 from other work. No run had a wrong
 | Find | Outcome |
 |---|---|
 | A reset of a link's TCP, which the switch did not see, made an endpoint's allocations time out for 2 s. Blocks of under 1 s cost timeouts too | Fixed with [B572](bugs/B572-tcp-blocked-in-mid-flight.md) |
-| A block of TCP just as a lane returned to its agent still cost dozens of timeouts | Open |
+| A block of TCP just as a lane returned to its agent still cost dozens of timeouts | The stall is now noticed within 250 ms. On starved cores a few capsules can still fail |
 | Every allocator was killed during a token rotation, for longer than the grace period. Clients were rejected until one returned | The switch must enforce the deadline alone. [guarantees.md](../docs/guarantees.md#availability) now says so |
+| The leader died just after another allocator had restarted. Tenants' calls and notices then waited for seconds | [B691](bugs/B691-restarted-member-serves-late.md), open |
 | A process that loads two of the client libraries aborts | [B690](bugs/B690-two-client-libraries-abort.md), open |
 | A cache server with 64 store threads and starved cores timed out on up to a third of its requests | It passed with the same seed on 8 idle cores. There it also recovered within 1 s from 40 times its load |
 
@@ -68,5 +70,5 @@ The machine had a load average of 100 to 220 from other work. No run had a wrong
 - The first runs had thousands of timeouts. All tenants shared one session, and the kernel gave that a fraction of a core. Each now has its own.
 - A test of the checker corrupts a passing record in 11 ways, and all are reported. It showed that the C++ clients had sent no swap in the first 53 runs, only the other three.
 - Four rules were wrong, and were corrected after reading the records. One took a later notice for the first. One ignored that each replaced token has its own deadline.
-  One forbade the documented `UNKNOWN` for a repeated clear of a deleted allocation. One required a notice while a restarted etcd member left no quorum.
+  One forbade the documented `UNKNOWN` for a repeated clear of a deleted allocation. One required a notice within 2 s of two allocator faults, which led to B691.
 - One scenario offered a slow store more than its capacity outside the overload. Its base rate was lowered.
