@@ -13,7 +13,11 @@
 
 #include "allocator/requests.h"
 #include "allocator/test_fleet.h"
+#include "allocator_limits/malloc_options.h"
 #include "base/check.h"
+
+// NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
+const char* malloc_conf = capsule::allocator::kMallocOptions;
 
 namespace capsule::allocator {
 namespace {

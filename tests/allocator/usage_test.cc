@@ -41,6 +41,38 @@ TEST(UsageTest, CountsEachCapsuleOnceAcrossMovesFailoversAndDeletion) {
   EXPECT_EQ(GetUsage(fleet).capsule_count(), executed_count);
 }
 
+TEST(UsageTest, GroupsOfSwitchesStoreTheirCountsAtDifferentTicks) {
+  RunningFleet fleet({.switches_per_cell = 34, .cell_count = 2});
+  // Switch 64 is the first of the second group. The restarts spread each group's reports over time.
+  std::vector<proto::Allocation> allocations;
+  for (SwitchId index = 0; index < 5; ++index) {
+    for (const SwitchId switch_id : {1 + index, 64 + index}) fleet.RestartSwitch(switch_id);
+    fleet.RunFor(milliseconds(220));
+  }
+  for (SwitchId index = 0; index < 5; ++index) {
+    for (const SwitchId switch_id : {1 + index, 64 + index})
+      allocations.push_back(fleet.CreateOn(switch_id, 100));
+  }
+  std::array<std::string, 2> values;
+  std::array<uint32_t, 2> write_counts = {};
+  uint32_t shared_step_count = 0;
+  for (const TimePoint end_time = fleet.now() + seconds(2); fleet.now() < end_time;) {
+    for (const proto::Allocation& allocation : allocations) fleet.Increment(allocation);
+    fleet.Step();
+    uint32_t written_group_count = 0;
+    for (uint32_t group = 0; group < 2; ++group) {
+      const auto entry = fleet.store.values.find(GetSwitchUsageKey(group));
+      if (entry == fleet.store.values.end() || entry->second == values[group]) continue;
+      values[group] = entry->second;
+      ++write_counts[group];
+      ++written_group_count;
+    }
+    if (written_group_count == 2) ++shared_step_count;
+  }
+  EXPECT_GE(std::ranges::min(write_counts), 18);
+  EXPECT_LE(shared_step_count, 1);
+}
+
 TEST(UsageTest, KeepsTheCapsulesOfARestartedSwitch) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation allocation = fleet.Create(100);

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
-#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -26,6 +25,19 @@ absl::flat_hash_map<uint32_t, uint32_t> DivideRacksIntoZones(
     zones[rack] = index++ * kMaxVoterCount / racks.size();
   return zones;
 }
+
+// The least is the best next voter. The counts are of the voters that are already chosen.
+struct VoterRank {
+  VoterConfig::Candidate::Health health;
+  uint32_t zone_voter_count = 0;
+  uint32_t cell_voter_count = 0;
+  uint32_t cell = 0;
+  bool is_new = false;
+  SwitchId id = 0;
+  uint32_t zone = 0;
+
+  auto operator<=>(const VoterRank&) const = default;
+};
 
 }  // namespace
 
@@ -63,24 +75,28 @@ bool VoterConfig::HasQuorum(absl::FunctionRef<Vote(SwitchId)> get_vote) const {
   return has_quorum(ids_) && has_quorum(previous_ids_);
 }
 
-VoterConfig::SwitchIds VoterConfig::ChooseVoters(std::vector<Candidate> candidates) const {
+VoterConfig::SwitchIds VoterConfig::ChooseVoters(const std::vector<Candidate>& candidates) const {
   if (candidates.empty()) return {};
   const size_t voter_count = std::min(kMaxVoterCount, (candidates.size() - 1) | 1);
   const absl::flat_hash_map<uint32_t, uint32_t> zones_by_rack = DivideRacksIntoZones(candidates);
+  std::vector<VoterRank> ranks;
+  ranks.reserve(candidates.size());
+  for (const Candidate& candidate : candidates) {
+    ranks.push_back({.health = candidate.health,
+                     .cell = candidate.cell,
+                     .is_new = !IsVoter(candidate.id),
+                     .id = candidate.id,
+                     .zone = zones_by_rack.at(candidate.rack)});
+  }
   SwitchIds ids;
-  absl::InlinedVector<uint32_t, kMaxVoterCount> zones;
-  absl::InlinedVector<uint32_t, kMaxVoterCount> cells;
   while (ids.size() < voter_count) {
-    const auto best = std::ranges::min_element(candidates, {}, [&](const Candidate& candidate) {
-      return std::tuple(candidate.health,
-                        std::ranges::count(zones, zones_by_rack.at(candidate.rack)),
-                        std::ranges::count(cells, candidate.cell), candidate.cell,
-                        !IsVoter(candidate.id), candidate.id);
-    });
-    ids.push_back(best->id);
-    zones.push_back(zones_by_rack.at(best->rack));
-    cells.push_back(best->cell);
-    candidates.erase(best);
+    const VoterRank best = std::exchange(*std::ranges::min_element(ranks), ranks.back());
+    ranks.pop_back();
+    ids.push_back(best.id);
+    for (VoterRank& rank : ranks) {
+      rank.zone_voter_count += rank.zone == best.zone ? 1 : 0;
+      rank.cell_voter_count += rank.cell == best.cell ? 1 : 0;
+    }
   }
   std::ranges::sort(ids);
   return ids;

@@ -65,7 +65,7 @@ class VoterConfig {
   // Returns the largest valid list of `candidates`. It prefers health, then racks that are far
   // apart in the order of their numbers, then different cells, then the current voters. Failures
   // never shrink it, because that would leave fewer copies of the proof.
-  SwitchIds ChooseVoters(std::vector<Candidate> candidates) const;
+  SwitchIds ChooseVoters(const std::vector<Candidate>& candidates) const;
 
   void BeginChange(SwitchIds ids);
   // Requires that a quorum has recorded the ledger sequence of BeginChange.

@@ -80,10 +80,19 @@ void LedgerHost::HandleForwardedRequest(proto::ReplicaMessage message) {
 }
 
 void LedgerHost::SendToSwitches(std::vector<allocator::OutgoingMessage> messages) {
-  // Most are probes. That thread serializes the others, and passes them to the bus in order.
-  asio::dispatch(datagram_context_, [this, messages = std::move(messages)]() mutable {
-    for (auto& [node_address, message] : messages)
+  // Only probes go to the datagram thread, so that no command waits there for a round of them.
+  std::vector<allocator::OutgoingMessage> probes;
+  for (allocator::OutgoingMessage& outgoing : messages) {
+    if (outgoing.message.has_probe()) {
+      probes.push_back(std::move(outgoing));
+    } else {
+      auto& [node_address, message] = outgoing;
       bus_.SendToNode(node_address, std::move(message));
+    }
+  }
+  if (probes.empty()) return;
+  asio::dispatch(datagram_context_, [this, probes = std::move(probes)]() mutable {
+    for (auto& [node_address, probe] : probes) bus_.SendToNode(node_address, std::move(probe));
   });
 }
 

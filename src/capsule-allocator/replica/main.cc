@@ -6,15 +6,14 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "allocator_limits/malloc_options.h"
 #include "base/output_queue.h"
 #include "base/process.h"
 #include "fleet/logging.h"
 #include "replica/replica.h"
 
-// jemalloc's options. With an arena for each thread, the pages that one thread has freed are of no
-// use to the others. See journal/front-end-threads.md.
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
-const char* malloc_conf = "narenas:1";
+const char* malloc_conf = capsule::allocator::kMallocOptions;
 
 namespace capsule::replica {
 namespace {

@@ -253,12 +253,18 @@ proto::LedgerResponse RequestLog::RestoreResponse(const proto::RequestResult& re
 }
 
 std::function<void()> RequestLog::MakeResponder(Handles handles, proto::LedgerResponse response) {
-  return [this, handles = std::move(handles), response = std::move(response)] {
+  return [this, handles = std::move(handles), response = std::move(response)]() mutable {
     for (const RequestHandle handle : handles) {
-      if (response.status_code() == 0) {
-        barrier_.Respond(handle, response);
+      proto::LedgerResponse answer;
+      if (handle == handles.back()) {
+        answer.Swap(&response);
       } else {
-        context_.Respond(handle, response);
+        answer = response;
+      }
+      if (answer.status_code() == 0) {
+        barrier_.Respond(handle, std::move(answer));
+      } else {
+        context_.Respond(handle, std::move(answer));
       }
     }
   };

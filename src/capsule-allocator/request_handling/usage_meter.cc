@@ -15,6 +15,13 @@ constexpr Duration kSwitchGroupWriteInterval = std::chrono::milliseconds(90);
 // More would delay the changes behind them.
 constexpr size_t kMaxLogDeletionsPerTransaction = 4;
 
+// The groups take turns among the ticks. Together they would make one large transaction, which
+// delays the changes in it and behind it.
+TimePoint GetNextGroupWriteTime(uint32_t group_number, TimePoint now) {
+  const Duration shifted_time = now.time_since_epoch() + group_number * kTickInterval;
+  return now + kSwitchGroupWriteInterval - shifted_time % kSwitchGroupWriteInterval;
+}
+
 double ComputeWordHours(uint64_t word_count,
                         std::chrono::duration<double, std::ratio<3600>> hours) {
   return static_cast<double>(word_count) * hours.count();
@@ -94,7 +101,7 @@ void UsageMeter::LoadSwitchCounts(const proto::UsagePage& page) {
 void UsageMeter::RecordElectionGaps() {
   for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) GetTotals(tenant_id);
   for (auto& [page_number, page] : pages_) {
-    for (const auto& [tenant_id, entry] : page.tenants) {
+    for (const auto& [tenant_id, entry] : page) {
       Totals& totals = *entry;
       const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
       if (word_count == 0 && totals.word_count == 0) continue;
@@ -110,7 +117,13 @@ void UsageMeter::RecordElectionGaps() {
 }
 
 void UsageMeter::HandleReport(const proto::Report& report) {
+  // Each tenant costs three dependent cache misses. In separate passes, those of all overlap.
   for (const auto& traffic : report.tenant_traffic()) totals_.prefetch(traffic.tenant_id());
+  for (const auto& traffic : report.tenant_traffic()) {
+    const Totals& totals = GetTotals(traffic.tenant_id());
+    __builtin_prefetch(&totals.stored);
+    if (!totals.switches.empty()) __builtin_prefetch(&*totals.switches.begin());
+  }
   for (const proto::TenantTraffic& traffic : report.tenant_traffic()) {
     AddCount(traffic.tenant_id(), report.switch_id(), report.incarnation(),
              traffic.executed_count());
@@ -145,6 +158,10 @@ void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
   proto::UsagePage page;
   for (auto& [switch_id, record] : group.switches) {
     proto::UsagePage::SwitchCounts& counts = *page.add_switch_counts();
+    const auto tenant_count = static_cast<int>(record.tenants.size());
+    counts.mutable_tenant_ids()->Reserve(tenant_count);
+    counts.mutable_executed_counts()->Reserve(tenant_count);
+    counts.mutable_base_capsule_counts()->Reserve(tenant_count);
     counts.set_switch_id(switch_id);
     counts.set_incarnation(record.incarnation);
     for (const auto& [tenant_id, count] : record.tenants) {
@@ -154,7 +171,7 @@ void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
     }
   }
   group.is_changed = false;
-  group.write_time = context_.now;
+  group.next_write_time = GetNextGroupWriteTime(group_number, context_.now);
   AppendPage(GetSwitchUsageKey(group_number), std::move(page), /*is_deferrable=*/false);
 }
 
@@ -198,13 +215,13 @@ void UsageMeter::Tick() {
        --count) {
     const uint32_t page_number = scheduled_writes_.front().page_number;
     scheduled_writes_.pop_front();
-    pages_.at(page_number).is_scheduled = false;
+    scheduled_page_numbers_.erase(page_number);
     WritePage(page_number);
   }
   // The counts of a replaced incarnation must reach their pages before their group is rewritten.
   StoreChanges();
   for (auto& [group_number, group] : switch_groups_) {
-    if (group.is_changed && context_.now - group.write_time >= kSwitchGroupWriteInterval)
+    if (group.is_changed && context_.now >= group.next_write_time)
       WriteSwitchGroup(group_number, group);
   }
 }
@@ -234,7 +251,7 @@ void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& reque
         response.set_next_usage_page(page->first);
         break;
       }
-      for (const auto& [id, totals] : page->second.tenants) {
+      for (const auto& [id, totals] : page->second) {
         proto::TenantUsage& usage = *response.add_tenant_usage() = totals->stored;
         usage.set_tenant_id(id);
         usage.set_word_count(totals->word_count);
@@ -246,7 +263,7 @@ void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& reque
 
 UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
   const auto [entry, is_new] = totals_.try_emplace(tenant_id);
-  if (is_new) pages_[tenant_id / kTenantsPerPage].tenants[tenant_id] = &entry->second;
+  if (is_new) pages_[tenant_id / kTenantsPerPage][tenant_id] = &entry->second;
   return entry->second;
 }
 
@@ -260,13 +277,13 @@ void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
 }
 
 void UsageMeter::ScheduleWrite(uint32_t page_number) {
-  if (std::exchange(pages_.at(page_number).is_scheduled, true)) return;
+  if (!scheduled_page_numbers_.insert(page_number).second) return;
   scheduled_writes_.push_back({context_.now + kUsageWriteDelay, page_number, next_log_number_});
 }
 
 void UsageMeter::WritePage(uint32_t page_number) {
   proto::UsagePage page;
-  for (const auto& [tenant_id, pointer] : pages_.at(page_number).tenants) {
+  for (const auto& [tenant_id, pointer] : pages_.at(page_number)) {
     Totals& totals = *pointer;
     AccrueMemory(tenant_id, totals);
     if (totals.word_count > 0) ScheduleWrite(page_number);
@@ -287,8 +304,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
     }
   }
   const int64_t unix_time_ms = AppendPage(GetUsagePageKey(page_number), std::move(page));
-  for (auto& [id, totals] : pages_.at(page_number).tenants)
-    totals->page_unix_time_ms = unix_time_ms;
+  for (auto& [id, totals] : pages_.at(page_number)) totals->page_unix_time_ms = unix_time_ms;
 }
 
 int64_t UsageMeter::AppendPage(std::string key, proto::UsagePage page, bool is_deferrable) {

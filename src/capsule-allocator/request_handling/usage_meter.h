@@ -11,6 +11,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -57,10 +58,8 @@ class UsageMeter {
     // UsagePage.unix_time_ms of the tenant's latest page. 0 while no page has the tenant.
     int64_t page_unix_time_ms = 0;
   };
-  struct Page {
-    std::map<uint32_t, Totals*> tenants;
-    bool is_scheduled = false;
-  };
+  // By tenant ID.
+  using Page = absl::btree_map<uint32_t, Totals*>;
 
   struct UnpagedCount {
     uint64_t executed_count = 0;
@@ -75,7 +74,7 @@ class UsageMeter {
   struct SwitchGroup {
     absl::btree_map<SwitchId, SwitchRecord> switches;
     bool is_changed = false;
-    TimePoint write_time;
+    TimePoint next_write_time;
   };
   struct ScheduledWrite {
     TimePoint time;
@@ -115,8 +114,10 @@ class UsageMeter {
   uint64_t next_log_number_ = 1;
   // With new counts of a draining switch, or counts of an incarnation that has been replaced.
   std::set<uint32_t> urgent_page_numbers_;
-  // The pages with `is_scheduled`, earliest first.
+  // Earliest first, with at most one for each page.
   std::deque<ScheduledWrite> scheduled_writes_;
+  // Those of `scheduled_writes_`. Never iterated.
+  absl::flat_hash_set<uint32_t> scheduled_page_numbers_;
 };
 
 }  // namespace capsule::allocator

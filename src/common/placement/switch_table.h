@@ -55,7 +55,12 @@ class SwitchTable {
   size_t size() const { return ids_.size(); }
 
  private:
-  size_t FindIndex(SwitchId id) const { return std::ranges::lower_bound(ids_, id) - ids_.begin(); }
+  size_t FindIndex(SwitchId id) const {
+    // IDs are usually consecutive.
+    const size_t offset = ids_.empty() ? 0 : id - ids_.front();
+    if (offset < ids_.size() && ids_[offset] == id) return offset;
+    return std::ranges::lower_bound(ids_, id) - ids_.begin();
+  }
 
   std::vector<SwitchId> ids_;
   std::vector<std::pair<SwitchId, Value>> entries_;
