@@ -54,6 +54,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The allocator at 1,000 switches](allocator-scale.md)
 - [The latency of one change](change-latency.md)
 - [The tail of a resize](resize-tail.md)
+- [The steps of a resize at full size](resize-steps.md)
 - [Storms of resizes](resize-storms.md)
 - [Placement: block size, switch choice and the one neighbor move](placement.md)
 - [Batched cache reads against Valkey and memcached](peers.md)

@@ -1,6 +1,7 @@
 # Where a change's time goes
 
 **Problem.** The targets are a resize p99 of 50 ms in `switches-1000.toml` and of 15 ms in `tenants.toml`, and 60 us of the leader for each change.
+[resize-steps.md](resize-steps.md) continues this entry at full size, and corrects its verdict on the switches' idle cost.
 **None is met.** All figures are from eight pinned cores of a 32-core virtual machine whose load average was 50 to 220. Nothing ran at full size.
 
 ## The stages

@@ -40,6 +40,10 @@ TEST(CorePlacementTest, SeparatesEtcdFromTheAllocatorsAndGivesSwitchControlThrea
   EXPECT_THAT(layout.switch_cores, ElementsAre(5, 6, 7, 8, 9, 10));
   EXPECT_TRUE(layout.pins_switches);
 
+  const CoreLayout odd = DivideFor48Switches({6}, 15);
+  EXPECT_THAT(odd.etcd_cores, ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(odd.allocator_cores, ElementsAre(4, 5, 6, 7, 8));
+
   const CoreLayout larger = DivideFor48Switches({6}, 16);
   EXPECT_THAT(larger.etcd_cores, ElementsAre(0, 1, 2, 3, 4));
   EXPECT_THAT(larger.allocator_cores, ElementsAre(5, 6, 7, 8, 9));

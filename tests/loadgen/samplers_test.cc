@@ -35,6 +35,18 @@ TEST(WeightedSamplerTest, FollowsWeights) {
   }
 }
 
+TEST(WeightedSamplerTest, FollowsWeightsWhenTallColumnsBecomeShort) {
+  const std::vector<double> weights = {11, 12, 0, 11, 25, 1, 10, 0, 13, 17};
+  const WeightedSampler sampler(weights);
+  Random random(1, 0);
+  std::vector<double> counts(weights.size());
+  for (int draw = 0; draw < kDrawCount; ++draw) ++counts[sampler.DrawIndex(random)];
+  EXPECT_EQ(counts[2] + counts[7], 0);
+  for (size_t index = 0; index < weights.size(); ++index) {
+    EXPECT_NEAR(counts[index] / kDrawCount, weights[index] / 100, 0.002);
+  }
+}
+
 TEST(ZipfSamplerTest, MatchesExactDistribution) {
   constexpr uint32_t kCount = 100'000;
   for (const double exponent : {0.0, 0.99, 1.5}) {

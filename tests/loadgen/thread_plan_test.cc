@@ -94,8 +94,8 @@ TEST(ThreadPlanTest, UsesTheWholeLoadHostForARunningFleet) {
 
 TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
   const ThreadPlan plan = PlanBundledWorkload("small-tenants", 32);
-  EXPECT_EQ(plan.cluster.control_core_count, 10);
-  EXPECT_EQ(plan.client_core_count, 2);
+  EXPECT_EQ(plan.cluster.control_core_count, 9);
+  EXPECT_EQ(plan.client_core_count, 3);
 }
 
 TEST(ThreadPlanTest, ConfinesNothingUnderLightLoadOnLargeMachine) {

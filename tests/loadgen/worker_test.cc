@@ -20,9 +20,7 @@ bool WaitUntilReadable(Endpoint& endpoint) {
 }
 
 void PublishEmptyTenantSet(Worker& worker, uint64_t version) {
-  const auto tenant_set = std::make_shared<TenantSet>();
-  tenant_set->version = version;
-  worker.SetTenantSet(tenant_set);
+  worker.SetTenantSet(std::make_shared<TenantSet>(), version);
 }
 
 TEST(WorkerTest, DoesNotReadAnEndpointThatItReleasedAtTheEndOfTheWarmup) {

@@ -10,6 +10,8 @@ namespace {
 // Each turn of a switch that has no capsule delays the others on its core.
 constexpr size_t kMaxPinnedSwitchesPerCore = 12;
 constexpr uint32_t kCoresPerControlCore = 6;
+// etcd takes more CPU time than the allocators only at the rates that these many cores serve.
+constexpr size_t kMaxLightControlCoreCount = 5;
 // A thread that starts during the first pass over a process may inherit the wrong cores.
 constexpr int kPassesPerProcess = 2;
 
@@ -41,7 +43,9 @@ CoreLayout DivideCores(const CoreOptions& options, std::span<const int> cores,
   if (control_count < 3 || switch_count == nodes.size()) return layout;
 
   // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
-  const auto etcd_end = cores.begin() + (control_count + 1) / 2;
+  const size_t etcd_count =
+      control_count > kMaxLightControlCoreCount ? control_count / 2 : (control_count + 1) / 2;
+  const auto etcd_end = cores.begin() + etcd_count;
   layout.etcd_cores.assign(cores.begin(), etcd_end);
   layout.allocator_cores.assign(etcd_end, control_end);
   return layout;

@@ -115,6 +115,8 @@ class Population {
  private:
   struct WorkerTenants {
     uint64_t version = 0;
+    // Null until the first PublishTenantSet.
+    std::shared_ptr<const TenantSet> tenant_set;
     std::vector<TenantSet::Entry> entries;
     // One for each entry.
     std::vector<double> weights;
@@ -162,6 +164,9 @@ class Population {
   void AddToWorkers(Tenant& tenant);
   void RemoveFromWorkers(Tenant& tenant);
   void PublishTenantSet(uint32_t worker_index);
+  // Makes the worker take its attached and detached peers and record its samples. Unlike
+  // PublishTenantSet, it takes constant time.
+  void RepeatTenantSet(uint32_t worker_index);
   void RetireSamples(Tenant& tenant);
 
   RunState& state_;

@@ -2,6 +2,7 @@
 // one worker. With shared sockets a tenant follows its switch, so that batches stay full.
 #include <numeric>
 
+#include "base/backoff.h"
 #include "base/status.h"
 #include "cli_limits/limits.h"
 #include "loadgen/population.h"
@@ -11,6 +12,8 @@ namespace {
 
 // The work of a tenant's servers, relative to that of its clients.
 constexpr double kServerLoadFactor = 0.8;
+// Hundreds of leaves can wait for the workers at once.
+constexpr Duration kMaxWorkerPollInterval = 16 * kWorkerPollInterval;
 
 }  // namespace
 
@@ -69,7 +72,7 @@ void Population::SpreadPeers(Tenant& tenant) {
     peer.worker_index = *choice;
     std::rotate(choice, choice + 1, worker_indexes.end());
     workers_[peer.worker_index]->AttachPeer(peer);
-    if (position < server_count) PublishTenantSet(peer.worker_index);
+    if (position < server_count) RepeatTenantSet(peer.worker_index);
   }
   UpdateLoads(tenant);
 }
@@ -90,9 +93,10 @@ void Population::WaitForWorkers(std::unique_lock<std::mutex> lock) {
   std::ranges::transform(worker_tenants_, versions.begin(), &WorkerTenants::version);
   lock.unlock();
   // Workers run until the churn has ended.
+  Backoff backoff(kWorkerPollInterval, kMaxWorkerPollInterval);
   for (size_t index = 0; index < workers_.size(); ++index) {
     while (workers_[index]->GetTenantSetVersion() < versions[index]) {
-      std::this_thread::sleep_for(kWorkerPollInterval);
+      std::this_thread::sleep_for(backoff.TakeDelay());
     }
   }
 }
@@ -124,11 +128,11 @@ void Population::TransferServers(std::span<const std::pair<uint32_t, uint32_t>> 
       peers.push_back(&peer);
     }
   }
-  for (const auto& pair : worker_pairs) PublishTenantSet(pair.first);
+  for (const auto& pair : worker_pairs) RepeatTenantSet(pair.first);
   WaitForWorkers(std::move(lock));
   lock = std::unique_lock(mutex_);
   for (Peer* peer : peers) workers_[peer->worker_index]->AttachPeer(*peer);
-  for (const auto& pair : worker_pairs) PublishTenantSet(pair.second);
+  for (const auto& pair : worker_pairs) RepeatTenantSet(pair.second);
 }
 
 void Population::DetachPeers(Tenant& tenant) {
@@ -137,7 +141,7 @@ void Population::DetachPeers(Tenant& tenant) {
   for (Peer& peer : tenant.peers) {
     worker_tenants_[peer.worker_index].load -= peer.load;
     workers_[peer.worker_index]->DetachPeer(peer);
-    PublishTenantSet(peer.worker_index);
+    RepeatTenantSet(peer.worker_index);
   }
   WaitForWorkers(std::move(lock));
 }
@@ -150,7 +154,8 @@ void Population::StopTenant(Tenant& tenant) {
   WaitForWorkers(std::move(lock));
   // The clients stop before their servers. Each capsule completes within its timeout.
   for (Peer& peer : tenant.peers) {
-    for (;; std::this_thread::sleep_for(kWorkerPollInterval)) {
+    for (Backoff backoff(kWorkerPollInterval, kMaxWorkerPollInterval);;
+         std::this_thread::sleep_for(backoff.TakeDelay())) {
       const std::lock_guard peer_lock(peer.lock);
       if (peer.pending_count > 0) continue;
       peer.driver = nullptr;
@@ -166,7 +171,7 @@ void Population::StopTenant(Tenant& tenant) {
   } else {
     // Any worker may have samples of the tenant to record.
     lock = std::unique_lock(mutex_);
-    for (uint32_t index = 0; index < workers_.size(); ++index) PublishTenantSet(index);
+    for (uint32_t index = 0; index < workers_.size(); ++index) RepeatTenantSet(index);
     WaitForWorkers(std::move(lock));
   }
   tenant.driver.reset();
@@ -194,16 +199,18 @@ void Population::PublishTenantSet(uint32_t worker_index) {
   if (!phase_index_) return;
   WorkerTenants& assigned = worker_tenants_[worker_index];
   assigned.weight = std::reduce(assigned.weights.begin(), assigned.weights.end());
-  auto tenant_set = std::make_shared<TenantSet>(TenantSet{++assigned.version,
-                                                          assigned.entries,
-                                                          assigned.weights,
-                                                          WeightedSampler(assigned.weights),
-                                                          assigned.weight,
-                                                          {}});
+  assigned.tenant_set = std::make_shared<TenantSet>(TenantSet{
+      assigned.entries, assigned.weights, WeightedSampler(assigned.weights), assigned.weight, {}});
   double total_weight = 0;
   for (const WorkerTenants& other : worker_tenants_) total_weight += other.weight;
   state_.total_weight = total_weight;
-  workers_[worker_index]->SetTenantSet(std::move(tenant_set));
+  RepeatTenantSet(worker_index);
+}
+
+void Population::RepeatTenantSet(uint32_t worker_index) {
+  WorkerTenants& assigned = worker_tenants_[worker_index];
+  if (assigned.tenant_set == nullptr) return;
+  workers_[worker_index]->SetTenantSet(assigned.tenant_set, ++assigned.version);
 }
 
 void Population::SelectPhase(size_t phase_index) {

@@ -30,8 +30,6 @@ struct TenantSet {
     uint32_t kind = 0;
     uint8_t client_index = 0;
   };
-  // Increases with each tenant set of a worker.
-  uint64_t version = 0;
   // Sorted by kind.
   std::vector<Entry> entries;
   // One for each entry.

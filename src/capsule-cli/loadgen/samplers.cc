@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <utility>
 
 namespace capsule::loadgen {
 namespace {
@@ -11,6 +12,8 @@ constexpr double kBurstRateFactor = 4;
 constexpr double kMeanBurstNs = 200'000;
 // Below this rate a burst almost never holds two capsules, and stepping over bursts is slow.
 constexpr double kMinBurstyRatePerS = 1;
+
+uint32_t ComputeThreshold(double height) { return static_cast<uint32_t>(height * UINT32_MAX); }
 
 double DrawBurstLength(Random& random) { return kMeanBurstNs * (0.5 + random.DrawFraction()); }
 
@@ -36,25 +39,31 @@ double ExponentialSampler::DrawAtEdge(size_t layer, double value, Random random)
 
 WeightedSampler::WeightedSampler(std::span<const double> weights) {
   const double total = std::reduce(weights.begin(), weights.end());
-  std::vector<double> heights;
-  std::vector<uint32_t> short_columns;
-  std::vector<uint32_t> tall_columns;
-  columns_.reserve(weights.size());
-  heights.reserve(weights.size());
-  for (uint32_t index = 0; index < weights.size(); ++index) {
-    columns_.push_back({UINT32_MAX, index});
-    heights.push_back(total > 0 ? weights[index] * weights.size() / total : 1);
-    (heights.back() < 1 ? short_columns : tall_columns).push_back(index);
-  }
-  while (!short_columns.empty() && !tall_columns.empty()) {
-    const uint32_t index = short_columns.back();
-    const uint32_t alias = tall_columns.back();
-    short_columns.pop_back();
-    columns_[index] = {static_cast<uint32_t>(heights[index] * UINT32_MAX), alias};
-    heights[alias] -= 1 - heights[index];
-    if (heights[alias] < 1) {
-      tall_columns.pop_back();
-      short_columns.push_back(alias);
+  const auto count = static_cast<uint32_t>(weights.size());
+  columns_.resize(count);
+  for (uint32_t index = 0; index < count; ++index) columns_[index] = {UINT32_MAX, index};
+  if (total <= 0) return;
+  // Two cursors take the place of work lists, because each join and leave builds a sampler.
+  const auto get_height = [&, scale = count / total](uint32_t index) {
+    return weights[index] * scale;
+  };
+  const auto find_column = [&](uint32_t index, bool is_tall) {
+    while (index < count && (get_height(index) >= 1) != is_tall) ++index;
+    return index;
+  };
+  uint32_t short_index = find_column(0, /*is_tall=*/false);
+  uint32_t tall_index = find_column(0, /*is_tall=*/true);
+  for (double tall_height = tall_index < count ? get_height(tall_index) : 0; tall_index < count;) {
+    if (tall_height < 1) {
+      const uint32_t alias = find_column(tall_index + 1, /*is_tall=*/true);
+      if (alias == count) return;
+      columns_[std::exchange(tall_index, alias)] = {ComputeThreshold(tall_height), alias};
+      tall_height += get_height(alias) - 1;
+    } else {
+      if (short_index == count) return;
+      columns_[short_index] = {ComputeThreshold(get_height(short_index)), tall_index};
+      tall_height += get_height(short_index) - 1;
+      short_index = find_column(short_index + 1, /*is_tall=*/false);
     }
   }
 }

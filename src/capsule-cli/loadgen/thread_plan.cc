@@ -52,7 +52,7 @@ constexpr double kMinControlCoreCount = 2;
 constexpr double kControlCoreFraction = 0.2;
 constexpr double kChangesPerControlCore = 250;
 // The generator's part of the control cores.
-constexpr double kClientCoreFraction = 0.18;
+constexpr double kClientCoreFraction = 0.22;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
 constexpr double kMaxLightLoadFraction = 0.25;
 constexpr size_t kMaxSmallMachineCoreCount = 4;

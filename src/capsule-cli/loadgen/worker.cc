@@ -37,10 +37,11 @@ Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t s
   EnterPhase(0);
 }
 
-void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set) {
+void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set, uint64_t version) {
   {
     const std::lock_guard lock(next_tenant_set_mutex_);
     next_tenant_set_ = std::move(tenant_set);
+    next_tenant_set_version_ = version;
     has_next_tenant_set_ = true;
   }
   sockets_->Wake();
@@ -146,7 +147,7 @@ void Worker::AdoptTenantSet() {
   }
   for (Peer* peer : std::exchange(leaving_peers_, {})) sockets_->DetachPeer(*peer);
   tenant_set_ = std::move(next_tenant_set_);
-  tenant_set_version_ = tenant_set_->version;
+  tenant_set_version_ = next_tenant_set_version_;
   has_next_tenant_set_ = false;
 }
 

@@ -20,8 +20,8 @@ class Worker {
   // `stream` selects the random sequence.
   Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream);
 
-  // Thread-safe.
-  void SetTenantSet(std::shared_ptr<const TenantSet> tenant_set);
+  // Thread-safe. `version` increases with each call, also if `tenant_set` is the previous one.
+  void SetTenantSet(std::shared_ptr<const TenantSet> tenant_set, uint64_t version = 0);
   // These take effect with the next tenant set.
   void AttachPeer(Peer& peer);
   void DetachPeer(Peer& peer);
@@ -96,6 +96,7 @@ class Worker {
 
   std::mutex next_tenant_set_mutex_;
   std::shared_ptr<const TenantSet> next_tenant_set_;
+  uint64_t next_tenant_set_version_ = 0;
   std::vector<Peer*> joining_peers_;
   std::vector<Peer*> leaving_peers_;
   std::atomic<bool> has_next_tenant_set_ = false;
