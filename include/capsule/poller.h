@@ -35,7 +35,8 @@ class Poller {
   // Sends the endpoints' replies and wakes the switches that have new capsules. Then returns the
   // tags of the channels that need Poll and of the endpoints that need Receive, after up to
   // `timeout` if there is none: a busy thread then yields its core, and a quiet one sleeps. A
-  // member is returned until it gets that call. The result is valid until the next Wait.
+  // member is returned until it gets that call. But while members with lanes have work, those that
+  // use only UDP take turns. The result is valid until the next Wait.
   std::span<const uint64_t> Wait(std::chrono::nanoseconds timeout = {});
   // Ends the present or the next Wait that finds no work.
   void Wake() const;

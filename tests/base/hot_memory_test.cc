@@ -38,6 +38,12 @@ TEST(HotMemoryTest, ConcurrentThreadsGetAlignedAndDisjointBlocks) {
   CheckRandomBlocks(2);
 }
 
+TEST(HotMemoryTest, BlocksOfReservedMemoryAreDisjoint) {
+  const std::jthread other_thread(CheckRandomBlocks, 3);
+  ReserveHotMemory(3 << 20);
+  CheckRandomBlocks(4);
+}
+
 TEST(HotMemoryTest, DerivedObjectReturnsAllOfItsBlockForReuse) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "a sanitizer build takes every block from operator new";

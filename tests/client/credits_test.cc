@@ -28,7 +28,10 @@ class SimulatedPath {
       for (offered_ += offered_rate; offered_ >= 1; --offered_) {
         if (send_times_.size() == window) continue;
         const bool has_credit = send_times_.size() < credits_.limit();
-        if (!has_credit) credits_.RecordShortage(now_);
+        if (!has_credit) {
+          credits_.ShortenInterval();
+          credits_.RecordShortage(now_);
+        }
         if (has_credit || !credits_.is_congested()) {
           send_times_.push_back(now_);
         } else {
@@ -74,6 +77,46 @@ TEST(CreditsTest, OverloadKeepsTheRateAndAShortQueueAndEnds) {
     path.Run(100ms, 50, 100);
     EXPECT_EQ(path.Run(1s, 90, 100).refused_count, 0);
   }
+}
+
+TEST(CreditsTest, OverloadIsRecognizedWithinMilliseconds) {
+  SimulatedPath path;
+  path.Run(1s, 5, 10);
+  EXPECT_LT(path.Run(10ms, 40, 10).max_round_trip, 10ms);
+  EXPECT_LT(path.Run(100ms, 40, 10).max_round_trip, 30ms);
+  EXPECT_LT(path.Run(1s, 40, 10).max_round_trip, 5ms);
+}
+
+// B670: the base round trip became negative, which kept the limit at its minimum and could cause a
+// division by zero.
+TEST(CreditsTest, RarePollsDoNotLowerTheBaseRoundTrip) {
+  TimePoint now{1h};
+  Credits credits(now);
+  const auto run_interval = [&](Duration endpoint_round_trip, Duration poll_interval) {
+    credits.RecordShortage(now);
+    credits.RecordReply(Credits::Source::kSwitch, 100us, poll_interval);
+    credits.RecordReply(Credits::Source::kEndpoint, endpoint_round_trip, poll_interval);
+    credits.Update({1000, client::kMinCredits, 1s}, now += client::kCreditInterval);
+  };
+  for (int count = 0; count < 200; ++count) run_interval(500ms, 15ms);
+  ASSERT_EQ(credits.limit(), client::kMinCredits);
+  for (int count = 0; count < 10; ++count) run_interval(100us, {});
+  EXPECT_GT(credits.limit(), client::kMinCredits);
+}
+
+// B671
+TEST(CreditsTest, EndpointThatRunsAsRarelyAsItsCallerIsNoQueue) {
+  TimePoint now{1h};
+  Credits credits(now);
+  credits.RecordReply(Credits::Source::kEndpoint, 100us, {});
+  for (uint32_t interval = 0; interval < 10; ++interval) {
+    credits.RecordShortage(now);
+    for (uint32_t count = 0; count < credits.limit(); ++count)
+      credits.RecordReply(Credits::Source::kEndpoint, 10ms, 5ms);
+    credits.Update({1000 * (interval + 1), credits.limit(), 1s}, now += client::kCreditInterval);
+  }
+  EXPECT_FALSE(credits.is_congested());
+  EXPECT_GT(credits.limit(), 10'000);
 }
 
 TEST(CreditsTest, SenderWithItsOwnWindowIsNotRefused) {

@@ -6,6 +6,7 @@
 #include <latch>
 #include <numeric>
 
+#include "base/hot_memory.h"
 #include "base/status.h"
 #include "loadgen/backend_host.h"
 #include "loadgen/churn.h"
@@ -34,6 +35,8 @@ constexpr int kMaxSetupAttemptCount = 5;
 constexpr Duration kSetupProgressInterval = std::chrono::seconds(5);
 // For the tenants that join.
 constexpr size_t kSpareModelBytes = 64 << 20;
+// For those, and for the backlogs of a fault.
+constexpr size_t kSpareHotBytes = 64 << 20;
 
 void RunInParallel(size_t count, double share_fraction,
                    const std::function<void(size_t)>& function) {
@@ -253,7 +256,10 @@ absl::Status Benchmark::RunTraffic() {
   AgeFleet(churn);
   Rebalancer rebalancer(state_, threads_, *population_);
   rebalancer.BalanceBeforeTraffic();
-  if (threads_.dedicates_cores) HugePageResource::Get()->Reserve(kSpareModelBytes);
+  if (threads_.dedicates_cores) {
+    HugePageResource::Get()->Reserve(kSpareModelBytes);
+    ReserveHotMemory(kSpareHotBytes);
+  }
   if (threads_.client_core_count > 0) {
     ConfineProcess(getpid(),
                    std::span(environment_.reservation->cores).first(threads_.client_core_count));

@@ -10,6 +10,8 @@ namespace capsule::loadgen {
 namespace {
 
 // Tenants that are created together are placed in any order, so they must be a small part of all.
+constexpr size_t kProcessesPerStartingProcess = 22;
+constexpr size_t kMinStartingProcessCount = 4;
 constexpr size_t kMaxStartingProcessCount = 32;
 
 class TenantSession {
@@ -24,8 +26,10 @@ class TenantSession {
     CAPSULE_ASSIGN_OR_RETURN(std::vector<uint32_t> indexes, sizer.OrderForPlacement(switch_count));
     std::erase_if(indexes, [&](uint32_t rank) { return rank >= workload.generator.process_count; });
     std::vector<pid_t> pids(indexes.size());
+    const size_t starting_count = std::clamp(indexes.size() / kProcessesPerStartingProcess,
+                                             kMinStartingProcessCount, kMaxStartingProcessCount);
     for (size_t ready_count = 0; const uint32_t index : indexes) {
-      while (processes_.size() < std::min(ready_count + kMaxStartingProcessCount, indexes.size())) {
+      while (processes_.size() < std::min(ready_count + starting_count, indexes.size())) {
         CAPSULE_RETURN_IF_ERROR(StartProcess(indexes[processes_.size()]));
       }
       while (!exchange_.IsReady(index)) {

@@ -280,9 +280,11 @@ GeneratorConfig ReadGenerator(const TomlReader& table, const Workload& workload)
   if (generator.has_containers && generator.host_count == 0)
     table.Fail("containers", "needs hosts");
   generator.agent_thread_count = table.GetInteger("agent_threads", 0U, 1, 64);
-  const double warmup_s = std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
+  // Processes set up their lanes in parallel.
+  const double warmup_s =
+      generator.process_count > 0 ? 2 : std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
   generator.warmup_s =
-      table.GetDouble("warmup_s", opens_many_sockets ? warmup_s : 0, 0, kMaxWarmupS);
+      table.GetDouble("warmup_s", workload.sockets.AreShared() ? 0 : warmup_s, 0, kMaxWarmupS);
   generator.max_lag_ms = table.GetDouble("max_lag_ms", generator.max_lag_ms, 0.01, 10'000);
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);

@@ -40,6 +40,15 @@ class HotArena {
     first = new (block) FreeBlock{first};
   }
 
+  void Reserve(size_t byte_count) {
+    for (size_t reserved_bytes = 0; reserved_bytes < byte_count; reserved_bytes += kHugePageBytes) {
+      std::byte* const region = AllocateRegion(/*is_huge_page=*/true);
+      std::fill_n(region, kHugePageBytes, std::byte());
+      const std::scoped_lock lock(GetHotMemoryMutex());
+      spare_regions_ = new (region) FreeBlock{spare_regions_};
+    }
+  }
+
  private:
   static constexpr size_t kHugePageBytes = size_t{2} << 20;
 
@@ -51,18 +60,25 @@ class HotArena {
     return (std::max<size_t>(byte_count, 1) + kCacheLineBytes - 1) / kCacheLineBytes;
   }
 
+  static std::byte* AllocateRegion(bool is_huge_page) {
+    void* const region = operator new(kHugePageBytes, std::align_val_t{kHugePageBytes});
+    // A refusal costs only speed.
+    if (is_huge_page) madvise(region, kHugePageBytes, MADV_HUGEPAGE);
+    return static_cast<std::byte*>(region);
+  }
+
   void AddRegion() {
     // A process with a few channels must not pay for a whole huge page.
-    const bool is_first = next_ == nullptr;
-    next_ = static_cast<std::byte*>(operator new(kHugePageBytes, std::align_val_t{kHugePageBytes}));
+    next_ = spare_regions_ != nullptr
+                ? reinterpret_cast<std::byte*>(std::exchange(spare_regions_, spare_regions_->next))
+                : AllocateRegion(/*is_huge_page=*/next_ != nullptr);
     region_end_ = next_ + kHugePageBytes;
-    // A refusal costs only speed.
-    if (!is_first) madvise(next_, kHugePageBytes, MADV_HUGEPAGE);
   }
 
   // The unused part of the newest region.
   std::byte* next_ = nullptr;
   std::byte* region_end_ = nullptr;
+  FreeBlock* spare_regions_ = nullptr;
   // By line count.
   std::array<FreeBlock*, kMaxHotBlockBytes / kCacheLineBytes + 1> free_blocks_{};
 };
@@ -74,6 +90,10 @@ constinit HotArena hot_arena;
 void* AllocateHotMemory(size_t byte_count) {
   if (HotArena::Serves(byte_count)) return hot_arena.Allocate(byte_count);
   return operator new(byte_count, std::align_val_t{kCacheLineBytes});
+}
+
+void ReserveHotMemory(size_t byte_count) {
+  if (HotArena::Serves(kCacheLineBytes)) hot_arena.Reserve(byte_count);
 }
 
 void FreeHotMemory(void* block, size_t byte_count) {

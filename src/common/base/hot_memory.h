@@ -19,6 +19,10 @@ void* AllocateHotMemory(size_t byte_count);
 // `byte_count` is that of the allocation.
 void FreeHotMemory(void* block, size_t byte_count);
 
+// Makes memory resident for later allocations. In a virtual machine, the first touch of a huge page
+// can hold its thread for 10 ms.
+void ReserveHotMemory(size_t byte_count);
+
 // As a base class, it puts the objects that `new` creates into hot memory.
 struct HotObject {
   // NOLINTNEXTLINE(misc-new-delete-overloads): its operator delete is the sized one.

@@ -1,12 +1,18 @@
 // The kernel's scheduling of the calling thread.
 #pragma once
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <charconv>
 #include <chrono>
 #include <cstdint>
+
+#include "base/file.h"
 
 namespace capsule {
 
@@ -31,6 +37,19 @@ inline void SetTimeSlice(std::chrono::nanoseconds time_slice) {
   }
   attributes.runtime_ns = time_slice.count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// The total time for which the calling thread has been runnable without running, or 0 if the kernel
+// does not say. It takes three system calls, and does not allocate.
+inline std::chrono::nanoseconds ReadRunDelay() {
+  // "RUN_TIME_NS RUN_DELAY_NS SLICE_COUNT"
+  const FileDescriptor file(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 64> text = {};
+  int64_t run_delay_ns = 0;
+  if (read(file.get(), text.data(), text.size()) > 0) {
+    std::from_chars(std::ranges::find(text, ' ') + 1, text.end(), run_delay_ns);
+  }
+  return std::chrono::nanoseconds(run_delay_ns);
 }
 
 }  // namespace capsule

@@ -3,6 +3,7 @@
 
 #include <sched.h>
 
+#include "base/scheduling.h"
 #include "base/timing.h"
 #include "port/wait_policy.h"
 
@@ -11,12 +12,10 @@ namespace capsule::port {
 // The wait lasts as long as the object, so it includes a sleep that follows the yields.
 class ThreadWait {
  public:
-  explicit ThreadWait(TimePoint now, TimePoint deadline = TimePoint::max()) : deadline_(deadline) {
-    policy_.BeginWait(now);
-  }
+  ThreadWait(TimePoint now, TimePoint deadline) { policy_.BeginWait(now, deadline); }
   ThreadWait(const ThreadWait&) = delete;
   ThreadWait& operator=(const ThreadWait&) = delete;
-  ~ThreadWait() { policy_.EndWait(Clock::now(), deadline_); }
+  ~ThreadWait() { policy_.EndWait(Clock::now()); }
 
   // Yields until `is_done(now)`. Returns false if the caller should sleep instead.
   template <typename Predicate>
@@ -29,9 +28,7 @@ class ThreadWait {
   }
 
  private:
-  static constinit inline thread_local WaitPolicy policy_{};
-
-  const TimePoint deadline_;
+  static constinit inline thread_local WaitPolicy policy_{ReadRunDelay};
 };
 
 }  // namespace capsule::port

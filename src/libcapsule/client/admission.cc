@@ -13,6 +13,7 @@ constexpr uint32_t kReservedSlotDivisor = 16;
 [[gnu::noinline]] Admission::Verdict Admission::CheckLimits(Flow& flow, const Program& program,
                                                             const Request& request) {
   if (!HasFreeSlot(flow, request.is_follow_up)) return Verdict::kRefuse;
+  if (flow.pending_count >= flow.credits.limit()) flow.credits.ShortenInterval();
   const bool may_flood_endpoint =
       program.can_forward() && request.expect_reply && request.bypass != Bypass::kAlways;
   if (request.is_follow_up || flow.pending_count < flow.credits.limit() ||

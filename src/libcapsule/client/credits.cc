@@ -8,17 +8,26 @@ namespace {
 // An endpoint's queue may hold a capsule for this fraction of the timeout.
 constexpr int kEndpointQueueTimeoutDivisor = 8;
 // At kMinCredits the queue is not this channel's, or the path has become longer. The base round
-// trip then moves by this fraction of the difference in each interval.
-constexpr int kBaseDriftDivisor = 64;
+// trip then follows the delay with this time constant.
+constexpr Duration kBaseDriftDuration = std::chrono::milliseconds(640);
 // A slow endpoint counts as dead after this many times the duration that its queue takes to drain.
 constexpr int kSilentDrainCount = 4;
 // After the last capsule that a congestion has refused.
 constexpr Duration kRecurrenceDuration = std::chrono::seconds(1);
+constexpr uint32_t kMinReplyCountPerInterval = 8;
 constexpr uint32_t kCongestedGrowthDivisor = 8;
 constexpr uint32_t kUnusedDecayDivisor = 8;
 constexpr uint32_t kMaxCredits = 1 << 20;
 
 }  // namespace
+
+void Credits::ShortenInterval() {
+  // An interval without the replies of a slow endpoint would hide its queue.
+  const Source source = has_endpoint_replies_ ? Source::kEndpoint : Source::kSwitch;
+  if (GetSample(source).reply_count < kMinReplyCountPerInterval) return;
+  interval_end_time_ =
+      interval_start_time_ + std::clamp(base_round_trip_, kMinCreditInterval, kCreditInterval);
+}
 
 void Credits::RecordShortage(TimePoint now) {
   if (now - std::exchange(shortage_time_, now) >= 2 * kCreditInterval && has_emptied_in_congestion_)
@@ -40,10 +49,12 @@ uint32_t Credits::CountReplies() const {
 
 void Credits::Update(const Usage& usage, TimePoint now) {
   const Duration interval = now - std::exchange(interval_start_time_, now);
+  interval_end_time_ = now + kCreditInterval;
   const Sample& endpoint_sample = GetSample(Source::kEndpoint);
   base_round_trip_ = std::min({base_round_trip_, GetSample(Source::kSwitch).min_round_trip,
                                endpoint_sample.min_round_trip});
   if (endpoint_sample.reply_count > 0) {
+    has_endpoint_replies_ = true;
     endpoint_reply_time_ = now;
     const Duration drain_duration =
         has_shortage_ ? interval * usage.in_flight_count / endpoint_sample.reply_count : Duration();
@@ -59,7 +70,7 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   }
   if (!has_queue_ && has_shortage_) {
     Grow(usage, now);
-  } else if (!has_queue_) {
+  } else if (!has_queue_ && interval >= kCreditInterval) {
     is_congested_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
     const uint32_t decay = std::min<int64_t>(interval / kCreditInterval, kUnusedDecayDivisor) *
@@ -100,8 +111,11 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now
   const double limit = std::max(count_deliveries(target_delay),
                                 usage.in_flight_count - count_deliveries(delay - target_delay));
   limit_ = std::clamp<double>(limit, kMinCredits, kMaxCredits);
-  if (limit_ == kMinCredits)
-    base_round_trip_ += (path_delay - base_round_trip_) / kBaseDriftDivisor;
+  // `path_delay` is only a lower bound, and negative for a caller that polls rarely.
+  if (limit_ == kMinCredits && path_delay > base_round_trip_) {
+    const double fraction = 1.0 * std::min(interval, kCreditInterval) / kBaseDriftDuration;
+    base_round_trip_ += duration_cast<Duration>((path_delay - base_round_trip_) * fraction);
+  }
   return true;
 }
 

@@ -33,12 +33,15 @@ class Credits {
     Duration timeout;
   };
 
-  explicit Credits(TimePoint now) : interval_start_time_(now), endpoint_reply_time_(now) {}
+  explicit Credits(TimePoint now)
+      : interval_end_time_(now + kCreditInterval),
+        interval_start_time_(now),
+        endpoint_reply_time_(now) {}
 
   uint32_t limit() const { return limit_; }
   bool is_congested() const { return is_congested_; }
   // When Update is due.
-  TimePoint GetIntervalEnd() const { return interval_start_time_ + kCreditInterval; }
+  TimePoint GetIntervalEnd() const { return interval_end_time_; }
 
   // The reply was read `round_trip` after its capsule had been sent, and had not arrived
   // `poll_interval` earlier.
@@ -46,8 +49,15 @@ class Credits {
     Sample& sample = samples_[static_cast<size_t>(source)];
     ++sample.reply_count;
     sample.min_round_trip = std::min(sample.min_round_trip, round_trip);
-    sample.min_path_delay = std::min(sample.min_path_delay, round_trip - poll_interval);
+    // On a crowded host the endpoint waits for its core as long as the caller does. Fewer capsules
+    // would not shorten that.
+    const Duration unread_duration =
+        source == Source::kEndpoint ? 2 * poll_interval : poll_interval;
+    sample.min_path_delay = std::min(sample.min_path_delay, round_trip - unread_duration);
   }
+  // The pending capsules have reached the limit. A queue grows while it is being recognized, so the
+  // interval then ends as soon as it has enough replies.
+  void ShortenInterval();
   // A capsule found no credit.
   void RecordShortage(TimePoint now);
   // No capsule is pending, so none is in a queue. In overload that happens whenever one poll reads
@@ -91,11 +101,13 @@ class Credits {
   // In this interval and in the previous one.
   bool has_shortage_ = false;
   bool had_shortage_ = false;
+  bool has_endpoint_replies_ = false;
   // When a queue was first seen. It outlasts that queue while credits stay short, because the limit
   // only moves the queue into the channel.
   std::optional<uint32_t> first_pending_count_;
-  TimePoint interval_start_time_;
+  TimePoint interval_end_time_;
   std::array<Sample, 3> samples_;
+  TimePoint interval_start_time_;
   Duration base_round_trip_ = Duration::max();
   // Of the last reply that an endpoint did not defer, or of the start of the shortage.
   TimePoint endpoint_reply_time_;

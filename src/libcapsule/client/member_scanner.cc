@@ -123,8 +123,10 @@ void MemberScanner::UpdateCursors(TimePoint now) {
 
 void MemberScanner::Scan(TimePoint now) {
   scan_time_ = now;
-  if (now >= kernel_check_time_ || now < kernel_activity_time_ + port::kSilenceBeforeWatch)
+  if (now >= kernel_check_time_ ||
+      (now < kernel_activity_time_ + port::kSilenceBeforeWatch && !has_waiting_members_)) {
     ReadKernelEvents(now);
+  }
   for (const PollerMember* member : members_with_several_rings_) {
     if (member->socket().HasFrame()) MarkDue(*member);
   }
@@ -149,6 +151,28 @@ void MemberScanner::Scan(TimePoint now) {
     // The rest of a typical frame, or the header of the next.
     Prefetch(cursors_[*index++].header + lane::kLineWords);
   }
+  has_waiting_members_ = false;
+  const size_t lane_count = ready_lists_[0].count + ready_lists_[1].count;
+  if (lane_count < ready_tags_.size() && lane_count > 0) [[unlikely]] {
+    PaceUdpMembers({ready_indexes_.data(), end}, now);
+  }
+}
+
+[[gnu::noinline]] void MemberScanner::PaceUdpMembers(std::span<const uint32_t> indexes,
+                                                     TimePoint now) {
+  ready_tags_.clear();
+  udp_indexes_.clear();
+  for (const uint32_t index : indexes) {
+    const Entry& entry = entries_[index];
+    if (entry.addresses.lane != nullptr) {
+      ready_tags_.push_back(entry.tag);
+    } else {
+      udp_indexes_.push_back(index);
+    }
+  }
+  for (const uint32_t index : udp_pacer_.SelectMembers(udp_indexes_, members_.size(), now))
+    ready_tags_.push_back(entries_[index].tag);
+  has_waiting_members_ = ready_tags_.size() < indexes.size();
 }
 
 void MemberScanner::Sleep(TimePoint deadline) {

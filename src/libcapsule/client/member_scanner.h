@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/fork.h"
 #include "base/hot_memory.h"
+#include "client/udp_pacer.h"
 #include "port/socket.h"
 
 namespace capsule::client {
@@ -111,6 +112,9 @@ class MemberScanner {
   void ReadKernelEvents(TimePoint now);
   // Sets ready_tags_.
   void Scan(TimePoint now);
+  // Takes the indexes of the members with work. Removes some of those without a lane from
+  // ready_tags_.
+  void PaceUdpMembers(std::span<const uint32_t> indexes, TimePoint now);
   void WaitForWork(TimePoint start, TimePoint deadline);
   // May end early.
   void Sleep(TimePoint deadline);
@@ -126,6 +130,11 @@ class MemberScanner {
   std::vector<uint64_t> ready_tags_;
   // By PollerMember::Kind.
   std::array<ReadyList, 2> ready_lists_;
+  UdpPacer udp_pacer_;
+  // Of the members that have work and no lane.
+  std::vector<uint32_t> udp_indexes_;
+  // The last scan has left out some of them.
+  bool has_waiting_members_ = false;
   TimePoint scan_time_;
   TimePoint kernel_check_time_;
   // Of the last datagram that a member has sent or received.

@@ -53,7 +53,9 @@ inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
 // ---- Credits ----
 
 inline constexpr Duration kCreditInterval = std::chrono::milliseconds(10);
-inline constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(1);
+// While the pending capsules have reached the limit.
+inline constexpr Duration kMinCreditInterval = std::chrono::milliseconds(1);
+inline constexpr Duration kTargetQueueDelay = std::chrono::microseconds(500);
 // An endpoint that serves 64 forwards within the timeout survives a burst.
 inline constexpr uint32_t kInitialCredits = 64;
 inline constexpr uint32_t kMinCredits = 32;

@@ -1,0 +1,12 @@
+# B671: credits took an endpoint's wait for its core for a queue
+
+**Seen** with 700 processes that always yield, at 14.4 M/s: a p99 of 0.7 to 1 s, although no process was more than 15 ms late.
+
+**Cause,** by reading. A forward takes one round of the core's processes to reach its endpoint, and its reply another to reach the channel. The credits excluded only the second.
+They then shrank to 32 for each two rounds, which is far below a busy tenant's rate and shortens no round.
+
+**Fix.** For an endpoint's reply, the caller's poll interval is excluded twice.
+
+**Limit.** An endpoint that runs much more rarely than its caller still looks like a queue.
+
+**Test.** `CreditsTest.EndpointThatRunsAsRarelyAsItsCallerIsNoQueue`.
