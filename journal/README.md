@@ -28,6 +28,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Lanes: the tenant's side](lanes-in-the-library.md)
 - [The tenants' cache misses](tenant-misses.md)
 - [Credits](credits.md)
+- [Encryption between hosts](encryption.md)
 - [Waiting: yield on a budget, then sleep](waiting.md)
 - [Executing each capsule once](at-most-once.md)
 - [Retransmission timers and congestion control](congestion-control.md)
