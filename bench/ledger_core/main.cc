@@ -1,6 +1,7 @@
 // The cost of the allocator core alone: the real time that the leader of simulated switches
 // spends on steady churn, on a backlog, when idle, on reads, on a takeover and on refusals.
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -218,11 +219,14 @@ void MeasureRefusals(TestFleet& fleet) {
 
 void RunBenchmark(uint32_t allocation_count, const Options& options) {
   const uint32_t cell_count = std::max(options.switch_count / kSwitchesPerCell, 1U);
+  // On huge pages, the sparse tables of each simulated switch would take another 15 MiB.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   TestFleet fleet({.switches_per_cell = options.switch_count / cell_count,
                    .switches_per_rack = 4,
                    .cell_count = cell_count,
                    .idle_switch_step_count = cell_count > 1 ? 50U : 1U});
   fleet.RunFor(std::chrono::seconds(1));
+  prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
   Churn churn(fleet, allocation_count, options);
   for (uint32_t step = 0; step < allocation_count / options.GetChangesPerStep(); ++step) {
     churn.RunStep(options.GetChangesPerStep());
