@@ -67,13 +67,14 @@ The p99 of all resizes was 42 to 65 ms in seven runs, and has two other causes:
 
 | Change | What it gains by itself |
 |---|---|
-| The heap is on huge pages. [cell-core-cost.md](cell-core-cost.md) rejected that for 6,000 allocations | 75 and 81 us for each change instead of 100 and 101, side by side. Three allocators with 5,000 tenants take 43 MiB more |
+| The heap is on huge pages. [cell-core-cost.md](cell-core-cost.md) rejected that for 6,000 allocations | 75 and 81 us for each change instead of 100 and 101, side by side. Three allocators with 5,000 tenants take 43 MiB more, and the peak in the test of long records rose from 188 to 213 MiB |
 | Groups of switches store their usage at different ticks | Transactions over 128 KiB, which take 10 ms, fell from 9% of all in one run to 2 and 5% in two calm runs. At 4% steal they were 19%. Without changes, a fleet of 576 switches or more now commits 100 times a second instead of 11 |
 | Commands go straight to the bus thread, not behind the probes | One thread hop. `Configure` took 0.4 ms instead of 0.7 in the main job, on different machines |
 | A switch is found by its offset, voters are ranked once, answers are moved, and usage totals are prefetched | Not timed separately |
 
 `ledger_core_bench --changes-per-s 10000 --full-percent 68 --duration-s 2` with 1,024 switches and 25,000 allocations took 74, 83 and 88 us for each change before, and 46, 53 and 76 us after
-all of these but the spread writes. The six runs were side by side on 8 cores of a busy machine.
+all of these but the spread writes. With 2,048 switches and 50,000 allocations it took 115, 141 and 151 us before, and **89, 92 and 112 us** after all, so the target of 60 us is missed.
+Each six runs were side by side on 8 cores of a busy machine. The benchmark keeps its simulated switches off huge pages, on which each would take 15 MiB more.
 
 The rest of the profile is flat. Copying and freeing records is 11% of it, encoding placements 10%, and results 5%.
 
