@@ -126,20 +126,6 @@ TEST_F(LinkTest, DeliversEachFrameOnceAndInOrderAcrossLostConnections) {
   }
 }
 
-TEST_F(LinkTest, PeekDeliversEachFrameOnceWithOrWithoutADiscard) {
-  TestLane& lane = AddLane(1);
-  for (int round = 0; round < 10; ++round) {
-    ASSERT_EQ(lane.Write(3), 3);
-    tenant_link_->SendNow();
-    switch_link_->Peek(*buffer_, [](RecordHeader, std::span<const Word>) { return false; });
-    EXPECT_EQ(lane.Read(), 3);
-    if (round % 2 == 1) switch_link_->DiscardInput(*buffer_);
-    std::byte byte{};
-    EXPECT_EQ(recv(switch_link_->descriptor(), &byte, 1, MSG_PEEK), round % 2 == 1 ? -1 : 1);
-  }
-  EXPECT_FALSE(switch_link_->has_failed());
-}
-
 TEST_F(LinkTest, StalledReaderFillsOnlyItsOwnLane) {
   TestLane& stalled = AddLane(1);
   TestLane& neighbor = AddLane(2);

@@ -110,7 +110,7 @@ void Gateway::ReadEvents(TimePoint now) {
         entry != links_by_descriptor_.end()) {
       RelayLink& link = *entry->second;
       link.record_count +=
-          link.link.Peek(*receive_buffer_, [&](relay::RecordHeader header, auto body) {
+          link.link.Receive(*receive_buffer_, [&](relay::RecordHeader header, auto body) {
             return HandleRecord(link, header, body, now);
           });
     } else if (const auto lane = lanes_by_descriptor_.find(event.data.fd);
@@ -317,7 +317,6 @@ void Gateway::Send(TimePoint now) {
   if (now >= next_expiry_time_) RemoveExpiredLanes(now);
   for (const auto& link : links_) link->link.Send(now);
   tunnels_.Send(now);
-  for (const auto& link : links_) link->link.DiscardInput(*receive_buffer_);
 }
 
 TimePoint Gateway::GetWakeTime() const {

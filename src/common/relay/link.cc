@@ -89,15 +89,12 @@ void Link::AddRecord(RecordType type, uint32_t stream_id, std::span<const std::b
 
 // ---- Input ----
 
-size_t Link::ReadRecords(ReceiveBuffer& buffer, RecordHandler handle_record, bool peeks) {
-  DiscardInput(buffer);
+size_t Link::Receive(ReceiveBuffer& buffer, RecordHandler handle_record) {
   const std::span bytes = std::as_writable_bytes(std::span(buffer));
   const std::span free_bytes = bytes.subspan(partial_record_.size());
-  const ssize_t received_count =
-      recv(socket_.get(), free_bytes.data(), free_bytes.size(), peeks ? MSG_PEEK : 0);
+  const ssize_t received_count = recv(socket_.get(), free_bytes.data(), free_bytes.size(), 0);
   has_failed_ |= received_count == 0 || (received_count < 0 && errno != EAGAIN);
   if (received_count <= 0) return 0;
-  if (peeks) peeked_byte_count_ = received_count;
   std::ranges::copy(partial_record_, bytes.data());
   const size_t byte_count = partial_record_.size() + received_count;
   std::span<const Word> words(buffer.data(), byte_count / sizeof(Word));
@@ -107,12 +104,6 @@ size_t Link::ReadRecords(ReceiveBuffer& buffer, RecordHandler handle_record, boo
   partial_record_.assign(reinterpret_cast<const std::byte*>(words.data()),
                          std::as_bytes(bytes).data() + byte_count);
   return record_count;
-}
-
-void Link::DiscardInput(ReceiveBuffer& buffer) {
-  // With MSG_TRUNC, TCP copies nothing.
-  if (const ssize_t count = std::exchange(peeked_byte_count_, 0); count > 0)
-    has_failed_ |= recv(socket_.get(), buffer.data(), count, MSG_TRUNC) != count;
 }
 
 // Each ring is in another core's cache. This pass lets those misses overlap.

@@ -61,16 +61,7 @@ class Link {
 
   // Reads the socket once. `handle_record` gets the types that MirroredLane does not take. Returns
   // the number of records.
-  size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record) {
-    return ReadRecords(buffer, handle_record, /*peeks=*/false);
-  }
-  // The same, but the bytes stay in the socket until DiscardInput. TCP acknowledges a read that
-  // empties the socket with a packet of its own, unless a send has come first.
-  size_t Peek(ReceiveBuffer& buffer, RecordHandler handle_record) {
-    return ReadRecords(buffer, handle_record, /*peeks=*/true);
-  }
-  // The next read also does this. It may overwrite `buffer`.
-  void DiscardInput(ReceiveBuffer& buffer);
+  size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record);
   // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
   size_t Send(TimePoint now);
   size_t SendNow() {
@@ -104,7 +95,6 @@ class Link {
   };
 
   void DivideQuanta();
-  size_t ReadRecords(ReceiveBuffer& buffer, RecordHandler handle_record, bool peeks);
   // Removes the complete records from the front of `words`, and returns their number.
   size_t ApplyRecords(std::span<const Word>& words, RecordHandler handle_record);
   void PrefetchRings(std::span<const Word> words) const;
@@ -130,7 +120,6 @@ class Link {
 
   // The start of a record whose end has not arrived.
   std::vector<std::byte> partial_record_;
-  size_t peeked_byte_count_ = 0;
   // Scratch space.
   std::vector<uint32_t> ready_indexes_;
   std::vector<MirroredLane*> unsignaled_lanes_;
