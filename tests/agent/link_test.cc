@@ -126,6 +126,17 @@ TEST_F(LinkTest, DeliversEachFrameOnceAndInOrderAcrossLostConnections) {
   }
 }
 
+TEST_F(LinkTest, OneSendTakesMoreThanATenantsQuantumWhileTheLinkHasRoom) {
+  const int buffer_bytes = 200'000;
+  setsockopt(tenant_link_->descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes,
+             sizeof(buffer_bytes));
+  TestLane& lane = AddLane(1);
+  lane.max_payload_size = 0;
+  // About 110 KB: more than three quanta, and more than one full send.
+  ASSERT_EQ(lane.Write(2000), 2000);
+  EXPECT_EQ(tenant_link_->SendNow(), 2000);
+}
+
 TEST_F(LinkTest, StalledReaderFillsOnlyItsOwnLane) {
   TestLane& stalled = AddLane(1);
   TestLane& neighbor = AddLane(2);

@@ -24,6 +24,8 @@ inline constexpr Duration kLinkStallTimeout = 3 * kLinkCheckInterval;
 // Up to kMaxSendBurst sends, and then this mean interval, no frame waits for its link.
 inline constexpr Duration kSendInterval = std::chrono::microseconds(50);
 inline constexpr int kMaxSendBurst = 4;
+// A link with a backlog gets a full send for each such time since its last, up to kMaxSendBurst.
+inline constexpr Duration kFullSendInterval = std::chrono::microseconds(500);
 // The readers' released counts join other output after the first time, and go alone after the
 // second.
 inline constexpr Duration kMinReleaseInterval = std::chrono::milliseconds(1);

@@ -13,7 +13,7 @@
 namespace capsule::relay {
 namespace {
 
-// What the lanes of one tenant may add to a send, together.
+// What the lanes of one tenant may add in one round, together.
 constexpr size_t kTenantQuantumWords = 4096;
 // The kernel's queue of unsent bytes is first in, first out, so it is kept short.
 constexpr int kMaxUnsentBytes = 64 << 10;
@@ -154,10 +154,17 @@ void Link::SignalReaders() {
 
 size_t Link::Send(TimePoint now) {
   if (now < next_send_time_ || has_failed_) return 0;
-  const size_t frame_count = output_size_ < kFullOutputSize ? WriteFrames() : 0;
-  if (now >= release_time_ + (output_size_ > 0 ? kMinReleaseInterval : kMaxReleaseInterval))
-    WriteControlFields(now);
-  if (output_size_ > 0) Flush(now);
+  // A caller with many links comes by rarely, which must not limit the rate of a busy one.
+  auto send_count = std::min<int64_t>((now - next_send_time_) / kFullSendInterval, kMaxSendBurst);
+  size_t frame_count = 0;
+  bool was_full = false;
+  do {
+    if (output_size_ < kFullOutputSize) frame_count += WriteFrames();
+    was_full = output_size_ >= kFullOutputSize;
+    if (now >= release_time_ + (output_size_ > 0 ? kMinReleaseInterval : kMaxReleaseInterval))
+      WriteControlFields(now);
+    if (output_size_ > 0) Flush(now);
+  } while (was_full && output_size_ == 0 && --send_count > 0);
   return frame_count;
 }
 
@@ -168,25 +175,31 @@ size_t Link::WriteFrames() {
     *ready_end = index;
     ready_end += cursors_[index].HasFrame() ? 1 : 0;
   }
-  const std::span ready(ready_indexes_.data(), ready_end);
+  std::span ready(ready_indexes_.data(), ready_end);
   for (const uint32_t index : ready) {
     Prefetch(cursors_[index].lane);
     PrefetchBytes(cursors_[index].frame + lane::kLineWords, 2 * lane::kLineBytes);
   }
   std::ranges::rotate(ready, std::ranges::lower_bound(ready, first_index_));
   size_t frame_count = 0;
-  for (const uint32_t index : ready) {
-    if (output_size_ >= kFullOutputSize) break;
-    first_index_ = index + 1;
-    Cursor& cursor = cursors_[index];
-    MirroredLane& lane = *cursor.lane;
-    for (cursor.deficit += cursor.quantum; cursor.deficit > 0 && lane.HasFrame(); ++frame_count) {
-      const size_t word_count = lane.WriteFrame(&output_[output_size_]) - &output_[output_size_];
-      output_size_ += word_count;
-      cursor.deficit -= static_cast<int32_t>(word_count);
+  // The quanta divide a full send. They do not limit a tenant while there is room.
+  while (!ready.empty()) {
+    size_t kept_count = 0;
+    for (const uint32_t index : ready) {
+      if (output_size_ >= kFullOutputSize) return frame_count;
+      first_index_ = index + 1;
+      Cursor& cursor = cursors_[index];
+      MirroredLane& lane = *cursor.lane;
+      for (cursor.deficit += cursor.quantum; cursor.deficit > 0 && lane.HasFrame(); ++frame_count) {
+        const size_t word_count = lane.WriteFrame(&output_[output_size_]) - &output_[output_size_];
+        output_size_ += word_count;
+        cursor.deficit -= static_cast<int32_t>(word_count);
+      }
+      if (cursor.deficit <= 0) ready[kept_count++] = index;
+      cursor = {lane.output_frame(), &lane, std::min(cursor.deficit, 0), cursor.quantum,
+                lane.output_stamp()};
     }
-    cursor = {lane.output_frame(), &lane, std::min(cursor.deficit, 0), cursor.quantum,
-              lane.output_stamp()};
+    ready = ready.first(kept_count);
   }
   static_assert(kFullOutputSize + kTenantQuantumWords + MirroredLane::kMaxWrittenWords <
                 kMaxOutputSize / 2);
