@@ -36,7 +36,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [A dead switch must not delay the others](client-backlog.md)
 - [What the client says when a switch goes silent](client-notices.md)
 - [Objects that a fork inherits](forked-clients.md)
-- [Merging separate tenants' traffic between hosts](host-agent.md), and its replacement: [lanes between hosts](remote-lanes.md)
+- [Merging separate tenants' traffic between hosts](host-agent.md), and its replacement: [lanes between hosts](remote-lanes.md), and [their speed](remote-lane-speed.md)
 - [One capsule per datagram](unbatched-traffic.md)
 - [The cost of a capsule on the tenants' side](tenant-cost.md)
 - [Tenants that sleep](sleeping-tenants.md)
