@@ -186,8 +186,8 @@ GeneratorConfig ChooseHostThreadCounts(const Workload& workload, uint32_t switch
   const uint32_t host_count = config.host_count;
   const bool polls = host_count > 0 && UsesLanes(workload, /*has_local_cluster=*/true) &&
                      NeedsPolling(workload, switch_count, core_count);
-  const double host_core_count =
-      1.0 * (core_count - core_count / kCoresPerControlCore) / std::max(host_count, 1U);
+  const uint32_t traffic_core_count = core_count - core_count / kCoresPerControlCore;
+  const double host_core_count = 1.0 * traffic_core_count / std::max(host_count, 1U);
   if (polls && config.thread_count == 0 && workload.fleet.switch_core_count == 0) {
     const double load = EstimatePeakLoad(workload, switch_count, kRingWorkerCost) / host_count;
     const double count = std::clamp(std::ceil(load / kTargetLoadPerWorker),
