@@ -5,7 +5,7 @@
 **Cause,** by reading. A forward takes one round of the core's processes to reach its endpoint, and its reply another to reach the channel. The credits excluded only the second.
 They then shrank to 32 for each two rounds, which is far below a busy tenant's rate and shortens no round.
 
-**Fix.** For an endpoint's reply, the caller's poll interval is excluded twice.
+**Fix.** For an endpoint's reply, the part of the caller's poll interval beyond the target delay is excluded a second time. Excluding all of it raised the p99 of an overloaded switch from 3.0 to 3.9 ms.
 
 **Limit.** An endpoint that runs much more rarely than its caller still looks like a queue.
 

@@ -50,10 +50,11 @@ class Credits {
     ++sample.reply_count;
     sample.min_round_trip = std::min(sample.min_round_trip, round_trip);
     // On a crowded host the endpoint waits for its core as long as the caller does. Fewer capsules
-    // would not shorten that.
-    const Duration unread_duration =
-        source == Source::kEndpoint ? 2 * poll_interval : poll_interval;
-    sample.min_path_delay = std::min(sample.min_path_delay, round_trip - unread_duration);
+    // would not shorten that, so it counts only up to the target.
+    Duration path_delay = round_trip - poll_interval;
+    if (source == Source::kEndpoint)
+      path_delay -= std::max(poll_interval - kTargetQueueDelay, Duration::zero());
+    sample.min_path_delay = std::min(sample.min_path_delay, path_delay);
   }
   // The pending capsules have reached the limit. A queue grows while it is being recognized, so the
   // interval then ends as soon as it has enough replies.
