@@ -20,12 +20,12 @@ up to 1.5% below capacity, so the limit must follow the path.
 | Refuse a burst beyond the credits | Programs submit thousands of capsules before their first `Poll` |
 | A limit that exists only while replies show a standing queue | Chosen |
 
-**The controller** (`client/credits.cc`) runs for each allocation of a channel, every 10 ms.
+**The controller** (`client/credits.cc`) runs for each allocation of a channel, every 10 ms, and down to every 1 ms while they are used up.
 
 - The evidence is the *smallest* delay in the interval, as in CoDel, so a mix of near and far replies is no queue. Two intervals in a row must show it, because the first after a pause may hold only old replies.
 - The delay is measured up to the previous poll, so a slow caller is no queue either.
 - Hits overtake an endpoint's queue, so its replies are also measured apart, against an eighth of the timeout. Deferred replies are not measured, which returns their credits without a message.
-- The limit loses only the excess: the delivery rate times the delay beyond the target of 1 ms.
+- The limit loses only the excess: the delivery rate times the delay beyond the target of 0.5 ms.
 - A burst has no replies to go by. So capsules that can forward wait in the channel beyond 64, and the limit grows with the endpoint's replies. After 50 ms without any it doubles in each interval, which serves dead endpoints and those that answer groups.
 - The last sixteenth of `max_pending` is kept for other switches and for follow-ups, whatever the size of the channel. That ends B106.
 
@@ -41,7 +41,7 @@ fixed window cannot cause a collapse, so refusals now also need a backlog that h
 - When an endpoint dies with 64 forwards outstanding, the allocation's other capsules that can forward wait up to 60 ms, once.
 - An endpoint that is silent for too long cannot be told from a dead one, so a burst still floods it: after 50 ms, or for a [slow one](bugs/B560-pause-of-a-slow-endpoint.md) up to half the timeout. So does one that serves fewer than 64 forwards within the timeout.
 - An endpoint that moves its forwards into a queue of its own must bound that queue itself, as the cache's origin does.
-- `Submit` can return false after 20 ms of a standing queue, instead of after 125 ms.
+- `Submit` can return false after 2 ms of a standing queue, instead of after 125 ms.
 
 ## Overload of one switch on lanes
 

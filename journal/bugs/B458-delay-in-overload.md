@@ -25,5 +25,16 @@ The lone switch kept 4.5, 3.9 and 4.2 M/s in those single runs, and had a p99 of
 | Before | 25.8, 6.1, 34.4, 11.4, 14.4 | 6.1, 5.6, 4.5, 5.0, 5.6 |
 | With both | 5.8, 6.4, 6.4, 6.9, 5.3 | 5.2, 5.0, 4.9, 5.7, 5.3 |
 
-**What is left.** The first half second has a p99 of 70 to 140 ms: recognition takes 30 ms, and 256 pending capsules. The shared core's 53 ms are probably the first congestions of its small channels. Its median is 5 ms,
-because each of 350 channels keeps at least 32 credits.
+**Shorter intervals.** A queue grows for as long as it is being recognized. An interval now ends after 1 ms and 8 replies if the credits are used up. Single runs, with 10 M/s offered to one switch:
+
+| p99 in ms | Lanes: first 100 ms, from 0.5 s | Merged UDP: the same |
+|---|---|---|
+| Intervals of 10 ms, and a target delay of 1 ms | 183, 3.9 | 187 and 247, 6.7 and 5.9 |
+| Intervals of 2 ms | 45, 3.7 | |
+| And a target of 0.5 ms | 34, 2.8 | 64, 4.0 |
+| And intervals of 1 ms | 25, 3.1 | 11, 3.5 |
+
+The rate stayed within the noise of the machine, and 100 ms after the overload the p99 was that from before it.
+
+**What is left.** The busiest tenant offers six times its share, so a few milliseconds of recognition are 25 ms of its queue. With six switches on the core the p99 is still 20 to 30 ms.
+Neither 12 credits as the minimum nor congestion from 64 pending capsules changed that. A trace showed tenants alternating between the shared batch, without delay, and slices that came about 8 ms apart.
