@@ -14,8 +14,8 @@ on an idle core it is a short spin, and on a crowded one it lasts 10 turns of al
 |---|---|
 | Yield above a fixed rate | Rejected from arithmetic. The slowest of 700 tenants must yield at 1,000 capsules/s, and a lone client at that rate would fill a core |
 | Always spend the budget | Rejected from arithmetic: it triples the CPU time of a quiet process |
-| Spend it while most waits end within it, at 3 us for each yield (until f87394b1) | Rejected: a wait of 90 us counted as a success although a sleep costs 50. With 175 processes at 36,000/s, a third of their CPU time was in `sched_yield` |
-| Spend it while that saves CPU time over sleeping | Chosen. That share fell to 28%, and to 11% with 10 us for each yield, which is what a turn with cold caches costs |
+| Spend it while most waits end within it, at 3 us for each yield (until f87394b1) | Rejected: a wait of 90 us counted as a success although a sleep costs 50. With 175 processes at 36,000/s, 42% of their CPU time was in `sched_yield` |
+| Spend it while that saves CPU time over sleeping | Chosen. That share fell to 28%, and to 12% with 10 us for each yield, which is what a turn with cold caches costs |
 
 ## A thread that never yields
 
@@ -56,11 +56,11 @@ cache and TLB misses after the context switch, and a round 0.67 ms. Even the bar
 
 ## The loss of a switch
 
-The wrong guess was that set-up and removal of lanes block the threads: they take under 3 ms in all. Two other causes raised the healthy tenants' p99.
+The wrong guess was that set-up and removal of lanes block the threads: they take about 4 ms of each thread in all. Two other causes raised the healthy tenants' p99.
 
 | Cause | Share of a thread during the 200 ms after the kill | Change |
 |---|---|---|
-| The affected tenants use UDP, with one capsule in each datagram | 25% in `sendmmsg`, and as much again for the receives | `UdpPacer` gives members without a lane one turn every 80 us. `sendmmsg` fell to 10% |
+| The affected tenants use UDP, with one capsule in each datagram | 28% in `sendmmsg`, and 10% for the receives | `UdpPacer` gives members without a lane one turn every 80 us. `sendmmsg` fell to 11% |
 | Their backlogs take a new huge page of hot memory | One stall of 8 ms | The generator reserves that memory. This is no gain of the product |
 
 A thread that is already saturated still falls behind: on 32 vCPUs at 14.4 M/s, with the generator 99% busy, the p99 of the first 0.3 s was 98 to 174 ms in three runs.
