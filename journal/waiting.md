@@ -51,6 +51,15 @@ At 3.6 M/s, three switch cores left the processes four, which they saturated at 
 Those are single runs. The fourth design was chosen. A saturated core has only slow yields, so a thread with near deadlines trusts its series for 30 s. With that and
 [B671](bugs/B671-scheduling-delay-as-queue.md), the p99 at 2.7 M/s on the slow machine fell from 231 to 18 ms.
 
+| 700 processes on 32 vCPUs, three runs with 0.2 to 9% steal | Verified, M/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 14.4 M/s, before those two changes | 11.6 to 13.2 in the last second | 6 to 20 | 780 to 2,760 |
+| 14.4 M/s | 14.1 to 14.4 | 4.9 to 9.9 | 517 to 999 |
+| 7.2 M/s | 7.2 | 1.6 to 1.8 | 6.9, 17, 42 |
+
+At 14.4 M/s no process is late by more than 12 ms at p99, so the tail is capsules that credits hold or refuse. Whether their switches are overloaded was not checked.
+At 36,000/s, 175 processes and their switches took 6% more, 7% more and 1% less CPU time than with release 0.2.1, in three alternating pairs.
+
 **The target of 1 ms at 14.4 M/s is missed.** A cache write takes four rounds of its core's 35 processes, so a round must stay under 250 us. At half of the rate a turn took 18 us, most of it
 cache and TLB misses after the context switch, and a round 0.67 ms. Even the bare yield of 2.5 us allows only 170 us at half utilization. Huge pages for `malloc` gained under 10%.
 
@@ -63,7 +72,8 @@ The wrong guess was that set-up and removal of lanes block the threads: they tak
 | The affected tenants use UDP, with one capsule in each datagram | 28% in `sendmmsg`, and 10% for the receives | `UdpPacer` gives members without a lane one turn every 80 us. `sendmmsg` fell to 11% |
 | Their backlogs take a new huge page of hot memory | One stall of 8 ms | The generator reserves that memory. This is no gain of the product |
 
-A thread that is already saturated still falls behind: on 32 vCPUs at 14.4 M/s, with the generator 99% busy, the p99 of the first 0.3 s was 98 to 174 ms in three runs.
+A thread that is already saturated still falls behind: on 32 vCPUs at 14.4 M/s, with the generator 99% busy, the p99 of the first 0.3 s was 51 to 174 ms in six runs, and the longest gap 263 to 563 ms.
+At 9.6 M/s it was 40 to 110 ms in three. **The target of 1 ms is missed, and no gain in that p99 is shown.**
 
 ## Rates below the peak
 
@@ -74,3 +84,4 @@ A thread that is already saturated still falls behind: on 32 vCPUs at 14.4 M/s, 
 | p99, ms | 0.77 | 0.18 | 0.15 | 0.19 | 0.52 | 26, at 3.8% steal |
 
 In one run of `bench/peers`, 64 blocking threads on a core had a p99 of 0.34 ms for counters, 0.60 ms for cache reads and 0.49 ms for the balancer.
+An unpinned switch at 20,000/s took 0.30 cores in one run. One that is confined to a single core counts as pinned, and polls.

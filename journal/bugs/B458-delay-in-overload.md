@@ -34,7 +34,8 @@ The lone switch kept 4.5, 3.9 and 4.2 M/s in those single runs, and had a p99 of
 | And a target of 0.5 ms | 34, 2.8 | 64, 4.0 |
 | And intervals of 1 ms | 25, 3.1 | 11, 3.5 |
 
-The rate stayed within the noise of the machine, and 100 ms after the overload the p99 was that from before it.
+With the change for [B671](B671-scheduling-delay-as-queue.md), three runs at 7 M/s on a machine without other work had 11 ms in the first 100 ms, then 3.3 to 4.0 ms, and 0.1 to 0.6 ms from 100 ms after the overload.
+In three alternating pairs on a busy machine, the rate in overload was 2.8, 2.4 and 2.9 M/s against 3.1, 3.0 and 3.2 before. Other pairs showed no loss.
 
 **What is left.** The busiest tenant offers six times its share, so a few milliseconds of recognition are 25 ms of its queue. With six switches on the core the p99 is still 20 to 30 ms.
 Neither 12 credits as the minimum nor congestion from 64 pending capsules changed that. A trace showed tenants alternating between the shared batch, without delay, and slices that came about 8 ms apart.
