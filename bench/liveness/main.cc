@@ -5,11 +5,11 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <map>
+#include <random>
 #include <vector>
 
 #include "allocator/requests.h"
 #include "allocator/test_fleet.h"
-#include "base/check.h"
 
 namespace capsule::allocator {
 namespace {
@@ -19,6 +19,7 @@ using std::chrono::seconds;
 constexpr uint32_t kCellSize = 64;
 constexpr uint32_t kRackSize = 4;
 constexpr int kSampleDurationS = 3;
+constexpr seconds kRecoveryTimeout{4};
 
 double ToMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -69,23 +70,46 @@ void MeasurePowerLoss(TestFleet& fleet) {
       return allocation.epoch() > 1 &&
              (!needs_service || allocation.state() == proto::ALLOCATION_STATE_SERVING);
     };
-    CAPSULE_CHECK(fleet.RunUntil([&] { return std::ranges::all_of(lost_ids, is_done); }),
-                  "some of {} allocations still wait", lost_ids.size());
-    fmt::print("  {:<11}{} allocations after {:.0f} simulated ms, with {:.0f} ms of the core\n",
-               needs_service ? "served" : "told", lost_ids.size(),
-               ToMilliseconds(fleet.now() - start_time), ToMilliseconds(TakeBusyTime(fleet)));
+    std::vector<AllocationId> waiting_ids = lost_ids;
+    Duration busy_time{};
+    Duration max_step_time{};
+    while (!waiting_ids.empty() && fleet.now() - start_time < kRecoveryTimeout) {
+      fleet.Step();
+      const Duration step_time = TakeBusyTime(fleet);
+      busy_time += step_time;
+      max_step_time = std::max(max_step_time, step_time);
+      std::erase_if(waiting_ids, is_done);
+    }
+    fmt::print(
+        "  {:<11}{} of {} allocations after {:.0f} simulated ms, with {:.0f} ms of the core and "
+        "at most {:.0f} ms in one step\n",
+        needs_service ? "served" : "told", lost_ids.size() - waiting_ids.size(), lost_ids.size(),
+        ToMilliseconds(fleet.now() - start_time), ToMilliseconds(busy_time),
+        ToMilliseconds(max_step_time));
   }
 }
 
-void RunBenchmark(uint32_t switch_count, uint32_t allocations_per_switch) {
+// Sizes are lognormal, and array counts are like those of the services.
+void CreateAllocations(TestFleet& fleet, uint32_t allocations_per_switch, double utilization) {
+  constexpr std::array kArrayCounts = {3U, 3U, 4U, 4U, 5U, 6U, 8U, 12U};
+  std::mt19937 random(1);
+  // Its mean is 1.
+  std::lognormal_distribution<double> sizes(-0.5, 1);
+  const double mean_words = utilization * kStageCount * kStageWords / allocations_per_switch;
+  for (uint32_t index = 0; index < fleet.switch_count() * allocations_per_switch; ++index) {
+    const uint32_t array_count = kArrayCounts[random() % kArrayCounts.size()];
+    const double row_count = sizes(random) * mean_words / array_count;
+    fleet.Submit(MakeCreate(std::clamp<double>(row_count, 1, kStageWords), array_count, index + 1));
+    if (index % 32 == 0) fleet.Step();
+  }
+}
+
+void RunBenchmark(uint32_t switch_count, uint32_t allocations_per_switch, double utilization) {
   TestFleet fleet({.switches_per_cell = kCellSize,
                    .switches_per_rack = kRackSize,
                    .cell_count = switch_count / kCellSize});
   fleet.RunFor(seconds(2));
-  for (uint32_t index = 0; index < switch_count * allocations_per_switch; ++index) {
-    fleet.Submit(MakeCreate(100, 1, index + 1));
-    if (index % 32 == 0) fleet.Step();
-  }
+  CreateAllocations(fleet, allocations_per_switch, utilization);
   fleet.RunFor(seconds(2));
   fmt::print("{} switches, {} allocations\n", switch_count, fleet.watched_allocations.size());
   MeasureSteadyState(fleet, "idle");
@@ -105,8 +129,10 @@ int main(int argc, char** argv) {
   app.add_option("--switches", switch_counts, "Switch counts, rounded down to whole cells of 64")
       ->check(CLI::Range(64, 8192));
   app.add_option("--allocations-per-switch", allocations_per_switch)->check(CLI::Range(1, 200));
+  double utilization = 0.7;
+  app.add_option("--utilization", utilization)->check(CLI::Range(0.0, 1.0));
   CLI11_PARSE(app, argc, argv);
   for (const uint32_t count : switch_counts) {
-    capsule::allocator::RunBenchmark(count, allocations_per_switch);
+    capsule::allocator::RunBenchmark(count, allocations_per_switch, utilization);
   }
 }

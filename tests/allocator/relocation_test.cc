@@ -169,6 +169,39 @@ TEST(RelocationTest, AChainOfAntiAffinityMembersVacatesARackForALostOne) {
   fleet.ExpectConsistent();
 }
 
+TEST(RelocationTest, FreedMemoryAfterAMassLossIsGrantedInSeveralTicks) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation neighbor = fleet.Fill(2, 100);
+  fleet.Fill(3, 100);
+  std::vector<proto::Allocation> allocations(1200);
+  for (proto::Allocation& allocation : allocations) allocation = fleet.Create(1);
+  fleet.KillSupervisedSwitch(1);
+  fleet.RunFor(seconds(1));
+  const Authority& leader = *fleet.GetReplica(*fleet.FindLeader()).authority;
+  ASSERT_FALSE(leader.IsSaturated());
+
+  fleet.Submit(MakeDelete(neighbor));
+  ASSERT_TRUE(fleet.RunUntil([&] { return leader.IsSaturated(); }));
+  const TimePoint start_time = fleet.now();
+  ASSERT_TRUE(fleet.RunUntil([&] { return !leader.IsSaturated(); }));
+  EXPECT_GE(fleet.now() - start_time, 2 * kTickInterval);
+  fleet.WaitUntilServing(allocations.back(), 2);
+}
+
+TEST(RelocationTest, AfterAMassLossTheLargestAllocationGoesFirst) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  // In the order of their IDs, these would take room on both other switches.
+  for (int index = 0; index < 100; ++index) fleet.CreateOn(1, kBlockWords, kStageCount);
+  const proto::Allocation large = fleet.Fill(1, 20);
+  fleet.Fill(2, 75);
+  fleet.Fill(3, 75);
+  fleet.KillSupervisedSwitch(1);
+  // Too early for a move of a neighbor.
+  fleet.RunFor(kLostAllocationDelay);
+  EXPECT_EQ(fleet.Get(large).epoch(), 2);
+  EXPECT_EQ(fleet.Get(large).state(), proto::ALLOCATION_STATE_SERVING);
+}
+
 TEST(RelocationTest, NeighborsMakeRoomForALostAllocation) {
   RelocationFleet fleet({.switches_per_cell = 3});
   const proto::Allocation lost = fleet.Fill(1, 70);

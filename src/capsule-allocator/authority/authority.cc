@@ -188,9 +188,7 @@ proto::LedgerHead::Confirmation Authority::GetConfirmation() const {
 
 bool Authority::IsLeader() const { return state_->leader && state_->leader->IsReady(); }
 
-bool Authority::IsSaturated() const {
-  return state_->leader && state_->leader->ledger().IsSaturated();
-}
+bool Authority::IsSaturated() const { return state_->leader && state_->leader->IsSaturated(); }
 
 bool Authority::DeclinesLeadership() const {
   return state_->context.now < state_->stall_backoff_end;

@@ -63,7 +63,8 @@ class Authority {
   // True when this replica accepts requests.
   bool IsLeader() const;
   // A full transaction waits for the store. The caller should hold new requests back, so that the
-  // failure of a switch is committed after at most that one.
+  // failure of a switch is committed after at most that one. The same holds while many lost
+  // allocations are being placed.
   bool IsSaturated() const;
   // This replica has recently stepped down because a switch confirmed none of its commands.
   bool DeclinesLeadership() const;

@@ -211,7 +211,7 @@ void Leader::GrantFreedMemory() {
   if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
     relocator_.PlaceLostAllocations();
   }
-  scheduler_.ServeQueue();
+  if (!relocator_.IsPlacingInBulk()) scheduler_.ServeQueue();
 }
 
 void Leader::AdvanceAllocation(AllocationId id) {

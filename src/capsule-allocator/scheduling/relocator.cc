@@ -14,6 +14,10 @@
 namespace capsule::allocator {
 namespace {
 
+// For lost allocations, in units of about 0.1 us. A failed attempt costs one for each switch.
+constexpr size_t kPlacementCost = 512;
+constexpr size_t kMaxPlacementCostPerTick = 256 * kPlacementCost;
+
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
@@ -66,6 +70,7 @@ void Relocator::Tick() {
        count > 0 && !unplaced_ids.empty(); --count) {
     Relocate(TakeLostId(lost_cursor_));
   }
+  if (std::exchange(tick_work_, {}).is_interrupted) PlaceLostAllocations();
   std::erase_if(drains_, [&](const auto& entry) {
     return !state_.draining_switch_ids().contains(entry.first);
   });
@@ -88,6 +93,11 @@ void Relocator::PlaceLostAllocations() {
   for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
                                            !unplaced_ids.empty() &&
                                            failure_count < kMaxPlacementsPerTick;) {
+    if (tick_work_.cost >= kMaxPlacementCostPerTick) {
+      tick_work_.is_interrupted = true;
+      break;
+    }
+    ++tick_work_.cost;
     if (priority_ids_.empty()) --count;
     const AllocationId id = TakeLostId(cursor);
     const RecordPointer record = state_.allocations().Find(id);
@@ -100,7 +110,13 @@ void Relocator::PlaceLostAllocations() {
       continue;
     }
     Relocate(id);
-    if (unplaced_ids.contains(id)) ++failure_count;
+    if (unplaced_ids.contains(id)) {
+      ++failure_count;
+      tick_work_.cost += state_.switches().size();
+    } else {
+      ++tick_work_.placed_count;
+      tick_work_.cost += kPlacementCost;
+    }
   }
   if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
     return;
@@ -110,9 +126,33 @@ void Relocator::PlaceLostAllocations() {
   MoveGroupsToReservedRacks(state_);
 }
 
+bool Relocator::IsPlacingInBulk() const {
+  return tick_work_.is_interrupted && tick_work_.placed_count >= kMaxPlacementsPerTick;
+}
+
+void Relocator::SortAfterMassLoss() {
+  const AllocationIndex& index = state_.allocations();
+  const size_t count = index.unplaced_ids().size();
+  min_unplaced_count_ = std::min(min_unplaced_count_, count);
+  // The number must double, so that sorting costs little for each loss.
+  if (count < 2 * min_unplaced_count_ + kMaxPlacementsPerTick) return;
+  min_unplaced_count_ = count;
+  untried_ids_by_size_.clear();
+  for (const AllocationId id : index.unplaced_ids())
+    untried_ids_by_size_.emplace_back(CountGrantedWords(index.Find(id)->spec().tables()), id);
+  std::ranges::sort(untried_ids_by_size_);
+}
+
 AllocationId Relocator::TakeLostId(AllocationId& cursor) {
-  return priority_ids_.empty() ? TakeNextIds(state_.allocations().unplaced_ids(), cursor, 1).front()
-                               : priority_ids_.extract(priority_ids_.begin()).value();
+  SortAfterMassLoss();
+  if (!priority_ids_.empty()) return priority_ids_.extract(priority_ids_.begin()).value();
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  while (!untried_ids_by_size_.empty()) {
+    const AllocationId id = untried_ids_by_size_.back().second;
+    untried_ids_by_size_.pop_back();
+    if (unplaced_ids.contains(id)) return id;
+  }
+  return TakeNextIds(unplaced_ids, cursor, 1).front();
 }
 
 void Relocator::Resume(AllocationId id) {

@@ -15,6 +15,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "request_handling/request_log.h"
 #include "scheduling/group_mover.h"
@@ -33,9 +34,11 @@ class Relocator {
   // Starts a bounded number of steps.
   void Tick();
 
-  // Gives freed memory to the lost allocations whose earlier epochs are fenced. Only the number of
-  // failed attempts is bounded, because requests get whatever this leaves.
+  // Gives freed memory to the lost allocations whose earlier epochs are fenced. Beyond
+  // kMaxPlacementCostPerTick it continues in the next tick, so that probes and commits go on.
   void PlaceLostAllocations();
+  // Requests must wait, because they would take the room of allocations that have yet to be tried.
+  bool IsPlacingInBulk() const;
 
   // The allocation is idle or gone.
   void Resume(AllocationId id);
@@ -69,6 +72,12 @@ class Relocator {
     // Set from then on.
     std::string blocked_reason;
   };
+  // Of PlaceLostAllocations, since the last tick.
+  struct PlacementWork {
+    size_t cost = 0;
+    size_t placed_count = 0;
+    bool is_interrupted = false;
+  };
   struct NeighborMove {
     AllocationId allocation_id = 0;
     // It is relocated when the move has ended, before any request can take the room.
@@ -78,6 +87,7 @@ class Relocator {
   bool NeedsRelocation(const Record& record) const;
   bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
+  void SortAfterMassLoss();
   // Requires that an allocation awaits its placement.
   AllocationId TakeLostId(AllocationId& cursor);
   void Relocate(AllocationId id);
@@ -106,11 +116,16 @@ class Relocator {
   RequestLog& requests_;
   GroupMover group_mover_;
   AllocationId lost_cursor_ = 0;
+  PlacementWork tick_work_;
   uint64_t seen_admission_count_ = 0;
   // By failed switch: the first switch that one of its allocations has got and that CanReplace it.
   std::map<SwitchId, SwitchId> replacement_switch_ids_;
   // Its other allocations, which are placed before any that could take their room.
   AllocationIdSet priority_ids_;
+  // After a loss of many allocations the largest go first, before small ones divide their room.
+  std::vector<std::pair<uint64_t, AllocationId>> untried_ids_by_size_;
+  // The lowest number of unplaced allocations since that was filled.
+  size_t min_unplaced_count_ = 0;
   std::map<SwitchId, Drain> drains_;
   // The draining switch of each allocation that was busy in its turn. It moves before its next
   // change.
