@@ -8,19 +8,86 @@ credentials, 60,000 watching clients and 2,000 changes/s?
 One machine cannot answer it. Each allocator needs a descriptor for every client, and the machine allows a process 20,000. A sixteenth of the
 site, with real clients, took 7 cores and 6 GiB there, so the whole needs about 100 cores.
 
-**It is still open.** The other machines at hand have the same limit. With 2,048 switches an allocator reserves 9,216
-descriptors, which leaves room for 10,784 clients.
+**On the hosts at hand they do not.** One leader held the site for ten minutes without a wrong answer, but completed half of the changes, and every latency target was missed.
+The hosts had too much steal to say what real ones would do.
 
-## One attempt on 67 hosts
+## The hosts, and what was left out
 
-Commit 4e78a491: three allocators with 8 vCPUs, and 32 switch hosts and 32 load hosts with 4. It had 30,000 tenants, about 9,000 of them with clients of their own.
+Three allocators had 8 vCPUs each. Switches ran on 16 to 32 hosts and 30 or 32 generators on 15 to 22, with 4 or 8 vCPUs. One user-space thread of each host carries all of its packets, and drops them from
+about 115,000 a second. A host's steal went from 0 to 60% within a minute, so choosing quiet hosts gained nothing.
 
-- All 2,048 switches had joined about 10 s after their start. A minute into the set-up the fleet was 60% full.
-- The hypervisors then withheld 30 to 57% of the CPU time of the allocators and of the sampled switch host for seconds at a time. The bare round trip was 3 to 5 ms, with a p99 of 24 to 91 ms and single probes of 0.4 to 1 s.
-- **29 of the 32 load generators gave up during the set-up,** on a timeout of a control call or a capsule. So there is no figure for 2,000 changes/s, or for a failover under load.
-  Whether the allocators would have answered on hosts without steal is unknown.
+| | `site.toml` | From run 3 on | Why |
+|---|---|---|---|
+| Watching clients | 60,000 | 10,300 to 11,600 | A process has 20,000 descriptors |
+| Tenants that call with their own credential | 30,000 | 10,300 | The generator gives each a client. Operators' clients drove the other 19,700 |
+| Capsules/s for each switch | 200 | 10, then 20 | The tunnels |
+| Probe interval | 100 ms | 1 s from run 5 on | The tunnels: probes alone were 300,000 datagrams/s each way |
 
-The generator should repeat a set-up call that times out, and a run should be checked before its start time: this one idled for ten minutes.
+A switch needs three descriptors of an allocator, not the four that were reserved: a connection in each direction, and one that it has abandoned in a partition. That raises the limit from 10,784 clients to 12,832.
+One connection for both directions would give 16,900, but changes the bus's protocol. Fewer connections for a client gain nothing, because the leader needs one to every client that makes changes.
+
+## The runs
+
+An earlier attempt on 67 hosts ended in its set-up, where 29 of 32 generators gave up on a timeout. The set-up now has 256 threads in all shards together, and starts a tenant again after a timeout.
+It first deletes what the attempt may have left: the library has repeated the request ID for 30 s by then, which outlasts the stored result. 30,000 tenants take 70 to 100 s.
+
+| Run | Load | What happened | Change |
+|---|---|---|---|
+| 1 | Set-up | A host with 65% steal moved the leadership every 3 s | [B651](bugs/B651-overloaded-host-moves-the-leadership.md) |
+| 2 | 200 capsules/s for each switch, 2,000 changes/s | The tunnels dropped packets, and nearly no change completed | [B650](bugs/B650-probes-multiply-under-congestion.md) |
+| 3 | 500 to 2,000 changes/s | Resize p50 of 50 ms at 500/s. From 2,000/s each leader stepped down within 20 s | [B652](bugs/B652-one-stalled-switch-replaces-the-leader.md) |
+| 4 | Set-up | Ended for 30 to 59% steal on all three allocators | |
+| 5 | 2,000 changes/s | One leader, and about 1,700/s. Joins were shed and leaves were not, so the fleet emptied | The generator makes up for shed joins |
+| 6 | 500 changes/s, with faults | Below | [B653](bugs/B653-mass-loss-stalls-the-leader.md) |
+| 7 | Ten minutes at 2,000 changes/s, then the faults | Below | |
+
+B650 to B652 were fixed together, and the probe interval changed with them, so their separate gains are unknown.
+
+### Ten minutes
+
+The fleet was 70% full, and the store compacts every 10 s. The bare round trip had a median of 4.8 ms and a p99 of 102 ms. The median host had 8% steal. Of 2,000 changes/s, **1,055 completed**, and 881 were refused
+or had an unknown outcome. There was no election. One switch was declared down without a fault. The leader's steal decided the rate:
+
+| Steal of the leader's host | Intervals of 6 s | Completed/s | Resize p50 | p99 |
+|---|---|---|---|---|
+| Under 5% | 10 | 1,995 | 249 ms | 515 ms |
+| 5 to 15% | 23 | 1,792 | 412 ms | 746 ms |
+| 15 to 30% | 22 | 1,078 | 799 ms | 1.4 s |
+| Over 30% | 45 | 463 | 17 s | 22 s |
+
+These are medians over intervals and shards. The last row is mostly the generator's backlog. So **the target of 50 ms is missed tenfold even when the leader has little steal.** In run 5, at 1,700/s, the leader's tunnel used 89% of a core and dropped 5%
+of its 60,000 outgoing packets/s. The ledger thread used 83% and the bus 55%, with flat profiles. A third of the packets are probes and heartbeats. Grants then come late, and each switch asks its grantors with 270 datagrams/s.
+So the next wall is liveness on the ledger thread, which [link shards](one-lease.md#link-shards-not-built) would remove.
+
+The burst of 10,000 changes/s met a backlog of 50 s in the generator, and gave no figure.
+
+### Faults
+
+For the power loss, the processes of a quarter of the racks and of the leader were stopped at one instant, and their hosts were cut off within about 0.6 s.
+
+| | Target | Run 6 | Run 7 |
+|---|---|---|---|
+| Bare round trip, median | | 4.1 to 4.5 ms | 4.8 to 6.8 ms |
+| Steal of the next leader in the power loss | | 3 to 10% | 45% |
+| The leader is killed: next leader | 1 s | 0.67 s | 0.91 s |
+| All clients connected to the restarted replica | 10 s | 3.6 s | 4.9 s |
+| Power loss: next leader | | 0.70 s, and two more elections | 0.79 s, and no other |
+| Switches declared down | | 1.75 to 1.94 s. The next leader had to repeat it for 101 | 2.2 to 2.3 s |
+| Last `lost` | 2 s | **7.9 s** | **8.0 s**; all but two after 5.8 s |
+| 96% serve | 4 s for all | Not known | **15 s** |
+| Still lost at the end | | 36 of 6,778 | 29 of about 2,080 |
+
+That is [B654](bugs/B654-site-power-loss-is-late.md). The remaining switches are 94% full, and the last allocations wait for moves of neighbors, one at a time. Both runs had no wrong answer.
+
+- Two thirds of run 6's shards started up to 18 s late, but before the crash.
+- Run 7's column comes from 8 of 32 reports. The others, and the verification of the whole fleet, had not been written when the hosts were returned.
+- In those 8, 169 lost allocations had no notice. The count then included allocations without a handle, which 7,100 creates with an unknown outcome may have left. That is the likely cause, and it is **not confirmed**. Run 6 had 0.
+
+`liveness_bench` now fills its fleet to 70%. Placing the largest lost allocations first shortens the simulated time until all serve from 3.33 to 2.85 s at 2,048 switches, and from 1.84 to 1.64 s at 512. The simulation is deterministic.
+It has no churn, so it does not show B653, whose fix changed neither time.
+
+At 48 switches with 1,400 clients on eight cores, beside a load average of 130, three racks lost power with the leader in seven runs, with three choices of racks. In six, the last `lost` came after 1.5 to 1.9 s and all served after
+1.7 to 2.2 s. **In one the failover took 2.2 s, and the last `lost` 2.9 s** ([B655](bugs/B655-late-notice-on-busy-cores.md)). The generator nearly stopped in that second too. The cause is unknown.
 
 ## On one machine
 
@@ -64,3 +131,17 @@ Dropping that one too was rejected: the audit log would lack its outcome, and a 
 
 `AllocationMirror` is still fed by the leader. The leader announces a loss before it has rewritten the allocations' records, and it alone has
 their counters, so a follower's copy would be later and incomplete. Tenants are still stored outside the ledger.
+
+## Lanes between separate machines
+
+The question: do 12 switches on their own hosts carry 300,000 capsules/s each through agents, with under 0.001% loss and 0.6 M for each CPU second? Network namespaces on one machine have no real link.
+
+Not on these hosts. Twelve load hosts with 8 vCPUs ran 180 tenants with `--all-racks --remote-backends` and `wait = "poll"`, at an MTU of 1,500, for 20 s, on commit 36347c2f. No answer was wrong.
+
+| Verified of 3.6 M/s | Loss; of the best host | For each CPU second of switches and agents | Steal: median host, worst | Bare round trip: p50, p99 |
+|---|---|---|---|---|
+| 2.75 M | 24%; 2.5% | 0.18 M | 13%, 63% | 6.2, 156 ms |
+| 2.87 M | 21%; 3.7% | 0.18 M | 8%, 55% | 6.5, 113 ms |
+| 2.85 M | 21%; 2.0% | 0.18 M | 13%, 52% | 7.3, 88 ms |
+
+In the first run most of the loss was backpressure, and each agent polled on a whole core. The earlier agent lost 0.4 to 0.7% at 3% steal, so the two cannot be compared.

@@ -42,7 +42,9 @@ TEST_F(NoticeCheckerTest, FollowsALossWithoutARecordedFault) {
     return checker_.ComputeVerdict(true);
   };
   EXPECT_EQ(record(2, AllocationState::kServing, 0).unnotified_count, 0);
-  EXPECT_EQ(record(3, AllocationState::kLost, 1000).unnotified_count, 1);
+  EXPECT_EQ(record(3, AllocationState::kLost, 1000).unnotified_count, 0);
+  checker_.RecordHandles(1);
+  EXPECT_EQ(checker_.ComputeVerdict(true).unnotified_count, 1);
   Notify(NoticeKind::kLost, 1001);
   EXPECT_EQ(record(4, AllocationState::kInstalling, 1200).unrecovered_count, 1);
   record(5, AllocationState::kServing, 1500);

@@ -66,6 +66,11 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
   }
 }
 
+void NoticeChecker::RecordHandles(AllocationId id) {
+  const std::lock_guard lock(mutex_);
+  histories_[id].has_handles = true;
+}
+
 void NoticeChecker::RecordLeave(AllocationId id, int64_t now_ns) {
   const std::lock_guard lock(mutex_);
   histories_[id].leave_ns = now_ns;
@@ -150,7 +155,7 @@ void NoticeChecker::CountLosses(const History& history, NoticeVerdict& verdict) 
   for (const ReceivedNotice& received : history.notices) {
     if (received.notice.kind == NoticeKind::kLost) told_clients.insert(received.client_index);
   }
-  if (told_clients.size() < client_count_ &&
+  if (history.has_handles && told_clients.size() < client_count_ &&
       history.leave_ns > *history.first_loss_ns + kNoticeDeadlineNs) {
     ++verdict.unnotified_count;
   }

@@ -38,6 +38,8 @@ class NoticeChecker {
 
   // For each revision of an allocation.
   void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
+  // The clients have handles of the allocation. After a create with an unknown outcome they do not.
+  void RecordHandles(AllocationId id);
   // A switch has handed the allocation to `switch_id`. Without a quorum, no revision may show that.
   void RecordRedirect(AllocationId id, SwitchId switch_id, int64_t now_ns);
   // Call it before the allocation is deleted. It needs no notice afterwards.
@@ -81,6 +83,7 @@ class NoticeChecker {
     uint32_t epoch = 0;
     uint64_t revision = 0;
     int64_t leave_ns = INT64_MAX;
+    bool has_handles = false;
     // The last epoch that was seen to serve, or 0, and when a record first showed a later one.
     uint32_t served_epoch = 0;
     std::optional<int64_t> first_loss_ns;
