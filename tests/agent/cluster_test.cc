@@ -313,6 +313,13 @@ TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
       const HostScope scope(GetHost(kClientHost));
       channel->Call(allocation, add, {.expect_reply = false});
     }
+    // After a stall of the agent, a lane returns to it only while its channel is polled.
+    EXPECT_TRUE(WaitUntil([&] {
+      ExpectIncrements(1);
+      const HostScope scope(GetHost(kClientHost));
+      channel->Poll();
+      return HasFatalFailure() || !HasRelayThread();
+    }));
     EXPECT_TRUE(WaitForLanes());
     return read_word() - earlier_word;
   };
