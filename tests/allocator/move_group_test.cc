@@ -199,6 +199,32 @@ TEST(MoveGroupTest, ABlockedDrainNamesAGroupThatIsTooLarge) {
   ExpectBlockedDrain(fleet, "over 64 members");
 }
 
+// Such a source waits until it has every move of the group itself.
+TEST(MoveGroupTest, ASwitchOfAnEarlierReleaseMustBeTheOnlySource) {
+  for (const SwitchId second_id : {1, 2}) {
+    GroupFleet fleet({.switches_per_rack = 2}, {1, second_id});
+    StoreWrite write;
+    write.compare_key = GetSwitchKey(1);
+    const std::string value = fleet.store.values.at(write.compare_key);
+    proto::SwitchRecord record;
+    ASSERT_TRUE(record.ParseFromString(value));
+    record.clear_protocol_version();
+    write.expected_value = value;
+    write.puts.push_back({write.compare_key, record.SerializeAsString()});
+    fleet.store.Apply(write);
+    fleet.KillReplica(*fleet.FindLeader());
+    fleet.RunFor(seconds(2));
+    fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));
+    if (second_id == 2) {
+      ExpectBlockedDrain(fleet, "switch 1 runs an earlier release");
+    } else {
+      fleet.StartDrain();
+      EXPECT_TRUE(fleet.RunUntil([&] { return fleet.IsDrained(); }));
+    }
+    EXPECT_EQ(fleet.CheckMembers(), 2);
+  }
+}
+
 TEST(MoveGroupTest, ADrainMovesAGroupThatIsOnTwoSwitches) {
   GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
   fleet.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 2));

@@ -102,6 +102,7 @@ absl::Status MakeNoRoomError() {
 absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
                                         const std::vector<Member>& members) {
   const proto::Residency* source = nullptr;
+  std::set<SwitchId> source_ids;
   std::set<AllocationId> shard_set_ids;
   size_t move_count = 0;
   size_t byte_count = 0;
@@ -114,8 +115,16 @@ absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
     if (set_id != 0 && !shard_set_ids.insert(set_id).second)
       return absl::FailedPreconditionError("its affinity group has shards, which share no switch");
     source = &primary;
+    source_ids.insert(primary.host().switch_id());
     byte_count += member.record->ByteSizeLong();
     ++move_count;
+  }
+  for (const SwitchId id : source_ids) {
+    // Release 0.2.1 seals no member until it is the source of every move of the group.
+    if (source_ids.size() == 1 || !IsDrainOnly(*state.FindSwitch(id))) continue;
+    return MakeError(
+        absl::StatusCode::kFailedPrecondition,
+        "its affinity group is on several switches, and switch {} runs an earlier release", id);
   }
   if (byte_count > kMaxMoveGroupBytes) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
