@@ -31,14 +31,14 @@ It does not cover the p99 of bystanders, which needs idle cores, nor fsync, cloc
 
 ## The scenarios
 
-Each of 31 runs for 15 to 30 s on 4 to 16 switches. Most offer 10,000 to 30,000 operations and 40 to 100 changes a second, while tenants join and leave. Up to three
+Each of 32 runs for 15 to 30 s on 4 to 16 switches. Most offer 10,000 to 30,000 operations and 40 to 100 changes a second, while tenants join and leave. Up to three
 faults overlap: kills, power losses, pauses, partitions and drains of switches and racks; kills, pauses, partitions, empty disks and old disks of allocators;
 kills and pauses of agents, origins and clients; lost and repeated datagrams; blocked and reset TCP.
 
 | Group | Scenarios |
 |---|---|
 | Sharded caches, heavy hitters and programs, beside balancers | Lanes, UDP, agents, containers, containers with an agent, and one spare switch |
-| Placement | Consolidation, full memory, affinity groups, shards in rack groups, and elastic allocations with and without shards |
+| Placement | Consolidation, full memory, the loss of a rack with 100 allocations, affinity groups, shards in rack groups, and elastic allocations with and without shards |
 | Remote tenants | Faults of agents and of TCP, each also with packet loss, and lossy UDP |
 | Overload | Up to 600,000 operations a second on three transports, 2,000 changes a second, and two concurrent origins |
 | Control plane | Two histories of calls, and revocations on three transports |
@@ -48,11 +48,14 @@ Five of them add clients in C, Go and asyncio. The last two cancel a tenth of th
 
 ## The runs
 
-The machine had a load average of 100 to 220 from other work. No run had a wrong answer or a loss without a notice.
+The machine had a load average of 100 to 290 from other work. In all, 210 runs had 171 M operations and over 2,100 faults. None had a wrong answer or a loss without a notice.
+These are the complete passes, each with another seed:
 
 | Commit | Scenarios | Operations | Faults | With unexplained failures or refusals |
 |---|---|---|---|---|
 | `7e2c2c97` | 29 | 23.3 M | 259 | 3: the starved origin, the block of TCP, and 3 refusals over 3 s after an overload |
+| `dda91d1f` | 31 | 24.5 M | 300 | 1: two throttled packets |
+| `51bfff8f` | 32 | 25.2 M | 347 | None |
 
 ## What it found
 
@@ -63,6 +66,7 @@ The machine had a load average of 100 to 220 from other work. No run had a wrong
 | Every allocator was killed during a token rotation, for longer than the grace period. Clients were rejected until one returned | The switch must enforce the deadline alone. [guarantees.md](../docs/guarantees.md#availability) now says so |
 | The leader died just after another allocator had restarted. Tenants' calls and notices then waited for seconds | [B691](bugs/B691-restarted-member-serves-late.md), open |
 | A process that loads two of the client libraries aborts | [B690](bugs/B690-two-client-libraries-abort.md), open |
+| At a limit of 20,000 capsules a second, the removal of a backend used up its tenant's burst, and one packet of that tenant was throttled | No promise forbids it, so the checker now counts it apart. The removal does not set `is_background` |
 | A cache server with 64 store threads and starved cores timed out on up to a third of its requests | It passed with the same seed on 8 idle cores. There it also recovered within 1 s from 40 times its load |
 
 ## Faults of the check itself

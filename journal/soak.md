@@ -156,3 +156,6 @@ The last row was still rising. It is memory that malloc keeps in the arenas of e
 879 KiB of heap in use after 66 of them, and 901 KiB in another run after 2,317.
 
 This run says nothing about etcd at 1,024 switches.
+
+The allocator's heap then moved to huge pages. The same load on `ccfab048`, for 10 minutes and 145,949 changes, kept the leader between 68 and 74 MiB from minute 4
+on, and a follower between 52 and 58. That is about 17 MiB more for each. The long run was not repeated.
