@@ -80,12 +80,12 @@ TEST_F(AgentTest, SendsNoByteToAServerThatIsNoSwitch) {
   options_.switch_networks = {{INADDR_LOOPBACK, UINT32_MAX}};
   StartAgent();
   const FileDescriptor connection = lane::ConnectAndSend(options_.socket_path, request_);
+  ASSERT_TRUE(ReceiveChallenge(connection)) << "it must not depend on the server's answer";
   ASSERT_TRUE(WaitUntilReadable(listener_));
   const FileDescriptor server(accept(listener_.get(), nullptr, nullptr));
   std::string banner = "220 mail.example ready\r\n";
   send(server.get(), banner.data(), banner.size(), MSG_NOSIGNAL);
   EXPECT_LE(recv(server.get(), banner.data(), banner.size(), 0), 0);
-  ASSERT_TRUE(ReceiveChallenge(connection));
   EXPECT_FALSE(WaitUntilReadable(connection, 0)) << "the tenant must learn nothing of the server";
 }
 
