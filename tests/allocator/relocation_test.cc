@@ -188,6 +188,29 @@ TEST(RelocationTest, FreedMemoryAfterAMassLossIsGrantedInSeveralTicks) {
   fleet.WaitUntilServing(allocations.back(), 2);
 }
 
+// A saturated leader admits no request, and only a request ends a halt.
+TEST(RelocationTest, AHaltDuringAMassPlacementEndsTheSaturation) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation neighbor = fleet.Fill(2, 100);
+  fleet.Fill(3, 100);
+  for (int index = 0; index < 1200; ++index) fleet.Create(1);
+  fleet.KillSupervisedSwitch(1);
+  fleet.RunFor(seconds(1));
+  const Authority& leader = *fleet.GetReplica(*fleet.FindLeader()).authority;
+  fleet.Submit(MakeDelete(neighbor));
+  ASSERT_TRUE(fleet.RunUntil([&] { return leader.IsSaturated(); }));
+
+  fleet.node_message_filter = [](const proto::NodeMessage& message) {
+    // The fleet sends this same object.
+    if (message.has_report()) const_cast<proto::Report&>(message.report()).set_sequence(1ULL << 40);
+    return true;
+  };
+  fleet.RunFor(seconds(1));
+
+  ASSERT_EQ(leader.GetConfirmation(), proto::LedgerHead::CONFIRMATION_DENIED);
+  EXPECT_FALSE(leader.IsSaturated());
+}
+
 TEST(RelocationTest, AfterAMassLossTheLargestAllocationGoesFirst) {
   RelocationFleet fleet({.switches_per_cell = 3});
   // In the order of their IDs, these would take room on both other switches.

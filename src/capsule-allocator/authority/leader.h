@@ -44,7 +44,10 @@ class Leader {
   // The ledger is loaded and the switches have been asked for their state.
   bool IsReady() const { return is_ready_; }
   bool IsIsolated() const { return monitor_.IsIsolated() || detector_.IsIsolated(); }
-  bool IsSaturated() const { return ledger_.IsSaturated() || relocator_.IsPlacingInBulk(); }
+  bool IsSaturated() const {
+    // An inactive leader runs no tick of the Relocator, which alone ends that placement.
+    return ledger_.IsSaturated() || (IsActive() && relocator_.IsPlacingInBulk());
+  }
   bool HasStalledSwitch() const { return monitor_.HasStalledSwitch(); }
   // When set, the term is over.
   const std::optional<Resignation>& resignation() const { return resignation_; }
