@@ -5,6 +5,8 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "base/scheduling.h"
+
 namespace capsule::control {
 namespace {
 
@@ -64,6 +66,8 @@ void LivenessThread::Poll() {
     record_->poll_time = now;
   }
   Liveness::Output output = liveness_.Poll(now, has_progress);
+  // A heartbeat after a SIGSTOP would delay the loss notice.
+  if (!output.messages.empty()) TakePendingSignals();
   for (auto& [recipient, message] : output.messages) bus_->Send(recipient, std::move(message));
   timer_.Schedule(output.next_poll_time);
 }

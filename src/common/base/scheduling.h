@@ -10,6 +10,7 @@
 #include <array>
 #include <charconv>
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 
 #include "base/file.h"
@@ -50,6 +51,16 @@ inline std::chrono::nanoseconds ReadRunDelay() {
     std::from_chars(std::ranges::find(text, ' ') + 1, text.end(), run_delay_ns);
   }
   return std::chrono::nanoseconds(run_delay_ns);
+}
+
+// Lets the process's pending signals take effect now. The kernel gives such a signal to one thread,
+// and while that one waits for a core, a SIGSTOP does not stop the others.
+inline void TakePendingSignals() {
+  sigset_t all_signals;
+  sigset_t blocked_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &blocked_signals);
+  pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
 }
 
 }  // namespace capsule
