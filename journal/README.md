@@ -127,7 +127,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [First use on a clean machine](first-use.md)
 - [The time of CI](ci-time.md)
 - [The baseline](baseline.md)
-- [The figures of release 0.1.0](release-figures.md)
+- [The figures of the releases](release-figures.md)
 
 ## Replaced designs
 

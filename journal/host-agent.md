@@ -36,7 +36,7 @@ slice. Wrong guesses came first: the step in the load, and polling. Neither late
 
 ## Rates of the first version
 
-[performance.md](../docs/performance.md#between-machines) has the method. Each entry is the rate in thousands a second,
+[release-figures.md](release-figures.md#between-machines) has the method. Each entry is the rate in thousands a second,
 then the hosts of 12 that lost under 0.01%, then the median host's p50 in ms.
 
 | Tenants | UDP | Agent |

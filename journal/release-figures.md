@@ -1,9 +1,221 @@
-# The figures of release 0.1.0
+# The figures of the releases
+
+## Release 0.3.0
+
+These are the runs of [performance.md](../docs/performance.md), in their order. Each series had a fresh 32-vCPU virtual machine. Slashes separate a workload's phases.
+
+| Field | Meaning |
+|---|---|
+| `k` | Thousands of verified capsules/s |
+| `L`, `W`, `V` | Loss in ppm of the capsules sent, wrong answers, violations |
+| `us` | The p50, and the healthy tenants' p99 |
+| `B`, `R`, `c` | The worst bystander's added p99 in us, the resize p99 in ms, changes/s |
+| `cpu` | Cores of the tenants, agents and switches |
+| `S` | Steal in percent |
+| `gaps`, `notice` | Each fault's longest time without an answer, and the last loss notice, in ms |
+
+Commit 51bfff8f against 0.2.1, which is 4acd51a. Both ran the cases of the newer `bench/separate_tenants`.
+
+```text
+0.2.1, run 1
+main:150000 7201k L0 W0 V0 us 1895 32725 B4071 R114.9 c42 cpu 17.1/0/9.3 S6
+main:225000 8758k L0 W0 V0 us 481516 999185 B35083 R95.2 c42 cpu 18.1/0/8.3 S6.7
+main:300000 11870k L0 W0 V0 us 425522 992559 B60978 R49.2 c42 cpu 20.2/0/8.4 S1.2
+main:400000 13805k L0 W0 V0 us 705555 1002953 B66631 R225.7 c42 cpu 22.2/0/8.4 S0.2
+main:600000 13650k L0 W0 V0 us 927906 1005526 B721 R291.1 c42 cpu 22.1/0/8.4 S0.4
+processes:3000 144k L0 W0 V0 us 482 10895 B700 R45.1 c36 cpu 16.3/0/7.2 S0.9
+0.3.0, run 1
+main:150000 7199k L0 W0 V0 us 72 282 B74 R55.5 c42 cpu 16.1/0/12.2 S0.1
+main:225000 10801k L0 W0 V0 us 146 817 B383 R59.7 c42 cpu 16.1/0/12.3 S0.1
+main:300000 14400k L0 W0 V0 us 270 1734 B655 R27.2 c42 cpu 16.1/0/12.3 S0.2
+main:400000 19201k L0 W0 V0 us 1286 8332 B1808 R45 c42 cpu 16.2/0/12.3 S0.1
+main:600000 23590k L0 W0 V0 us 471701 994566 B37637 R69 c42 cpu 16.2/0/12.5 S0.1
+processes:3000 144k L0 W0 V0 us 646 4780 B576 R47.1 c40 cpu 16.8/0/7.9 S0.3
+hosts:100000 4801k L0 W0 V0 us 984 2857 B560 R45 c42 cpu 8.1/8/12.2 S0
+containers:100000 4801k L0 W0 V0 us 1186 3666 B717 R58.6 c42 cpu 8.1/8/12.3 S0.1
+hosts:300000 11293k L0 W0 V0 us 635984 1629819 B41910 R58.6 c42 cpu 12.2/4/12.2 S0.1
+processes:300000 14399k L0 W0 V0 us 2406 46063 B4206 R50.2 c40 cpu 20/0/8.3 S0.1
+churn:300000 14399k L0 W0 V0 us 788 108293 B8180 R129.6 c385 cpu 17.4/0/10.2 S0.1
+faults:300000 14399/14399/14338/14338k L830 W0 V0 us 374 1463/1880/2293/26050 B851 R251.8 c42 cpu 16.1/0/12.4 S0 gaps [62,1364,940,940] notice 1295
+0.2.1, run 2
+main:150000 7200k L0 W0 V0 us 711 3695 B899 R35.4 c42 cpu 17.2/0/9.4 S0.1
+main:225000 10800k L0 W0 V0 us 978 6141 B1916 R25.6 c42 cpu 18.2/0/8.4 S0
+main:300000 13697k L0 W0 V0 us 119304 720977 B32857 R42.9 c42 cpu 20.2/0/8.4 S0
+main:400000 16244k L0 W0 V0 us 282060 984457 B33990 R234 c42 cpu 22.1/0/8.5 S0
+main:600000 15336k L0 W0 V0 us 923200 1005939 B750 R127.5 c42 cpu 22.1/0/8.4 S0
+processes:3000 144k L0 W0 V0 us 415 6722 B978 R38.7 c36 cpu 15.9/0/7.2 S0.1
+0.3.0, run 2
+main:150000 7199k L0 W0 V0 us 83 290 B93 R49.2 c42 cpu 16.1/0/12.3 S0
+main:225000 10801k L0 W0 V0 us 118 600 B227 R45 c42 cpu 16.1/0/12.3 S0
+main:300000 14400k L0 W0 V0 us 343 1797 B639 R83.7 c42 cpu 16.1/0/12.2 S0
+main:400000 19203k L0 W0 V0 us 1171 8808 B1269 R56.5 c42 cpu 16.2/0/12.4 S0.2
+main:600000 22692k L0 W0 V0 us 567019 1001062 B42484 R54.4 c42 cpu 16.2/0/12.5 S0.1
+processes:3000 144k L0 W0 V0 us 675 5559 B1840 R54.4 c40 cpu 16.8/0/7.9 S0.8
+hosts:100000 4801k L0 W0 V0 us 964 2801 B887 R63.9 c42 cpu 8.1/8/12.2 S0.1
+containers:100000 4801k L0 W0 V0 us 942 2672 B548 R119.3 c42 cpu 8.1/8/12.2 S0
+hosts:300000 12040k L0 W0 V0 us 324391 2267858 B31307 R62.8 c42 cpu 12.2/4/12.1 S0
+processes:300000 14397k L0 W0 V0 us 1612 7208 B2070 R25.1 c40 cpu 20/0/8.3 S0
+churn:300000 14402k L0 W0 V0 us 597 9842 B1650 R102.6 c386 cpu 17.4/0/10.1 S0
+faults:300000 14400/14395/14318/14365k L1569 W0 V0 us 183 1054/1132/1221/9924 B398 R79.8 c42 cpu 16.1/0/12.3 S0 gaps [95,1411,218,218] notice 1341
+0.2.1, run 3
+main:150000 7200k L0 W0 V0 us 394 1841 B581 R24 c42 cpu 17.2/0/9.4 S0
+main:225000 10801k L0 W0 V0 us 948 6198 B3797 R29.8 c42 cpu 18.3/0/8.4 S0
+main:300000 13650k L0 W0 V0 us 103685 757901 B18968 R42.9 c42 cpu 20.2/0/8.4 S0
+main:400000 16299k L0 W0 V0 us 211594 968495 B63341 R333.9 c42 cpu 22.1/0/8.5 S0
+main:600000 15135k L0 W0 V0 us 918693 1004641 B2801 R308.7 c42 cpu 22.2/0/8.4 S0.1
+processes:3000 144k L0 W0 V0 us 411 5683 B1631 R33 c36 cpu 16.1/0/7.3 S0.1
+0.3.0, run 3
+main:150000 7199k L0 W0 V0 us 68 274 B59 R23 c42 cpu 16.1/0/12.2 S0
+main:225000 10800k L0 W0 V0 us 91 512 B247 R41.8 c42 cpu 16.1/0/12.2 S0
+main:300000 14401k L0 W0 V0 us 248 1653 B374 R39.8 c42 cpu 16.1/0/12.3 S0
+main:400000 19200k L0 W0 V0 us 953 4445 B1358 R31.9 c42 cpu 16.2/0/12.3 S0
+main:600000 26269k L0 W0 V0 us 202804 936578 B35721 R96.3 c42 cpu 16.2/0/12.5 S0
+processes:3000 144k L0 W0 V0 us 585 3719 B784 R42.9 c40 cpu 16.5/0/8 S0.1
+hosts:100000 4801k L0 W0 V0 us 931 3369 B908 R40.8 c42 cpu 8.1/8/12.3 S0
+containers:100000 4801k L0 W0 V0 us 1026 3332 B1094 R47.7 c42 cpu 8.1/8/12.3 S0
+hosts:300000 11787k L0 W0 V0 us 386839 1032600 B34142 R48.2 c42 cpu 12.2/4/12.2 S0
+processes:300000 14379k L0 W0 V0 us 3029 321289 B33746 R60.7 c40 cpu 20/0/8.3 S0.2
+churn:300000 14403k L0 W0 V0 us 778 18635 B6292 R90.1 c386 cpu 17.4/0/10.1 S0
+faults:300000 14399/14397/14319/14378k L1430 W0 V0 us 446 2125/2249/3092/21385 B762 R126 c42 cpu 16.1/0/12.4 S0.1 gaps [67,1413,571,571] notice 1314
+```
+
+Commit dd087699, which adds two fixes of the allocator, against e635483. `saturated` is `tollgate.toml` at 48 M/s, and `s1000` is `switches-1000.toml`.
+`pareto` has seed 17, Pareto sizes at 75% utilization, 4,000 ageing changes and `churn.tenant_zipf = 0.5`.
+
+The peers ran with `--runs 1 --attempts 1`. An entry is thousands for each server CPU second, `@`, and the p99 in us. `m` is memcached, `V` Valkey, `C` Capsule and `cm` its front end.
+The counter on UDP did not poll. In those lines `U` counts missing answers, and `S` is the highest steal as a ratio.
+
+```text
+baseline, run 1
+tollgate 8598k L0 W0 V0 us 926960 1004219 B66277 R12 c42 cpu 11.1/0/10.8 S0.3
+saturated 9203k L0 W0 V0 us 936411 1004696 B156 R15.2 c42 cpu 11.3/0/11.4 S0.6
+0.3.0, run 1
+tollgate 14322k L0 W0 V0 us 11082 380121 B12590 R29.3 c42 cpu 14.1/0/12.5 S1
+saturated 19743k L0 W0 V0 us 928903 1004474 B1071 R196.8 c42 cpu 17/0/13.4 S0.5
+overload:4000000 3159/1000/1000k L0 W0 V0 us 325 3630/137/106 B0 R0 c0 cpu 12/0/1 S0
+overload:8000000 3138/1992/2001k L0 W0 V0 us 1738 3708/1331/177 B0 R0 c0 cpu 12/0/1 S0
+overload-udp:300000 286/76/75k L0 W0 V0 us 464 51372/699/368 B0 R0 c0 cpu 12/0/1 S0
+overload-udp:600000 410/149/150k L0 W0 V0 us 4405 48667/6700/590 B0 R0 c0 cpu 12/0/1 S0
+epoll-udp:20833 1001k L0 W0 V0 us 1286 20344 B7963 R18.3 c42 cpu 18.1/0/8.2 S0
+pareto 2401k L0 W0 V0 us 39 142 B45 R64 c38 cpu 16.1/0/12.4 S0
+s1000 200k L0 W0 V0 us 1444 11459 B0 R91.7 c2007 cpu 6.7/0/14.3 S0
+counter m 142@827 V 115@975 Clanes 553@168 CUDP 171@500 Cagent 572@217 W0 U0 S0
+multiget m 1084@311 V 1603@141 Clanes 1796@102 CUDP 783@240 cmlanes 413@520 W0 U0 S0
+reads m 126@885 V 127@803 Clanes 565@279 CUDP 129@2392 Cagent 356@451 W0 U0 S0
+writes m 185@1327 V 1004@197 Clanes 937@184 CUDP 408@422 cmlanes 100@2081 W0 U0 S0
+store 77.4% 79.3% 78.7%
+baseline, run 2
+tollgate 7545k L0 W0 V0 us 920106 1004252 B66920 R19.9 c42 cpu 10.3/0/9.7 S6.5
+saturated 6497k L0 W0 V0 us 938399 1005013 B321 R28.2 c42 cpu 9.6/0/8.4 S12
+0.3.0, run 2
+tollgate 14114k L0 W0 V0 us 30460 445346 B8298 R63.4 c42 cpu 14/0/12.3 S4.5
+saturated 19571k L0 W0 V0 us 930569 1004558 B27245 R213.5 c42 cpu 17/0/13.4 S0.9
+overload:4000000 3439/1002/999k L0 W0 V0 us 321 3397/160/98 B0 R0 c0 cpu 12/0/1 S0.1
+overload:8000000 2722/1989/2000k L0 W0 V0 us 1830 3693/1867/249 B0 R0 c0 cpu 12/0/1 S0
+overload-udp:300000 269/76/75k L0 W0 V0 us 1045 60783/604/321 B0 R0 c0 cpu 12/0/1 S0
+overload-udp:600000 355/146/150k L0 W0 V0 us 6038 114051/10366/851 B0 R0 c0 cpu 12/0/1 S0
+epoll-udp:20833 1001k L0 W0 V0 us 1800 25454 B6269 R25.4 c42 cpu 18.1/0/8.2 S0.4
+pareto 2401k L0 W0 V0 us 46 239 B335 R86.1 c38 cpu 16/0/12.4 S2.1
+s1000 200k L0 W0 V0 us 1593 13774 B0 R114.2 c2007 cpu 6.8/0/14.4 S0.3
+counter m 107@1229 V 127@827 Clanes 906@97 CUDP 153@983 Cagent 462@274 W0 U0 S0
+multiget m 1239@311 V 1918@127 Clanes 1745@106 CUDP 809@223 cmlanes 490@430 W0 U0 S0.0034
+reads m 76@1327 V 115@909 Clanes 536@256 CUDP 131@2884 Cagent 311@520 W0 U0 S0
+writes m 192@1065 V 1030@191 Clanes 756@246 CUDP 315@590 cmlanes 97@2458 W0 U0 S0
+store 77.1% 78.0% 78.4%
+baseline, run 3
+tollgate 6772k L0 W0 V0 us 923931 1004522 B22629 R20.9 c42 cpu 10/0/9 S8.6
+saturated 8134k L0 W0 V0 us 937871 1004801 B107 R19.3 c42 cpu 10.8/0/10.4 S3.1
+0.3.0, run 3
+tollgate 14357k L0 W0 V0 us 995 210713 B3508 R32.5 c42 cpu 14.1/0/12.3 S0.5
+saturated 9763k L12 W0 V0 us 955756 2230256 B30140 R2942.9 c29 cpu 12.5/0/9.7 S31.6
+overload:4000000 1874/751/969k L0 W0 V0 us 1560 14728/24940/11369 B0 R0 c0 cpu 11.4/0/0.9 S6.2
+overload:8000000 2285/1916/1723k L0 W0 V0 us 1914 9721/84262/40600 B0 R0 c0 cpu 11.5/0/0.9 S5.9
+overload-udp:300000 182/74/72k L0 W0 V0 us 6263 70679/9716/38830 B0 R0 c0 cpu 11.4/0/0.9 S8.5
+overload-udp:600000 282/137/143k L0 W0 V0 us 7447 46179/12599/20405 B0 R0 c0 cpu 11.6/0/0.9 S7.3
+epoll-udp:20833 896k L206 W0 V0 us 132233 939595 B84540 R719.9 c42 cpu 9.5/0/5.1 S54.8
+pareto 2401k L0 W0 V0 us 159 47042 B45229 R1762.3 c38 cpu 12.2/0/10.9 S25.2
+s1000 no report; its error was not recorded
+counter m 68@1868 V 85@1180 Clanes 901@145 CUDP 131@516 Cagent 379@315 W0 U0 S0.0029
+multiget m 905@393 V 1004@227 Clanes 985@182 CUDP 436@393 cmlanes 301@696 W0 U0 S0
+reads m 107@991 V 114@811 Clanes 486@459 CUDP 131@1049 Cagent 195@770 W0 U0 S0
+writes m 133@1540 V 510@344 Clanes 339@541 CUDP 270@631 cmlanes 62@3146 W0 U0 S0.0033
+store 74.6% 77.0% 77.1%
+```
+
+## Release 0.2.0
+
+That release had datagram rings, and an agent that merged datagrams. Bold figures missed their target. Commit 51bfff8f has the rest in docs/performance.md.
+
+### Tenants that sleep
+
+The `epoll` cases wait for descriptors on a few threads, and the `processes` cases in 700 processes. Each figure is one run unless it is a range.
+
+| Case | Scheduled and verified/s | Rings: p50, p99 in ms | UDP (`-udp`) |
+|---|---|---|---|
+| `epoll:12500` | 0.6 M | 0.11, 0.31 | 0.45, 7.0 |
+| `epoll:50000` | 2.4 M | 0.09-0.12, 0.22-0.32 | Saturates at 2.0 M |
+| `epoll:100000` | 4.8 M | 0.22, 7.5 | |
+| `processes:3000` | 0.144 M | 0.55, **8.8** | 0.97, 15, at 1.3% steal |
+| `processes:25000` | 1.2 M | 4.8, **130** | 11, 67 |
+| `processes:75000` | 3.5 M of 3.6 M | 15, **407** | 28, 812 |
+
+**The target of 4 times the rate of UDP for processes is missed.** A wake-up costs this virtual machine 30 to 45 us
+(`wakeup_bench`) on either transport, so 700 processes fill its cores at about 0.3 M/s. Beyond that, batches and delays grow.
+The p99 on rings includes the setup of the links.
+
+### One tenant against the others
+
+`fairness_bench` sends 20,000 capsules/s beside tenants that overload the switch. That neighbor lost none.
+
+| The others | Its p99 on rings, ms | On UDP |
+|---|---|---|
+| `fanout`: three forward 100,000/s each to 64 endpoints | 0.45-0.56 | **1.2-1.3** |
+| `programs`: two send a new long program in each capsule | 0.07-0.12 | 0.37, 0.37, **1.5** |
+| `flood`: three send as fast as they can | 0.06-0.08 | 0.34-0.37 |
+
+In `hostile_tenant_bench` one tenant floods each control method in turn, for 1 or 1.5 s. Its neighbor's resize and snapshot p99
+was 6-34 ms, and **66 ms** for one flood of watches on a host with 8% steal or more. There was no election, and an allocator
+peaked at 477 MiB.
+
+### Between machines
+
+Tenants with sockets of their own, through the [host agent](host-agent.md) and by plain UDP. 99 virtual machines at MTU 1500: 3
+allocator and 48 switch hosts with 4 vCPUs, and 48 load hosts with 6 or 8. Steal is about 3%, and up to 25% on some hosts.
+User-space tunnels join them and limit a host to roughly 250,000 packets/s. **The bare UDP round trip is 2.5 ms with a p99 of
+7 ms, and 4.7 and 17 ms beside the whole load.** Nothing ran on a physical NIC.
+
+Loss is 1 - verified / scheduled, so it includes capsules that bypassed a slow switch or that a congested channel refused.
+Each figure is one run unless it is a range. Latencies are those of the median host. No answer was wrong.
+
+#### The agent's gain
+
+Twelve hosts each loaded a rack of their own for 3 s at each rate, with 4 clients for each tenant. The table has the
+highest rate at which that many hosts lost under 0.01%. The target is a gain of 5.
+
+| Tenants on a host | 7 of 12 hosts: UDP, agent | Gain | 10 of 12 hosts: UDP, agent | Gain |
+|---|---|---|---|---|
+| 1 | 500,000, 750,000 | **1.5** | 150,000, 375,000 | **2.5** |
+| 10 | 375,000, 1,250,000 | **3.3** | 250,000, 1,250,000 | 5.0 |
+| 60 | 100,000, 1,000,000 | 10 | 75,000, 1,000,000 | 13 |
+
+A single tenant has one switch, and its channels batch by themselves when plain UDP is congested.
+
+### Lossy and congested paths
+
+`build/bin/lossy_path_bench` emulates a path with a round trip of 1 ms. Every accepted capsule was answered and executed once.
+
+| Path | Target | Measured |
+|---|---|---|
+| 1% loss, duplication and reordering on each hop, also with ten moves a second | p99.9 under 10 round trips | 6.3 to 6.4 |
+| Three times its capacity, with queues from 0.5 ms to 5 s, or 16 channels | Goodput above 90% | 98.7% or more |
+| The same with 1% loss | Goodput above 90% | 97.6% |
+
+## Release 0.1.0
 
 These were measured up to commit b6c482b, with wire format 1 and tenants that share sockets, on a 32-vCPU AMD EPYC virtual
 machine. `baseline` is commit e635483. Bold figures missed their target.
 
-## The main job
+### The main job
 
 `capsule bench bench/workloads/tollgate.toml`: 48 switches, 3 allocators, 700 tenants of three services,
 Zipf keys and 40 changes/s for 30 s. The generator, the origins and the backends are on the same machine.
@@ -36,13 +248,13 @@ which is a large part of the tail in place. In twelve more runs at 2 to 17% stea
 
 The ratio of the medians to `baseline` is 3.9, and 3.0 for each switch core.
 
-### Roofline
+#### Roofline
 
 A loopback send costs 4.5 us whatever its size, and a batch of 64 needs about 5: the request, the reply,
 two forwards and the endpoints' answers. That is 0.35 us for each capsule, or 91 M/s on 32 cores with no
 other work. At saturation a capsule costs 0.56 us in the generator and at most 0.43 us in the switches.
 
-## Scale and faults
+### Scale and faults
 
 No run had a wrong answer or a violation. Steal was at most 0.3%, except for 1.9% in the first run of 200 switches.
 The target for resize p99 is 50 ms.
@@ -82,7 +294,7 @@ block. From minute 18 to 30 the population grew by 12%, the switches' memory by 
 Elsewhere: [refusals and fragmentation](../docs/placement.md#against-contiguous-allocation) and the
 [memcached front end](../docs/memcached.md#performance).
 
-## One switch
+### One switch
 
 `socket_bench` loads one packet thread with 15 tenants (cache, balancer and sketch programs of its own),
 Zipf 0.99 keys and no churn, for 1 s. Server CPU includes its kernel time. Saturated, in a closed loop:
@@ -112,7 +324,7 @@ The journal compares [interpreter schedules](interpreter.md),
 [groups of capsules](capsule-groups.md), [designs for unbatched traffic](unbatched-traffic.md)
 and [flood isolation](flood-isolation.md).
 
-## Between machines
+### Between machines
 
 63 virtual machines at MTU 1500: 3 allocator hosts and 12 load hosts with 8 vCPUs, and 48 switch hosts
 with 2. User-space tunnels join them, with a round trip of 2 to 3 ms, and processor speed varies by up to
@@ -152,7 +364,7 @@ With 1,008 switches, the last loss notice arrived 0.93 s after a host's 21 switc
 resize took 0.45 and **1.07 s** around two kills of an allocator, 0.84 s around a power loss, 0.79 s around a
 partition, and 0.34 s while cells were handed back.
 
-## Failover
+### Failover
 
 `build/bin/control_bench` sends resizes in an open loop, with no capsules. With `--faults N` it fails the
 leader of cell 0 together with the etcd leader, and records the longest call around each fault. These runs

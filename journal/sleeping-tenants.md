@@ -7,7 +7,7 @@ Threads in epoll had a p99 of 8 to 119 ms at 2.4 M/s. A synchronous call took 22
 
 Unless stated otherwise, figures are single runs of 3 or 4 s of a quarter of `tenants.toml` (12 switches, 175 tenants) on 8 cores of
 a virtual machine that compilers shared. Those take a core for 3 ms about 1% of the time, so trust p50 more than p99, and compare
-within a row only. [performance.md](../docs/performance.md#tenants-that-sleep) has the figures of the idle machine.
+within a row only. [release-figures.md](release-figures.md#tenants-that-sleep) has the figures of the idle machine.
 
 ## The limit: a wake-up
 
