@@ -142,6 +142,32 @@ writes m 133@1540 V 510@344 Clanes 339@541 CUDP 270@631 cmlanes 62@3146 W0 U0 S0
 store 74.6% 77.0% 77.1%
 ```
 
+Commit a811a44d against 0.2.1, to tell whether the tail of shared sockets is new. It is not.
+
+```text
+0.2.1, run 1
+tollgate 14360k L0 W0 V0 us 822 234001 B3612 R21.9 c42 cpu 14.1/0/12.4 S0
+saturated 21538k L0 W0 V0 us 928197 1004396 B64402 R144.3 c42 cpu 17.1/0/13.4 S0
+0.3.0, run 1
+tollgate 14397k L0 W0 V0 us 667 49581 B658 R25.1 c42 cpu 14.1/0/12.4 S0
+saturated 21577k L0 W0 V0 us 927956 1004377 B33520 R123.5 c42 cpu 17/0/13.5 S0.1
+s1000 200k L0 W0 V0 us 1451 9877 B0 R108.9 c2007 cpu 6.8/0/14.4 S0.1
+0.2.1, run 2
+tollgate 14395k L0 W0 V0 us 511 70181 B4732 R22.5 c42 cpu 14.2/0/12.4 S0.1
+saturated 21432k L0 W0 V0 us 923178 1004226 B3870 R246.6 c42 cpu 17.1/0/13.5 S0
+0.3.0, run 2
+tollgate 14280k L0 W0 V0 us 648 538745 B7531 R22.5 c42 cpu 14.1/0/12.4 S0
+saturated 21870k L0 W0 V0 us 926292 1004280 B64316 R108.9 c42 cpu 17/0/13.5 S0
+s1000 199k L0 W0 V0 us 1312 7200 B0 R88.2 c2008 cpu 6.7/0/14.4 S0
+0.2.1, run 3
+tollgate 14389k L0 W0 V0 us 513 166414 B799 R20.9 c42 cpu 14.2/0/12.4 S0
+saturated 22128k L0 W0 V0 us 919360 1004100 B4871 R259.2 c42 cpu 17.1/0/13.5 S0
+0.3.0, run 3
+tollgate 14395k L0 W0 V0 us 546 109045 B9331 R33 c42 cpu 14.1/0/12.4 S0
+saturated 22403k L0 W0 V0 us 930140 1004665 B66923 R129.8 c42 cpu 17/0/13.5 S0.1
+s1000 200k L0 W0 V0 us 1376 8165 B0 R80.8 c2007 cpu 6.7/0/14.3 S0.1
+```
+
 ## Release 0.2.0
 
 That release had datagram rings, and an agent that merged datagrams. Bold figures missed their target. Commit 51bfff8f has the rest in docs/performance.md.
