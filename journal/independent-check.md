@@ -57,6 +57,8 @@ These are the complete passes, each with another seed:
 | `dda91d1f` | 31 | 24.5 M | 300 | 1: two throttled packets |
 | `51bfff8f` | 32 | 25.2 M | 347 | None |
 
+After the last fix, an author ran the unchanged scenarios and checkers on `a811a44d`, on an idle machine. All 32 passed, with 24.2 M operations and 350 faults.
+
 ## What it found
 
 | Find | Outcome |

@@ -168,6 +168,33 @@ saturated 22403k L0 W0 V0 us 930140 1004665 B66923 R129.8 c42 cpu 17/0/13.5 S0.1
 s1000 200k L0 W0 V0 us 1376 8165 B0 R80.8 c2007 cpu 6.7/0/14.3 S0.1
 ```
 
+Commit a811a44d against 0.2.1 on the newer processor, as `bench/separate_tenants` prints it. Programs from the Debian package, outside the checkout, had a p99 of 1.5 and 2.2 ms
+at 19.2 M/s there, and saturated at 28.7 and 27.8 M/s. In two runs `tollgate.toml` had a p99 of 2.3 and 1.4 ms, and 34 ms with 0.2.1.
+
+```text
+0.2.1 main:225000 10799k/s loss 0ppm wrong 0 violations 0 | us: p50 121 p99 1266 bystander 391 | resize 21 ms | ns: -/-/- | steal 0.3%
+0.2.1 main:300000 14401k/s loss 0ppm wrong 0 violations 0 | us: p50 652 p99 13643 bystander 4977 | resize 94 ms | ns: -/-/- | steal 1.4%
+0.2.1 main:600000 21550k/s loss 0ppm wrong 0 violations 0 | us: p50 536471 p99 1002402 bystander 50026 | resize 234 ms | ns: -/-/- | steal 0.1%
+0.3.0 main:225000 10801k/s loss 0ppm wrong 0 violations 0 | us: p50 50 p99 213 bystander 95 | resize 54 ms | ns: 1492/0/1134 | steal 0.1%
+0.3.0 main:300000 14400k/s loss 0ppm wrong 0 violations 0 | us: p50 70 p99 435 bystander 148 | resize 47 ms | ns: 1120/0/853 | steal 0.1%
+0.3.0 main:400000 19199k/s loss 0ppm wrong 0 violations 0 | us: p50 156 p99 2083 bystander 496 | resize 67 ms | ns: 840/0/643 | steal 0.1%
+0.3.0 main:600000 28623k/s loss 0ppm wrong 0 violations 0 | us: p50 12887 p99 353412 bystander 19531 | resize 52 ms | ns: 566/0/437 | steal 0%
+0.2.1 main:225000 10799k/s loss 0ppm wrong 0 violations 0 | us: p50 112 p99 1088 bystander 470 | resize 29 ms | ns: -/-/- | steal 0.1%
+0.2.1 main:300000 14399k/s loss 0ppm wrong 0 violations 0 | us: p50 415 p99 3624 bystander 845 | resize 44 ms | ns: -/-/- | steal 0.1%
+0.2.1 main:600000 21326k/s loss 0ppm wrong 0 violations 0 | us: p50 619338 p99 1001723 bystander 52365 | resize 184 ms | ns: -/-/- | steal 0.1%
+0.3.0 main:225000 10801k/s loss 0ppm wrong 0 violations 0 | us: p50 48 p99 216 bystander 63 | resize 49 ms | ns: 1492/0/1136 | steal 0.1%
+0.3.0 main:300000 14399k/s loss 0ppm wrong 0 violations 0 | us: p50 64 p99 361 bystander 337 | resize 32 ms | ns: 1119/0/853 | steal 0%
+0.3.0 main:400000 19200k/s loss 0ppm wrong 0 violations 0 | us: p50 99 p99 616 bystander 252 | resize 73 ms | ns: 841/0/643 | steal 0%
+0.3.0 main:600000 27562k/s loss 0ppm wrong 0 violations 0 | us: p50 86661 p99 762893 bystander 22998 | resize 59 ms | ns: 587/0/453 | steal 0.1%
+0.2.1 main:225000 10797k/s loss 0ppm wrong 0 violations 0 | us: p50 129 p99 1210 bystander 511 | resize 24 ms | ns: -/-/- | steal 0.3%
+0.2.1 main:300000 14400k/s loss 0ppm wrong 0 violations 0 | us: p50 373 p99 6057 bystander 1184 | resize 60 ms | ns: -/-/- | steal 0.1%
+0.2.1 main:600000 22785k/s loss 0ppm wrong 0 violations 0 | us: p50 463660 p99 998077 bystander 32730 | resize 163 ms | ns: -/-/- | steal 0.1%
+0.3.0 main:225000 10802k/s loss 0ppm wrong 0 violations 0 | us: p50 55 p99 290 bystander 138 | resize 59 ms | ns: 1492/0/1137 | steal 0.1%
+0.3.0 main:300000 14400k/s loss 0ppm wrong 0 violations 0 | us: p50 71 p99 524 bystander 173 | resize 35 ms | ns: 1120/0/851 | steal 0%
+0.3.0 main:400000 19198k/s loss 0ppm wrong 0 violations 0 | us: p50 128 p99 1059 bystander 323 | resize 35 ms | ns: 841/0/643 | steal 0%
+0.3.0 main:600000 27528k/s loss 0ppm wrong 0 violations 0 | us: p50 103758 p99 647218 bystander 13626 | resize 66 ms | ns: 588/0/453 | steal 0.1%
+```
+
 ## Release 0.2.0
 
 That release had datagram rings, and an agent that merged datagrams. Bold figures missed their target. Commit 51bfff8f has the rest in docs/performance.md.
