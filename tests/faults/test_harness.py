@@ -1,5 +1,6 @@
 """The harness's faults take effect, and its marker accepts only a bug's own symptom."""
 
+import gc
 import re
 import shutil
 import socket
@@ -7,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import INCREMENT, LAN_IP, Host, create_lan, start_fleet, wait_until
+from harness import INCREMENT, LAN_IP, Host, create_lan, make_spec, start_fleet, wait_until
 
 import capsule
 
@@ -36,6 +37,17 @@ def test_marker_accepts_only_the_symptom():
     failed_tests = re.findall(r"^FAILED test_marked.py::(\w+)", output, re.MULTILINE)
     assert failed_tests == ["test_set_up_error", "test_crash", "test_fixed"]
     assert "1 xfailed, 1 xpassed" in output
+
+
+def test_call_continues_after_its_result_is_discarded():
+    fleet = start_fleet(1)
+    leader = fleet.wait_for_leader()
+    api = fleet.connect_api(leader)
+    fleet.pause(leader)
+    api.start_call("CreateAllocation", spec=make_spec())
+    gc.collect()
+    fleet.resume(leader)
+    wait_until(lambda: len(api.call("ListAllocations").allocations) == 1)
 
 
 def test_partition_and_pause_replace_the_leader_and_a_restart_keeps_the_contents():

@@ -49,7 +49,7 @@ def test_queued_create_takes_no_room_of_an_affinity_group_whose_switches_return_
     for row_count, switch_id, racks in placements:
         allocation = api.create_allocation(row_count, 20, racks=racks)
         api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
-    _call = api.start_call(
+    api.start_call(
         "CreateAllocation", timeout_s=100, spec=make_spec(45000, 20), queue_timeout_ms=100_000
     )
     wait_until(lambda: api.count_queued_requests() == 1)

@@ -79,8 +79,13 @@ class Result:
 
 
 class PendingCall:
+    # gRPC cancels a call whose future is garbage-collected.
+    unfinished_futures = set()
+
     def __init__(self, future):
         self.future = future
+        self.unfinished_futures.add(future)
+        future.add_done_callback(self.unfinished_futures.discard)
 
     def is_done(self):
         return self.future.done()
@@ -102,7 +107,7 @@ class ControlApi:
         self.channel = grpc.secure_channel(f"ipv4:{address}", credentials, CHANNEL_OPTIONS)
 
     def start_call(self, method, timeout_s=30, **fields):
-        """Returns a PendingCall. gRPC cancels the call when that is garbage-collected."""
+        """Returns a PendingCall. The call continues if the caller discards that."""
         request_type, response_type = load_method_types()[method]
         if "request_id" in request_type.DESCRIPTOR.fields_by_name:
             fields.setdefault("request_id", make_request_id())
