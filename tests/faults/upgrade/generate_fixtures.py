@@ -1,9 +1,9 @@
-"""Writes release_0.2.1/ with the processes of that release. No test run collects this file.
+"""Writes release_VERSION/ with the processes of a release. No test run collects this file.
 
-Usage: CAPSULE_BUILD=BUILD_OF_4acd51a tests/faults/run tests/faults/upgrade/generate_fixtures.py
+Usage: CAPSULE_BUILD=BUILD_OF_THE_RELEASE tests/faults/run tests/faults/upgrade/generate_fixtures.py
 
 store.json has the keys of a fleet at rest, with base64 values. steps.json has every later
-transaction that changed an allocation during four moves, as the keys that differ from the step
+transaction that changed an allocation during a move, as the keys that differ from the step
 before. A backup cannot be timed, so many allocations move at once until the backups hold each step.
 """
 
@@ -34,9 +34,9 @@ from harness.store import run_etcdctl, save_backup
 
 import capsule
 
-OUTPUT_DIRECTORY = Path(__file__).parent / "release_0.2.1"
-# Cell N has the switches 3N + 1 to 3N + 3. The allocation starts on switch 1.
-MOVES = {"within_cell": 2, "to_second_cell": 4, "to_third_cell": 7, "to_creating_cell": 1}
+OUTPUT_DIRECTORY = Path(__file__).parent / f"release_{capsule.__version__}"
+# Cell N has the switches 3N + 1 to 3N + 3. The allocations start on switch 1.
+DESTINATION_SWITCH_IDS = (4, 2, 7, 1)
 CONCURRENT_MOVE_COUNT = 8
 BACKUP_HEADER_BYTES = len("capsule-backup\n") + 32
 
@@ -66,21 +66,14 @@ def read_backup(path):
 
 
 def list_move_states(values):
-    """Returns the state of each moving allocation, as that of its record in each cell."""
-    states = {}
-    for key in sorted(key for key in values if "/allocations/" in key):
-        record = load_message_type("AllocationRecord").FromString(base64.b64decode(values[key]))
-        move = record.move
-        if record.HasField("move") or record.revoked:
-            state = (
-                record.ownership,
-                record.HasField("move"),
-                move.HasField("peer_cell"),
-                move.HasField("peer"),
-                bool(record.revoked),
-            )
-            states.setdefault(record.id, set()).add(state)
-    return set(map(frozenset, states.values()))
+    """Returns the states that the moving allocations have."""
+    records = [
+        load_message_type("AllocationRecord").FromString(base64.b64decode(value))
+        for key, value in values.items()
+        if "/allocations/" in key
+    ]
+    states = {(record.HasField("move"), bool(record.revoked)) for record in records}
+    return states - {(False, False)}
 
 
 def create_services(fleet, profile):
@@ -122,7 +115,7 @@ def store_results(api):
     allocation = api.create_allocation(name="flows", ttl_s=3600, metadata=b"\0metadata")
     resize = {"allocation_id": allocation.id, "row_counts": [500], "request_id": make_request_id()}
     api.call("ResizeAllocation", **resize)
-    api.call("ResizeAllocation", **resize | {"row_counts": [600], "request_id": "custom-id"})
+    api.call("ResizeAllocation", **resize | {"row_counts": [600], "request_id": make_request_id()})
     api.call(
         "UpdateAllocation",
         allocation_id=allocation.id,
@@ -138,22 +131,19 @@ def record_move_steps(fleet, api, allocation_id):
     revision, previous = read_store(fleet)
     write_json("store.json", previous)
     steps, states = [], set()
-    for name, switch_id in MOVES.items():
-        api.call("MoveAllocation", allocation_id=allocation_id, switch_id=switch_id)
-        wait_until(lambda: not list_move_states(read_store(fleet)[1]))
-        first_revision, revision = revision + 1, read_store(fleet)[0]
-        numbers = itertools.count(1)
-        for step_revision in range(first_revision, revision + 1):
-            values = read_store(fleet, step_revision)[1]
-            changes = {
-                key: values.get(key)
-                for key in {*previous, *values}
-                if values.get(key) != previous.get(key)
-            }
-            if any("/allocations/" in key for key in changes):
-                steps.append({"name": f"{name}_{next(numbers)}", "changes": changes})
-                states |= list_move_states(values)
-                previous = values
+    api.call("MoveAllocation", allocation_id=allocation_id, switch_id=DESTINATION_SWITCH_IDS[0])
+    wait_until(lambda: not list_move_states(read_store(fleet)[1]))
+    for step_revision in range(revision + 1, read_store(fleet)[0] + 1):
+        values = read_store(fleet, step_revision)[1]
+        changes = {
+            key: values.get(key)
+            for key in {*previous, *values}
+            if values.get(key) != previous.get(key)
+        }
+        if any("/allocations/" in key for key in changes):
+            steps.append({"name": f"move_{len(steps) + 1}", "changes": changes})
+            states |= list_move_states(values)
+            previous = values
     write_json("steps.json", steps)
     return states
 
@@ -163,7 +153,7 @@ def record_backups(fleet, api, allocation_ids, missing_states):
 
     def move_repeatedly(allocation_id):
         while not is_finished.wait(random.uniform(0, 0.02)):
-            switch_id = random.choice(list(MOVES.values()))
+            switch_id = random.choice(DESTINATION_SWITCH_IDS)
             api.call("MoveAllocation", allocation_id=allocation_id, switch_id=switch_id)
 
     movers = [run_in_background(move_repeatedly, allocation_id) for allocation_id in allocation_ids]
@@ -183,7 +173,6 @@ def record_backups(fleet, api, allocation_ids, missing_states):
 
 
 def test_generate_fixtures():
-    assert capsule.__version__ == "0.2.1"
     OUTPUT_DIRECTORY.mkdir()
     fleet = start_fleet(9, 3, allocator_count=1)
     profile = create_tenants(fleet)
@@ -195,6 +184,9 @@ def test_generate_fixtures():
     resize = store_results(api)
     for allocation in api.list_allocations():
         api.call("MoveAllocation", allocation_id=allocation.id, switch_id=1)
+    api.create_allocation(name="sharded", shard_count=2, racks={"allowed_racks": [5, 8]})
+    elastic = [{"row_count": 128, "array_count": 1, "policy": "RESIZE_POLICY_OR"}]
+    api.create_allocation(name="elastic", tables=elastic, max_word_count=4096, rack=8)
     api.create_allocation(STAGE_WORDS // 2, STAGE_COUNT, rack=2, name="blocker")
     growing = api.create_allocation(128, STAGE_COUNT, rack=2, name="growing")
     queue_options = {"queue_timeout_ms": 280_000, "timeout_s": 280}

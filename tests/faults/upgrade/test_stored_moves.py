@@ -1,4 +1,4 @@
-"""Stores and backups of release 0.2.1, with three cells at each step of a move, open whole.
+"""Stores and backups of earlier releases, with three cells at each step of a move, open whole.
 
 generate_fixtures.py describes the files. Never regenerate them with another release.
 """
@@ -18,20 +18,37 @@ from harness.store import list_halt_reasons, run_etcdctl
 
 import capsule
 
-FIXTURES = Path(__file__).parent / "release_0.2.1"
-EXPECTED = json.loads((FIXTURES / "expected.json").read_text())
-STEPS = [{"name": "at_rest", "changes": {}}, *json.loads((FIXTURES / "steps.json").read_text())]
+RELEASE_DIRECTORIES = sorted(Path(__file__).parent.glob("release_*"))
 USAGE_FIELDS = ("capsule_count", "word_hours")
+UNKNOWN_ORIGIN_GENERATION = "1"
 
 
-@pytest.fixture
-def fleet():
+def read_json(directory, name):
+    return json.loads((directory / name).read_text())
+
+
+def list_stores():
+    """Yields the directory of each release with its keys at rest, and after each step."""
+    for directory in RELEASE_DIRECTORIES:
+        values = read_json(directory, "store.json")
+        for step in [{"name": "at_rest", "changes": {}}, *read_json(directory, "steps.json")]:
+            values = values | step["changes"]
+            yield pytest.param(directory, values, id=f"{directory.name}-{step['name']}")
+
+
+def list_backups():
+    for directory in RELEASE_DIRECTORIES:
+        for path in sorted(directory.glob("*.backup")):
+            yield pytest.param(path, id=f"{directory.name}-{path.stem}")
+
+
+def create_fleet(directory):
     """Has the stored fleet file and credential key, with new certificates. No node runs."""
     fleet = Fleet(9, 3, allocator_count=1)
     fleet.write_fleet_file()
-    shutil.copyfile(FIXTURES / "fleet.toml", fleet.fleet_path)
+    shutil.copyfile(directory / "fleet.toml", fleet.fleet_path)
     shutil.copyfile(
-        FIXTURES / "credential.key", fleet.directory / "secrets/allocator/credential.key"
+        directory / "credential.key", fleet.directory / "secrets/allocator/credential.key"
     )
     return fleet
 
@@ -51,13 +68,13 @@ def replace_store(fleet, values):
     fleet.kill("a1")
 
 
-def write_tenant_profile(fleet):
+def write_tenant_profile(fleet, directory):
     pattern = re.compile(r"ca_certificate = .*")
     certificate_line = pattern.search(Path(fleet.profile).read_text())[0]
     path = Path(fleet.make_profile_path())
     path.touch(0o600)
     path.write_text(
-        pattern.sub(lambda _: certificate_line, (FIXTURES / "profile.toml").read_text())
+        pattern.sub(lambda _: certificate_line, (directory / "profile.toml").read_text())
     )
     return str(path)
 
@@ -76,7 +93,8 @@ def assert_contains(actual, expected, rising_fields=()):
             assert actual[name] == value, name
 
 
-def check_records(fleet):
+def check_records(fleet, directory, is_recovered):
+    stored = read_json(directory, "expected.json")
     operator = fleet.connect_api()
 
     def list_replaced_allocations():
@@ -92,19 +110,22 @@ def check_records(fleet):
         )
 
     allocations = wait_until(list_replaced_allocations, 60)
-    for actual, expected in zip(allocations, EXPECTED["allocations"], strict=True):
+    for actual, expected in zip(allocations, stored["allocations"], strict=True):
         assert_contains(actual, {name: expected[name] for name in ("id", "tenant", "tenant_id")})
+        if is_recovered and expected["spec"].pop("origin_socket_id", None):
+            expected["spec"]["origin_generation"] = UNKNOWN_ORIGIN_GENERATION
         assert_contains(actual["spec"], expected["spec"], ["metadata_version"])
     tenants = call_as_dictionary(operator, "ListTenants")["tenants"]
-    for actual, expected in zip(tenants, EXPECTED["tenants"], strict=True):
+    for actual, expected in zip(tenants, stored["tenants"], strict=True):
         assert_contains(actual, expected, USAGE_FIELDS)
 
 
-def check_use(fleet, has_results):
+def check_use(fleet, directory, has_results):
     """The tenant's stored credential can repeat its resize, use its services and move them."""
-    profile = write_tenant_profile(fleet)
+    stored = read_json(directory, "expected.json")
+    profile = write_tenant_profile(fleet, directory)
     api = fleet.connect_api(profile=profile)
-    repeat = api.try_call("ResizeAllocation", **EXPECTED["resize"])
+    repeat = api.try_call("ResizeAllocation", **stored["resize"])
     if has_results or repeat.code != "UNKNOWN":
         assert repeat.get_value().allocation.spec.tables[0].row_count == 500
     allocations = {entry.spec.name: entry for entry in api.list_allocations()}
@@ -112,7 +133,7 @@ def check_use(fleet, has_results):
 
     client = fleet.connect_client(profile)
     balancer = capsule.LoadBalancer(client.open_allocation(allocations["balancer"].id), timeout=20)
-    assert balancer.list_backends() == EXPECTED["backends"]
+    assert balancer.list_backends() == stored["backends"]
     cache = client.open_allocation(allocations["cache"].id)
     server = capsule.CacheServer(allocations["cache"].spec.endpoints[0])
     server.serve(cache, {b"key": b"new value"})
@@ -124,23 +145,22 @@ def check_use(fleet, has_results):
     fleet.run_cli("verify")
 
 
-@pytest.mark.parametrize("index", range(len(STEPS)), ids=[step["name"] for step in STEPS])
-def test_store(fleet, index):
-    values = json.loads((FIXTURES / "store.json").read_text())
-    for step in STEPS[: index + 1]:
-        values |= step["changes"]
+@pytest.mark.parametrize(("directory", "values"), list(list_stores()))
+def test_store(directory, values):
+    fleet = create_fleet(directory)
     replace_store(fleet, {key: value for key, value in values.items() if value is not None})
     fleet.start("a1", *fleet.switches)
     fleet.wait_until_ready()
-    check_records(fleet)
-    check_use(fleet, has_results=True)
+    check_records(fleet, directory, is_recovered=False)
+    check_use(fleet, directory, has_results=True)
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("*.backup")))
-def test_backup(fleet, name):
-    fleet.start("a1", arguments=["--restore", FIXTURES / name])
+@pytest.mark.parametrize("path", list(list_backups()))
+def test_backup(path):
+    fleet = create_fleet(path.parent)
+    fleet.start("a1", arguments=["--restore", path])
     fleet.start(*fleet.switches)
     wait_until(lambda: any(list_halt_reasons(fleet)), 60)
     fleet.run_cli("recover", "--keep-credentials", timeout_s=60)
-    check_records(fleet)
-    check_use(fleet, has_results=False)
+    check_records(fleet, path.parent, is_recovered=True)
+    check_use(fleet, path.parent, has_results=False)

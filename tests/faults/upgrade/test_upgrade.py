@@ -1,4 +1,7 @@
-"""The procedure of docs/deployment.md, "Upgrade", from the real programs of release 0.2.1."""
+"""The procedure of docs/deployment.md, "Upgrade", from the real programs of earlier releases.
+
+"Previous" means release 0.2.1.
+"""
 
 import hashlib
 import ipaddress
@@ -18,22 +21,23 @@ from harness import (
     wait_until,
 )
 from harness.memcached import Connection, start_front_end, start_memcached
-from harness.store import is_ready, save_backup
+from harness.store import is_ready, save_backup, wait_for_members
 from harness.udp_proxy import Balancer, UdpServer, create_clients, query_servers
 
 import capsule
 
 PREVIOUS_DIRECTORY = Path(__file__).parents[3] / "build-previous/bin"
+RELEASE_0_3_0_DIRECTORY = Path(__file__).parents[3] / "build-0.3.0/bin"
 UPGRADE_DOCUMENT = "docs/deployment.md#upgrade"
 ROW_COUNT = 2048
 NODE_PORT = 7401
 OLD_SWITCH_ID = 9
 
 
-def start_previous_fleet(*arguments, **options):
-    assert PREVIOUS_DIRECTORY.exists(), "run scripts/build-previous-release first"
+def start_previous_fleet(*arguments, binary_directory=PREVIOUS_DIRECTORY, **options):
+    assert binary_directory.exists(), "run scripts/build-previous-release first"
     fleet = Fleet(*arguments, **options)
-    fleet.binary_directory = PREVIOUS_DIRECTORY
+    fleet.binary_directory = binary_directory
     fleet.start_all()
     return fleet
 
@@ -89,6 +93,40 @@ def increment_first_word(fleet, allocation_id):
 def describe_alarms(fleet, kind):
     status = fleet.connect_api().call("GetFleetStatus", include_health=True)
     return " ".join(alarm.description for alarm in status.health.alarms if alarm.kind == kind)
+
+
+@pytest.mark.parametrize("is_rolling", [False, True], ids=["stopped", "rolling"])
+def test_upgrade_from_0_3_0_keeps_contents_and_epochs(is_rolling):
+    fleet = start_previous_fleet(4, 2, binary_directory=RELEASE_0_3_0_DIRECTORY)
+    api = fleet.connect_api(profile=fleet.create_tenant("acme"))
+    for switch_id in 2 * list(range(1, 5)):
+        create_filled_allocation(api, switch_id)
+    api.create_allocation(shard_count=2)
+    elastic = [{"row_count": 128, "array_count": 1, "policy": "RESIZE_POLICY_OR"}]
+    api.create_allocation(tables=elastic, max_word_count=4096)
+    expected = read_contents(fleet.connect_api())
+
+    if is_rolling:
+        fleet.binary_directory = BINARY_DIRECTORY
+        for node in fleet.allocators:
+            wait_for_members(fleet)
+            restart_nodes(fleet, node)
+            wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
+            fleet.run_cli("alloc", "delete", fleet.run_cli("alloc", "create")["id"])
+    else:
+        upgrade_allocators(fleet, [])
+    # A switch of release 0.3.0 still takes allocations and loads.
+    api = fleet.connect_api()
+    assert read_contents(api) == expected
+    create_filled_allocation(api, 4)
+    expected = read_contents(api)
+    upgrade_switches(fleet, [])
+
+    assert read_contents(api) == expected
+    for allocation_id, (epoch, _, arrays) in expected.items():
+        assert epoch == 1
+        assert increment_first_word(fleet, allocation_id) == arrays[0][0] + 1
+    fleet.run_cli("verify")
 
 
 @pytest.mark.parametrize(
