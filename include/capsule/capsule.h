@@ -326,9 +326,10 @@ typedef struct capsule_store {
                 size_t value_size, int64_t ttl_ms, capsule_store_result* result);
   // Optional. Returns true once no write of an earlier origin can take effect; see docs/cache.md.
   bool (*fence_earlier_origins)(uintptr_t context);
-  // Optional. Runs exactly once, after the last call, also if capsule_cache_server_serve fails.
+  // Optional. Runs once for each capsule_cache_server_serve, also if that fails, after the last
+  // call for its cache.
   void (*release)(uintptr_t context);
-  // The most calls at once, up to 1,024. 0 means 32.
+  // The most calls at once with this `context`, from all caches. Up to 1,024. 0 means 32.
   uint32_t thread_count;
 } capsule_store;
 

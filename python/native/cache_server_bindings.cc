@@ -7,6 +7,7 @@
 #include "capsule/services/cache_origin.h"
 #include "capsule/services/shards.h"
 #include "native/bindings.h"
+#include "services/store_locks.h"
 
 namespace capsule::python {
 namespace {
@@ -61,10 +62,11 @@ class ClosableServer : public Closable<services::CacheServer> {
 };
 
 // A Python mapping from bytes to bytes. A thread of the server takes the GIL for each call.
-class MappingStore final : public services::CacheStore {
+class MappingStore final : public services::StoreAdapter {
  public:
   MappingStore(py::object mapping, const ClosableServer& server)
-      : mapping_(std::move(mapping)),
+      : StoreAdapter(reinterpret_cast<uintptr_t>(mapping.ptr())),
+        mapping_(std::move(mapping)),
         has_get_ttl_(py::hasattr(mapping_, "get_ttl")),
         has_set_with_ttl_(py::hasattr(mapping_, "set_with_ttl")),
         has_fence_(py::hasattr(mapping_, "fence_earlier_origins")),
@@ -106,7 +108,7 @@ class MappingStore final : public services::CacheStore {
 
   absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                             std::chrono::milliseconds ttl) override {
-    if (!has_set_with_ttl_) return CacheStore::WriteWithTtl(key, value, ttl);
+    if (!has_set_with_ttl_) return StoreAdapter::WriteWithTtl(key, value, ttl);
     if (!has_get_ttl_) return absl::UnimplementedError("a ttl needs a store that has get_ttl too");
     return CallMapping([&] {
       mapping_.attr("set_with_ttl")(py::bytes(key), py::bytes(value),

@@ -35,6 +35,15 @@ def test_structures_keep_their_layout():
     run_command("cc", "-std=c11", "-fsyntax-only", *flags, Path(__file__).with_name("layout.c"))
 
 
+def test_store_gets_at_most_thread_count_calls(own_cluster, tmp_path):
+    flags = run_command("pkg-config", "--cflags", "--libs", "capsule").split()
+    program = tmp_path / "store_calls"
+    run_command("cc", Path(__file__).with_name("store_calls.c"), *flags, "-pthread", "-o", program)
+    output = run_command(program, CAPSULE_PROFILE=str(own_cluster.profile_path))
+    max_call_count, release_count = map(int, output.split())
+    assert (max_call_count, release_count) == (2, 2)
+
+
 def test_go_package(own_cluster, tmp_path):
     variables = {
         "CAPSULE_PROFILE": str(own_cluster.profile_path),

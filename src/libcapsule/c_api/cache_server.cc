@@ -2,6 +2,7 @@
 #include "c_api/handles.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
+#include "services/store_locks.h"
 
 // NOLINTBEGIN(readability-identifier-naming)
 struct capsule_cache_server {
@@ -27,9 +28,10 @@ void ReleaseStore(const capsule_store* store) {
 }
 
 // The calls of one thread.
-class CallbackStore : public services::CacheStore {
+class CallbackStore : public services::StoreAdapter {
  public:
-  explicit CallbackStore(std::shared_ptr<const capsule_store> store) : store_(std::move(store)) {}
+  explicit CallbackStore(std::shared_ptr<const capsule_store> store)
+      : StoreAdapter(store->context), store_(std::move(store)) {}
 
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
     last_read_ = {};

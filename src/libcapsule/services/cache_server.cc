@@ -96,7 +96,7 @@ class CacheServer::Impl {
   absl::StatusOr<StoreSet> MakeStoreSet(const std::vector<std::shared_ptr<CacheStore>>& stores,
                                         bool shares_thread) {
     const bool needs_pool = !shares_thread || stores[0]->MayBlock();
-    StoreSet set;
+    StoreSet set{AttachStoreLocks(stores), nullptr};
     const absl::MutexLock lock(&mutex_);
     if (needs_pool) {
       if (shares_thread) set.pool = shared_pool_.lock();
@@ -105,12 +105,6 @@ class CacheServer::Impl {
             set.pool, StorePool::Start(stores.size(), std::bind_front(&Impl::QueueResult, this)));
       }
       if (shares_thread) shared_pool_ = set.pool;
-    }
-    absl::erase_if(locked_stores_, [](const auto& entry) { return entry.second.expired(); });
-    for (const std::shared_ptr<CacheStore>& store : stores) {
-      std::shared_ptr<LockedStore> locked = locked_stores_[store.get()].lock();
-      if (locked == nullptr) locked.reset(new LockedStore{store});
-      locked_stores_[store.get()] = set.stores.emplace_back(std::move(locked));
     }
     return set;
   }
@@ -238,7 +232,6 @@ class CacheServer::Impl {
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
   // The one thread of the caches that have a single store.
   std::weak_ptr<StorePool> shared_pool_;
-  absl::flat_hash_map<const CacheStore*, std::weak_ptr<LockedStore>> locked_stores_;
   // By tag prefix.
   absl::flat_hash_map<uint64_t, std::unique_ptr<ServedCache>> caches_;
   // Serve has replaced these, and the thread closes them.

@@ -33,8 +33,8 @@ class ServedCache final : public SocketOriginIo {
       stores_->pool->AddJob(std::make_unique<StoreJob>(tag_prefix_, stores_->stores, call));
       return std::nullopt;
     }
-    LockedStore& store = *stores_->stores[0];
-    const std::scoped_lock lock(store.mutex);
+    const LockedStore& store = stores_->stores[0];
+    const std::scoped_lock lock(*store.mutex);
     StoreResult result = RunStoreCall(*store.store, call);
     if (result.value) result.value = inline_value_ = *result.value;
     return result;

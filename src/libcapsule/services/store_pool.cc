@@ -83,8 +83,8 @@ void StorePool::RunJobs(size_t thread_index) {
     std::unique_ptr<StoreJob> job = queue_.TakeNextJob(start_time);
     lock.unlock();
     {
-      LockedStore& store = *job->stores[thread_index];
-      const std::scoped_lock store_lock(store.mutex);
+      const LockedStore& store = job->stores[thread_index];
+      const std::scoped_lock store_lock(*store.mutex);
       job->result = RunStoreCall(*store.store, job->call);
       if (job->result.value) job->result.value = job->value = *job->result.value;
     }

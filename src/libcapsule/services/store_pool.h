@@ -9,16 +9,10 @@
 #include <vector>
 
 #include "services/cache_origin_io.h"
+#include "services/store_locks.h"
 #include "services/store_queue.h"
 
 namespace capsule::services {
-
-// A store of the user's, which takes one call at a time however many caches it serves.
-struct LockedStore {
-  std::shared_ptr<CacheStore> store;
-  std::mutex mutex{};
-};
-using LockedStores = std::vector<std::shared_ptr<LockedStore>>;
 
 // A StoreCall and its result, with the bytes that their views point to.
 struct StoreJob {
