@@ -18,6 +18,8 @@ constexpr SwitchId kHolderId = 100;
 constexpr uint64_t kIncarnation = 77;
 constexpr TimePoint kStart{1000s};
 
+Address GetNodeAddress(SwitchId switch_id) { return {0x0a000100 + switch_id, 7000}; }
+
 // Has `switch_ids` as grantors, of which a majority is the quorum, and as subjects.
 proto::Membership MakeMembership(const std::vector<SwitchId>& switch_ids,
                                  uint64_t incarnation = kIncarnation) {
@@ -26,6 +28,7 @@ proto::Membership MakeMembership(const std::vector<SwitchId>& switch_ids,
     proto::Peer& peer = *membership.add_grantors();
     peer.set_switch_id(switch_id);
     peer.set_incarnation(incarnation);
+    peer.set_node_address(GetNodeAddress(switch_id).ToString());
   }
   *membership.mutable_subjects() = membership.grantors();
   membership.set_quorum(switch_ids.size() / 2 + 1);
@@ -39,11 +42,15 @@ proto::LeaseGrant MakeGrant(SwitchId grantor_id, const proto::LeaseRequest& requ
   return grant;
 }
 
+void DeliverGrant(LeaseHolder& holder, TimePoint now, const proto::LeaseGrant& grant) {
+  holder.HandleGrant(now, GetNodeAddress(grant.grantor_id()), grant);
+}
+
 class LeaseHolderTest : public testing::Test {
  protected:
   void GrantAt(TimePoint time, std::initializer_list<SwitchId> grantor_ids) {
     for (const SwitchId grantor_id : grantor_ids) {
-      holder_.HandleGrant(time, MakeGrant(grantor_id, holder_.MakeRequest(time)));
+      DeliverGrant(holder_, time, MakeGrant(grantor_id, holder_.MakeRequest(time)));
     }
   }
 
@@ -65,7 +72,7 @@ TEST(LeaseQuorumTest, HoldsTheLeaseExactlyWithAQuorumThatCountsTheHolder) {
       holder.SetGrantors(kStart, MakeMembership({0, 1, 2, 3, last_id}));
       for (SwitchId id = 0; id < 4; ++id) {
         if (granting_mask >> id & 1) {
-          holder.HandleGrant(kStart, MakeGrant(id, holder.MakeRequest(kStart)));
+          DeliverGrant(holder, kStart, MakeGrant(id, holder.MakeRequest(kStart)));
         }
       }
       EXPECT_EQ(holder.HoldsLease(kStart),
@@ -93,7 +100,7 @@ size_t CountRequests(LeaseHolder& holder, TimePoint start_time, Duration round_t
   size_t request_count = 0;
   for (TimePoint now = start_time; now < start_time + 10s; now += 1ms) {
     while (!grants.empty() && grants.begin()->first <= now) {
-      holder.HandleGrant(now, grants.extract(grants.begin()).mapped());
+      DeliverGrant(holder, now, grants.extract(grants.begin()).mapped());
     }
     for (const proto::Peer* grantor : holder.TakeDueGrantors(now)) {
       ++request_count;
@@ -136,7 +143,7 @@ TEST_F(LeaseHolderTest, OnePromptGrantEndsTheBackoffOfAllGrantors) {
 
 TEST_F(LeaseHolderTest, MeasuresADelayedGrantFromItsRequest) {
   holder_.SetGrantors(kStart, MakeMembership({1}));
-  holder_.HandleGrant(kStart + 1s, MakeGrant(1, holder_.MakeRequest(kStart)));
+  DeliverGrant(holder_, kStart + 1s, MakeGrant(1, holder_.MakeRequest(kStart)));
   EXPECT_EQ(holder_.expiry(), kStart + kLeaseDuration);
   EXPECT_FALSE(holder_.HoldsLease(kStart + kLeaseDuration));
 }
@@ -158,9 +165,15 @@ TEST_F(LeaseHolderTest, CountsARepeatedGrantorOnce) {
 TEST_F(LeaseHolderTest, IgnoresForeignAndFutureGrants) {
   holder_.SetGrantors(kStart, MakeMembership({1}));
   GrantAt(kStart, {2});
-  holder_.HandleGrant(kStart, MakeGrant(1, LeaseHolder(kHolderId, 78).MakeRequest(kStart)));
-  holder_.HandleGrant(kStart, MakeGrant(1, LeaseHolder(101, kIncarnation).MakeRequest(kStart)));
-  holder_.HandleGrant(kStart, MakeGrant(1, holder_.MakeRequest(kStart + 1ns)));
+  DeliverGrant(holder_, kStart, MakeGrant(1, LeaseHolder(kHolderId, 78).MakeRequest(kStart)));
+  DeliverGrant(holder_, kStart, MakeGrant(1, LeaseHolder(101, kIncarnation).MakeRequest(kStart)));
+  DeliverGrant(holder_, kStart, MakeGrant(1, holder_.MakeRequest(kStart + 1ns)));
+  EXPECT_FALSE(holder_.HoldsLease(kStart));
+}
+
+TEST_F(LeaseHolderTest, IgnoresAGrantFromAnotherAddressThanThatOfItsGrantor) {
+  holder_.SetGrantors(kStart, MakeMembership({1}));
+  holder_.HandleGrant(kStart, GetNodeAddress(2), MakeGrant(1, holder_.MakeRequest(kStart)));
   EXPECT_FALSE(holder_.HoldsLease(kStart));
 }
 

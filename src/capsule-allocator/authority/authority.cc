@@ -49,7 +49,7 @@ struct Authority::State {
   // A new leader would otherwise take a starved switch for dead before its next report.
   void ReplayStarvationReports() {
     if (!leader->ledger().is_loaded()) return;
-    for (const auto& [switch_id, report] : std::exchange(starvation_reports, {})) {
+    for (const auto& [sender, report] : std::exchange(starvation_reports, {})) {
       const auto& [arrival_time, message] = report;
       if (context.now - arrival_time < kMaxStarvationReportAge) leader->HandleNodeMessage(message);
     }
@@ -64,8 +64,8 @@ struct Authority::State {
   TimePoint stall_backoff_end;
   // By replica ID.
   std::map<uint32_t, TimePoint> member_start_times;
-  // The newest of each switch that no leader has handled here.
-  std::map<SwitchId, std::pair<TimePoint, proto::NodeMessage>> starvation_reports;
+  // The newest from each node address that no leader has handled here.
+  std::map<std::string, std::pair<TimePoint, proto::NodeMessage>> starvation_reports;
 };
 
 Authority::Authority(LedgerOptions options, TimePoint now)
@@ -107,7 +107,7 @@ void Authority::HandleNodeMessage(TimePoint now, const proto::NodeMessage& messa
   if (state_->leader && state_->leader->ledger().is_loaded()) {
     state_->leader->HandleNodeMessage(message);
   } else if (message.probe_request().has_starvation()) {
-    state_->starvation_reports[message.probe_request().switch_id()] = {now, message};
+    state_->starvation_reports[message.sender()] = {now, message};
   }
 }
 

@@ -74,6 +74,7 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   // An answer from before a recovery may be from a switch whose ID has another address now.
   if (!ledger_.is_loaded() || ledger_.IsRaisePending()) return;
   if (administration_.retired_switches().HandleMessage(message)) return;
+  if (!monitor_.CheckSender(message)) return;
   if (message.heartbeat().probe().sequence() != 0) {
     return barrier_.HandleHeartbeat(message.heartbeat());
   }

@@ -222,8 +222,9 @@ proto::LedgerResponse Leader::DescribeFleet() {
   }
   for (const auto& [switch_id, record] : state_.switches()) {
     const bool is_silent = !monitor_.IsResponsive(switch_id) && !detector_.HasAnswered(switch_id);
-    *status.add_switches() =
-        DescribeSwitch(state_, record, is_silent, relocator_.DescribeBlockedDrain(switch_id));
+    proto::SwitchStatus& entry = *status.add_switches();
+    entry = DescribeSwitch(state_, record, is_silent, relocator_.DescribeBlockedDrain(switch_id));
+    entry.set_unexpected_switch_id(monitor_.GetUnexpectedId(switch_id));
   }
   return response;
 }

@@ -34,6 +34,7 @@ void RollbackDetector::Tick() {
   proto::NodeMessage message;
   message.mutable_probe()->set_term(ledger_.head().term());
   for (const SwitchId switch_id : ListSilentSwitches()) {
+    message.mutable_probe()->set_switch_id(switch_id);
     context_.Send(state_.FindSwitch(switch_id)->spec().node_address(), message);
   }
   ConfirmIfAnswered();

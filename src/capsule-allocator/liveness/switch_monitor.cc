@@ -13,6 +13,22 @@ bool IsFenced(const proto::SwitchRecord& record) {
   return record.state() != proto::SWITCH_STATE_UP && record.unfenced_generation() == 0;
 }
 
+// Absent for an Inspection, which its call ID attributes.
+std::optional<SwitchId> FindClaimedSwitchId(const proto::NodeMessage& message) {
+  if (message.has_heartbeat()) return message.heartbeat().switch_id();
+  if (message.has_report()) return message.report().switch_id();
+  if (message.has_probe_request()) return message.probe_request().switch_id();
+  if (message.has_exit_report()) return message.exit_report().switch_id();
+  return std::nullopt;
+}
+
+bool IsRegisteredAt(const proto::SwitchRecord* record, const std::string& address) {
+  // The operator's spelling of an address need not be the canonical one.
+  return record != nullptr &&
+         (record->spec().node_address() == address ||
+          Address::Parse(record->spec().node_address()) == Address::Parse(address));
+}
+
 }  // namespace
 
 SwitchMonitor::SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher,
@@ -34,6 +50,26 @@ void SwitchMonitor::Tick() {
     if (!UpdateSwitches()) steady_change_count_.reset();
   }
   UpdateGrantorSets();
+}
+
+bool SwitchMonitor::CheckSender(const proto::NodeMessage& message) {
+  const std::optional<SwitchId> claimed_id = FindClaimedSwitchId(message);
+  if (!claimed_id || IsRegisteredAt(state_.FindSwitch(*claimed_id), message.sender())) return true;
+  const SwitchId probed_id = message.heartbeat().probe().switch_id();
+  if (IsRegisteredAt(state_.FindSwitch(probed_id), message.sender())) {
+    Contact& contact = GetContact(probed_id);
+    contact.unexpected_id = *claimed_id;
+    contact.unexpected_id_time = context_.now;
+  }
+  return false;
+}
+
+SwitchId SwitchMonitor::GetUnexpectedId(SwitchId switch_id) const {
+  const auto contact = contacts_.find(switch_id);
+  return contact != contacts_.end() &&
+                 context_.now - contact->second.unexpected_id_time < kSilenceTimeout
+             ? contact->second.unexpected_id
+             : 0;
 }
 
 void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
@@ -328,6 +364,7 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   proto::Probe& probe = *message.mutable_probe();
   probe.set_term(ledger_.head().term());
   probe.set_counter(probe_counter_);
+  probe.set_switch_id(switch_id);
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
   if (const auto time_ms = context_.options.steady_clock->FindTimeMs(context_.now)) {
     probe.set_steady_time_ms(*time_ms);

@@ -26,6 +26,9 @@ class SwitchMonitor {
   SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher, LedgerState& state);
 
   void Tick();
+  // Returns false if `message` speaks for a switch but is not from that switch's registered node
+  // address. Only the process at that address proves anything, so the message must be dropped.
+  bool CheckSender(const proto::NodeMessage& message);
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   void HandleProbeRequest(const proto::ProbeRequest& request);
   void HandleExitReport(const proto::ExitReport& report);
@@ -50,6 +53,8 @@ class SwitchMonitor {
   bool IsResponsive(SwitchId switch_id) const;
   // By an exit report, or by the report of its monitor process.
   bool HasExited(SwitchId switch_id) const;
+  // See SwitchStatus.unexpected_switch_id.
+  SwitchId GetUnexpectedId(SwitchId switch_id) const;
 
   // The switch is responsive, but has answered no probe from `probe_counter` on.
   bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
@@ -106,6 +111,9 @@ class SwitchMonitor {
     std::vector<ReceivedRequest> pending_requests;
     // See Probe.
     std::optional<ReceivedRequest> granted_request;
+    // The last other ID with which the switch's node address has answered a probe, and when.
+    SwitchId unexpected_id = 0;
+    TimePoint unexpected_id_time;
   };
 
   Contact& GetContact(SwitchId switch_id);

@@ -129,6 +129,20 @@ void CheckDataAddresses(const FleetView& view, Alarms& alarms) {
                   names.size() > 1 ? "switches" : "switch", JoinNames(names, kMaxNodeNameCount)));
 }
 
+void CheckSwitchIds(const FleetView& view, Alarms& alarms) {
+  Names names;
+  for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    if (status->unexpected_switch_id() == 0) continue;
+    names.push_back(fmt::format("{} answers as switch {} instead of {}",
+                                status->spec().node_address(), status->unexpected_switch_id(),
+                                status->spec().id()));
+  }
+  if (names.empty()) return;
+  AddAlarm(alarms, Severity::kFault, "switch_id_mismatch",
+           fmt::format("{}; restart each process with its registered ID",
+                       JoinNames(names, kMaxNodeNameCount)));
+}
+
 void CheckSwitchReleases(const FleetView& view, Alarms& alarms) {
   Names ids;
   for (const proto::SwitchStatus* status : ListSwitches(view)) {
@@ -212,6 +226,7 @@ std::vector<proto::Alarm> FindAlarms(const FleetView& view) {
   CheckSwitches(view, alarms);
   CheckLeases(view, alarms);
   CheckDataAddresses(view, alarms);
+  CheckSwitchIds(view, alarms);
   CheckSwitchReleases(view, alarms);
   CheckAllocations(view, alarms, Severity::kFault, "allocation_lost", &AllocationTotals::lost_count,
                    "lost and not serving");

@@ -46,12 +46,14 @@ proto::LeaseRequest LeaseHolder::MakeRequest(TimePoint now) const {
   return request;
 }
 
-void LeaseHolder::HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
+void LeaseHolder::HandleGrant(TimePoint now, Address sender, const proto::LeaseGrant& grant) {
   const TimePoint expiry = GetGrantExpiry(now, grant.request());
   if (grant.is_from_leader()) {
     leader_expiry_ = std::max(leader_expiry_, expiry);
     expiry_ = std::max(expiry_, expiry);
-  } else if (Grant* newest = FindGrant(grant.grantor_id())) {
+  } else if (Grant* newest = FindGrant(grant.grantor_id());
+             newest != nullptr &&
+             Address::Parse(newest->grantor.node_address()) == absl::StatusOr<Address>(sender)) {
     newest->expiry = std::max(newest->expiry, expiry);
     ExtendExpiry(now);
     if (expiry > now + kLeaseDuration - control::kLeaseRequestInterval) EndBackoff(*newest);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "capsule/address.h"
 #include "capsule/limits.h"
 #include "capsule/node.pb.h"
 
@@ -26,9 +27,9 @@ class LeaseHolder {
   // The request to send, no earlier than `now`.
   proto::LeaseRequest MakeRequest(TimePoint now) const;
 
-  // These ignore a grant for another incarnation, from a switch that is not a grantor, or with a
-  // time after `now`.
-  void HandleGrant(TimePoint now, const proto::LeaseGrant& grant);
+  // These ignore a grant for another incarnation, from a `sender` that is not the node address of
+  // its grantor, or with a time after `now`.
+  void HandleGrant(TimePoint now, Address sender, const proto::LeaseGrant& grant);
   void HandleProbe(TimePoint now, const proto::Probe& probe);
 
   // When TakeDueGrantors has work. A leader that probes and grants keeps it in the future.

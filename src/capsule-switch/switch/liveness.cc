@@ -24,7 +24,7 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   if (message.has_probe()) {
     HandleProbe(sender, message.probe());
   } else if (message.has_lease_grant()) {
-    holder_.HandleGrant(now_, message.lease_grant());
+    holder_.HandleGrant(now_, sender, message.lease_grant());
   } else if (message.has_lease_request()) {
     if (auto grant = grantor_.HandleRequest(now_, message.lease_request())) {
       *AddMessage(sender).mutable_lease_grant() = *std::move(grant);

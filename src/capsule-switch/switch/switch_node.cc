@@ -75,7 +75,8 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
 
 SwitchNode::SwitchNode(asio::io_context& io_context, SwitchId switch_id,
                        std::unique_ptr<dataplane::PacketThread> packet_thread)
-    : incarnation_(GenerateRandomUint64()),
+    : switch_id_(switch_id),
+      incarnation_(GenerateRandomUint64()),
       packet_thread_(std::move(packet_thread)),
       core_(switch_id, incarnation_, packet_thread_->memory(), GenerateRandomBytes(kMacKeyBytes),
             Clock::now, ReadWallOffsetUs),
@@ -93,8 +94,7 @@ SwitchNode::~SwitchNode() {
 }
 
 void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
-  if (message.has_probe() && liveness_record_ != nullptr)
-    liveness_record_->AddProberAddress(sender);
+  if (message.has_probe()) ObserveProbe(sender, message.probe());
   if (core_.liveness().HandleMessage(Clock::now(), sender, message)) return;
   if (message.has_move_cancellation()) {
     // A datagram arrives on the liveness thread.
@@ -113,6 +113,22 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
   if (has_membership) {
     asio::post(liveness_thread_.io_context(), [this] { liveness_thread_.Poll(); });
   }
+}
+
+void SwitchNode::ObserveProbe(Address sender, const proto::Probe& probe) {
+  if (liveness_record_ != nullptr) liveness_record_->AddProberAddress(sender);
+  const SwitchId probed_id = probe.switch_id();
+  if (probed_id == 0 || probed_id == switch_id_ ||
+      std::exchange(logged_probed_id_, probed_id) == probed_id) {
+    return;
+  }
+  // The liveness thread must not wait for the log.
+  asio::post(finished_job_event_.get_executor(), [this, probed_id] {
+    spdlog::error(
+        "this node address is registered for switch {0}, so the allocators ignore this process "
+        "with ID {1}; restart it with --id {0}",
+        probed_id, switch_id_);
+  });
 }
 
 void SwitchNode::HandleBatchEnd() {

@@ -53,6 +53,8 @@ class SwitchNode {
   void HandleMessage(Address sender, proto::NodeMessage message);
   void HandleBatchEnd();
 
+  // Only on the liveness thread.
+  void ObserveProbe(Address sender, const proto::Probe& probe);
   void WaitForFinishedJobs();
   void PollCore();
   void SendMessages(std::vector<OutgoingMessage> messages, bool holds_report);
@@ -60,6 +62,7 @@ class SwitchNode {
   void PublishTraffic(proto::Report& report);
   void LogReport(const proto::Report& report);
 
+  const SwitchId switch_id_;
   const uint64_t incarnation_;
   FileDescriptor load_file_;
   int64_t certificate_expiry_unix_s_ = 0;
@@ -78,6 +81,8 @@ class SwitchNode {
   std::optional<OutgoingMessage> held_report_;
   // The latest Report, reduced to what the log mentions.
   proto::Report logged_report_;
+  // Of the liveness thread: the last Probe.switch_id other than `switch_id_`.
+  SwitchId logged_probed_id_ = 0;
 };
 
 }  // namespace capsule::control
