@@ -43,7 +43,7 @@ TEST_F(NoticeCheckerTest, FollowsALossWithoutARecordedFault) {
   };
   EXPECT_EQ(record(2, AllocationState::kServing, 0).unnotified_count, 0);
   EXPECT_EQ(record(3, AllocationState::kLost, 1000).unnotified_count, 0);
-  checker_.RecordHandles(1);
+  checker_.RecordHandles(1, /*epoch=*/1);
   EXPECT_EQ(checker_.ComputeVerdict(true).unnotified_count, 1);
   Notify(NoticeKind::kLost, 1001);
   EXPECT_EQ(record(4, AllocationState::kInstalling, 1200).unrecovered_count, 1);
@@ -52,6 +52,18 @@ TEST_F(NoticeCheckerTest, FollowsALossWithoutARecordedFault) {
   EXPECT_THAT(verdict.recovery_times_ns, ElementsAre(1500 * kMs));
   EXPECT_EQ(verdict.unrecovered_count, 0);
   EXPECT_EQ(verdict.unnotified_count, 0);
+}
+
+TEST_F(NoticeCheckerTest, RejectsAMissingNoticeOfAnExternalFault) {
+  AllocationInfo info = {.id = 1, .revision = 2, .switch_id = 6};
+  info.epoch = 2;
+  checker_.RecordAllocation(info, 1000 * kMs);
+  checker_.RecordHandles(1, /*epoch=*/2);
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
+  checker_.RecordHandles(1, /*epoch=*/1);
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, ElementsAre(HasSubstr("0 of its 1")));
+  Notify(NoticeKind::kLost, 1001);
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
 }
 
 TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {

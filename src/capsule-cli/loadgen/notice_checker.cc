@@ -66,9 +66,9 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
   }
 }
 
-void NoticeChecker::RecordHandles(AllocationId id) {
+void NoticeChecker::RecordHandles(AllocationId id, uint32_t epoch) {
   const std::lock_guard lock(mutex_);
-  histories_[id].has_handles = true;
+  histories_[id].first_handle_epoch = epoch;
 }
 
 void NoticeChecker::RecordLeave(AllocationId id, int64_t now_ns) {
@@ -145,7 +145,8 @@ std::optional<int64_t> NoticeChecker::FindClientNoticeTime(const History& histor
   return unreachable_ns;
 }
 
-void NoticeChecker::CountLosses(const History& history, NoticeVerdict& verdict) const {
+void NoticeChecker::CountLosses(AllocationId id, const History& history,
+                                NoticeVerdict& verdict) const {
   if (!history.first_loss_ns) return;
   std::ranges::copy(history.recovery_times_ns, std::back_inserter(verdict.recovery_times_ns));
   if (history.leave_ns == INT64_MAX && history.epoch > history.served_epoch) {
@@ -155,9 +156,13 @@ void NoticeChecker::CountLosses(const History& history, NoticeVerdict& verdict) 
   for (const ReceivedNotice& received : history.notices) {
     if (received.notice.kind == NoticeKind::kLost) told_clients.insert(received.client_index);
   }
-  if (history.has_handles && told_clients.size() < client_count_ &&
+  if (history.epoch > history.first_handle_epoch.value_or(UINT32_MAX) &&
+      told_clients.size() < client_count_ &&
       history.leave_ns > *history.first_loss_ns + kNoticeDeadlineNs) {
     ++verdict.unnotified_count;
+    verdict.violations.push_back(fmt::format(
+        "P3: allocation {:#x} was lost at {:.3f} s, and only {} of its {} clients got a notice", id,
+        *history.first_loss_ns / 1e9, told_clients.size(), client_count_));
   }
 }
 
@@ -207,7 +212,7 @@ NoticeVerdict NoticeChecker::ComputeVerdict(bool has_unknown_faults) const {
   NoticeVerdict verdict;
   for (const auto& [id, history] : histories_) {
     JudgeHistory(id, history, has_unknown_faults, verdict);
-    CountLosses(history, verdict);
+    CountLosses(id, history, verdict);
   }
   std::ranges::sort(verdict.recovery_times_ns);
   std::ranges::sort(verdict.loss_times_ns);

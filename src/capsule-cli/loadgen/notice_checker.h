@@ -26,7 +26,7 @@ struct NoticeVerdict {
   std::vector<int64_t> recovery_times_ns;
   // Allocations that are still lost at the end.
   uint64_t unrecovered_count = 0;
-  // Allocations whose record shows a loss, of which a client was not told.
+  // Allocations whose record shows a loss, of which a client was not told. Each is a violation.
   uint64_t unnotified_count = 0;
   std::vector<std::string> violations;
 };
@@ -38,8 +38,9 @@ class NoticeChecker {
 
   // For each revision of an allocation.
   void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
-  // The clients have handles of the allocation. After a create with an unknown outcome they do not.
-  void RecordHandles(AllocationId id);
+  // The clients have handles of the allocation since `epoch`. After a create with an unknown
+  // outcome they have none.
+  void RecordHandles(AllocationId id, uint32_t epoch);
   // A switch has handed the allocation to `switch_id`. Without a quorum, no revision may show that.
   void RecordRedirect(AllocationId id, SwitchId switch_id, int64_t now_ns);
   // Call it before the allocation is deleted. It needs no notice afterwards.
@@ -83,7 +84,7 @@ class NoticeChecker {
     uint32_t epoch = 0;
     uint64_t revision = 0;
     int64_t leave_ns = INT64_MAX;
-    bool has_handles = false;
+    std::optional<uint32_t> first_handle_epoch;
     // The last epoch that was seen to serve, or 0, and when a record first showed a later one.
     uint32_t served_epoch = 0;
     std::optional<int64_t> first_loss_ns;
@@ -100,7 +101,7 @@ class NoticeChecker {
                                               uint32_t client_index) const;
   // When the last client was told. Absent if one was not.
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
-  void CountLosses(const History& history, NoticeVerdict& verdict) const;
+  void CountLosses(AllocationId id, const History& history, NoticeVerdict& verdict) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                     NoticeVerdict& verdict) const;
 

@@ -84,7 +84,7 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
   }
   const Allocation& allocation = handles.own;
   notices_.RecordAllocation(allocation.GetInfo(), state_.GetNowNs());
-  notices_.RecordHandles(allocation.GetId());
+  notices_.RecordHandles(allocation.GetId(), allocation.GetInfo().epoch);
   const std::lock_guard lock(mutex_);
   // Later revisions and notices find the tenant, because they need the mutex.
   const AllocationInfo info = allocation.GetInfo();
