@@ -48,7 +48,8 @@ class AgentTest : public testing::Test {
     while (input.empty()) {
       connection = lane::ConnectAndSend(options_.socket_path, request_);
       if (!WaitUntilReadable(connection) || !WaitUntilReadable(listener_, 100)) continue;
-      relay::Link link(FileDescriptor(accept(listener_.get(), nullptr, nullptr)));
+      relay::Link link(relay::Side::kSwitch,
+                       FileDescriptor(accept(listener_.get(), nullptr, nullptr)));
       link.AddRecord(relay::RecordType::kGreeting, 0, relay::kGreetingWord);
       for (uint32_t stream_id = 1; stream_id < 4; ++stream_id)
         link.AddRecord(relay::RecordType::kAccept, stream_id, relay::Acceptance{});

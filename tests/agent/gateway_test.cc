@@ -22,7 +22,7 @@ using relay::RecordType;
 // A link with one stream.
 class TestRelay {
  public:
-  explicit TestRelay(Address address) : link_(relay::OpenLinkSocket()) {
+  explicit TestRelay(Address address) : link_(relay::Side::kTenant, relay::OpenLinkSocket()) {
     const sockaddr_in name = address.ToSockaddr();
     std::ignore =
         connect(link_.descriptor(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
@@ -30,7 +30,8 @@ class TestRelay {
   }
 
   // Through a tunnel.
-  TestRelay(Address address, const lane::Ticket& ticket) : link_(FileDescriptor()) {
+  TestRelay(Address address, const lane::Ticket& ticket)
+      : link_(relay::Side::kTenant, FileDescriptor()) {
     FileDescriptor socket;
     tunnel_.emplace(
         relay::TunnelClient::Options{wire::PackAddress(address), {{1, 2}, ticket.secret}}, socket,

@@ -2,6 +2,7 @@
 #include "relay/link.h"
 
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <deque>
@@ -9,6 +10,26 @@
 
 #include "lane/doorbell.h"
 #include "lane/frames.h"
+
+namespace {
+
+// The next calls of send on this thread. A positive entry limits the size, and a negative one is an
+// error.
+thread_local std::deque<int> injected_send_results;
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names.
+extern "C" ssize_t __real_send(int descriptor, const void* bytes, size_t size, int flags);
+extern "C" ssize_t __wrap_send(int descriptor, const void* bytes, size_t size, int flags) {
+  if (injected_send_results.empty()) return __real_send(descriptor, bytes, size, flags);
+  const int result = injected_send_results.front();
+  injected_send_results.pop_front();
+  if (result > 0) return __real_send(descriptor, bytes, std::min<size_t>(size, result), flags);
+  errno = -result;
+  return -1;
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace capsule::relay {
 namespace {
@@ -70,8 +91,9 @@ class LinkTest : public testing::Test {
     // Sends then end in the middle of a record.
     const int buffer_bytes = 20'001;
     setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof(buffer_bytes));
-    tenant_link_ = std::make_unique<Link>(FileDescriptor(pair[0]));
-    switch_link_ = std::make_unique<Link>(FileDescriptor(pair[1]));
+    const auto read_clock = [this] { return now_; };
+    tenant_link_ = std::make_unique<Link>(Side::kTenant, FileDescriptor(pair[0]), read_clock);
+    switch_link_ = std::make_unique<Link>(Side::kSwitch, FileDescriptor(pair[1]), read_clock);
     for (TestLane& lane : lanes_) StartLane(lane);
   }
 
@@ -135,6 +157,38 @@ TEST_F(LinkTest, OneSendTakesMoreThanATenantsQuantumWhileTheLinkHasRoom) {
   // About 110 KB: more than three quanta, and more than one full send.
   ASSERT_EQ(lane.Write(2000), 2000);
   EXPECT_EQ(tenant_link_->SendNow(), 2000);
+}
+
+TEST_F(LinkTest, KeepsItsBytesWhenTheKernelLacksMemory) {
+  TestLane& lane = AddLane(1);
+  for (const int error : {ENOBUFS, ENOMEM, EINTR}) {
+    injected_send_results = {101, -error};
+    for (int round = 0; round < 5; ++round, Exchange()) lane.Write(3);
+    Exchange();
+    ASSERT_TRUE(injected_send_results.empty());
+    EXPECT_EQ(lane.Read(), 15);
+  }
+}
+
+TEST_F(LinkTest, SendsNothingAfterTheBytesThatAnErrorHasDropped) {
+  TestLane& lane = AddLane(1);
+  injected_send_results = {101, -EPERM};
+  for (int round = 0; round < 5; ++round, Exchange()) lane.Write(10);
+  EXPECT_LT(lane.Read(), 10);
+  EXPECT_TRUE(tenant_link_->has_failed());
+  EXPECT_TRUE(switch_link_->has_failed());
+}
+
+TEST_F(LinkTest, SendsABoundedAmountToAPeerThatEchoesNothing) {
+  const int buffer_bytes = 200'000;
+  setsockopt(tenant_link_->descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes,
+             sizeof(buffer_bytes));
+  AddLane(1).Write(SIZE_MAX);
+  for (int round = 0; round < 100; ++round) tenant_link_->Send(now_ += std::chrono::seconds(1));
+  int queued_byte_count = 0;
+  ASSERT_EQ(ioctl(switch_link_->descriptor(), FIONREAD, &queued_byte_count), 0);
+  EXPECT_LT(queued_byte_count, 2 * kInitialWindowBytes);
+  EXPECT_EQ(tenant_link_->GetSendTime(), TimePoint::max());
 }
 
 TEST_F(LinkTest, StalledReaderFillsOnlyItsOwnLane) {

@@ -74,19 +74,18 @@ TEST_F(OwnRelayTest, SendsHeartbeatsOnALinkWithoutStreams) {
   ASSERT_EQ(listen(listener_.get(), 1), 0);
   RequestLane();
   ASSERT_TRUE(ServeUntilReadable(listener_.get()));
-  Link link(FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK)));
+  Link link(Side::kSwitch,
+            FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK)));
   link.AddRecord(RecordType::kGreeting, /*stream_id=*/0, kGreetingWord);
   link.AddRecord(RecordType::kEnd, /*stream_id=*/1);
   link.SendNow();
   ASSERT_TRUE(ServeUntilReadable(tenant_.get()));
   for (int count = 0; count < 2; ++count) relay_.ServeTurn(now_ += kLinkCheckInterval);
   const auto buffer = std::make_unique<Link::ReceiveBuffer>();
-  for (bool has_heartbeat = false; !has_heartbeat;) {
+  // The link owes an echo.
+  while (link.GetSendTime() == TimePoint::max()) {
     ASSERT_TRUE(ServeUntilReadable(link.descriptor()));
-    link.Receive(*buffer, [&](RecordHeader header, std::span<const Word> /*body*/) {
-      has_heartbeat |= header.type == RecordType::kHeartbeat;
-      return true;
-    });
+    link.Receive(*buffer, [](RecordHeader, std::span<const Word>) { return true; });
     ASSERT_FALSE(link.has_failed());
   }
 }

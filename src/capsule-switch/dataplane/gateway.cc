@@ -31,7 +31,7 @@ constexpr uint32_t kMaxRemoteLanesPerTenant = 2 * LaneServer::kMaxLanesPerTenant
 }  // namespace
 
 struct Gateway::RelayLink {
-  explicit RelayLink(FileDescriptor socket) : link(std::move(socket)) {}
+  explicit RelayLink(FileDescriptor socket) : link(relay::Side::kSwitch, std::move(socket)) {}
 
   void AnswerChallenge(const RelayLink& agent) {
     for (const auto& [challenge, secret] : agent.secrets) {
@@ -164,7 +164,6 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
                            TimePoint now) {
   if (header.type == RecordType::kSecret || header.type == RecordType::kChallenge)
     return MatchChallenges(link, header.type, body, now);
-  if (header.type == RecordType::kHeartbeat) return true;
   const auto entry = link.lanes.find(header.stream_id);
   RemoteLane* lane = entry == link.lanes.end() ? nullptr : entry->second;
   if (header.type == RecordType::kOpen) {

@@ -8,6 +8,8 @@
 
 namespace capsule::relay {
 
+enum class Side : uint8_t { kTenant, kSwitch };
+
 // What a tenant asks of its relay. It is also the body of RecordType::kOpen.
 struct LaneRequest {
   // A result of wire::PackAddress.
@@ -60,7 +62,7 @@ enum class RecordType : uint8_t {
   kAccept = 3,
   // From the relay: the lane::RingPosition of the first frame that the tenant lacks.
   kStart = 4,
-  // The next frame of the sender's ring, with its header.
+  // The next frames of the sender's ring. See frame_codec.h.
   kFrame = 5,
   // From the relay, before the first frame that uses it: a program.
   kSegment = 6,
@@ -74,7 +76,7 @@ enum class RecordType : uint8_t {
   kSecret = 10,
   // From a tenant, on a connection of its own: a Challenge.
   kChallenge = 11,
-  // From the relay, without a body, for the switch's kernel to acknowledge.
+  // The last record of a send: a Heartbeat.
   kHeartbeat = 12,
 };
 
@@ -94,9 +96,22 @@ struct Acceptance {
   uint64_t tenant_id;
 };
 
-// "CAPL", the version 1, and 3 bytes that are 0 while the stream is not encrypted.
-inline constexpr Word kGreetingWord = 0x01'4c'50'41'43;
-inline constexpr size_t kMaxRecordWords = 1 + lane::kMaxFrameWords;
+// See pacer.h.
+struct Heartbeat {
+  static constexpr uint32_t kMaxHoldUs = (1U << 31) - 1;
+  // Counts the sender's heartbeats, from 1.
+  uint16_t number;
+  // Of the last one that the sender has received, and the time since then.
+  uint16_t echoed_number;
+  uint32_t hold_us : 31;
+  // The receiver answers even if it has no other output.
+  uint32_t requests_echo : 1;
+};
+static_assert(sizeof(Heartbeat) == sizeof(Word));
+
+// "CAPL", the version 2, and 3 bytes that are 0 while the stream is not encrypted.
+inline constexpr Word kGreetingWord = 0x02'4c'50'41'43;
+inline constexpr size_t kMaxRecordWords = 1 + 2 * lane::kMaxFrameWords;
 
 static_assert(sizeof(LaneRequest) == 56 && sizeof(RecordHeader) == 8 && sizeof(Acceptance) == 16);
 

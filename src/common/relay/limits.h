@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstddef>
 
 #include "base/timing.h"
 
@@ -16,18 +17,41 @@ inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
 inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
-// A relay sends heartbeats on a link that has been silent for one check, and ends a link whose
-// bytes stay unacknowledged. So its lanes continue well within a channel's default timeout.
+// A relay sends a heartbeat on a link that has been silent for this time and two round trips, and
+// probes the switch after as long again. So the lanes of a broken link continue well within a
+// channel's default timeout.
 inline constexpr Duration kLinkCheckInterval = std::chrono::milliseconds(50);
-inline constexpr Duration kLinkHeartbeatInterval = 2 * kLinkCheckInterval;
-inline constexpr Duration kLinkStallTimeout = 3 * kLinkCheckInterval;
-// Up to kMaxSendBurst sends, and then this mean interval, no frame waits for its link.
-inline constexpr Duration kSendInterval = std::chrono::microseconds(50);
+// The timeout of a probe doubles up to this, unless the round trip needs more.
+inline constexpr Duration kMaxProbeTimeout = std::chrono::milliseconds(200);
+// A silent link is broken once this many probes have had an answer, one after the other.
+inline constexpr int kBrokenLinkAnswerCount = 3;
+// A link ends after this silence, even if the switch answers no probe.
+inline constexpr Duration kMaxLinkSilence = std::chrono::seconds(10);
+
+// ---- Pacing ----
+
+// The bounds of the mean interval between a link's sends. Up to kMaxSendBurst do not wait for it.
+inline constexpr Duration kMinSendInterval = std::chrono::microseconds(50);
+inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(200);
 inline constexpr int kMaxSendBurst = 4;
+// A thread's round over its links adds about this to a round trip, even on an idle path.
+inline constexpr Duration kIgnoredQueueingDelay = std::chrono::microseconds(200);
+// The size of a full send, unless the window is small.
+inline constexpr size_t kMaxFullSendBytes = 64 << 10;
 // A link with a backlog gets a full send for each such time since its last, up to kMaxSendBurst.
 inline constexpr Duration kFullSendInterval = std::chrono::microseconds(500);
+// The window shrinks while a round trip takes this much longer than four times the least one. It
+// grows only up to half of that time.
+inline constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(100);
+inline constexpr size_t kMinWindowBytes = 4 << 10;
+inline constexpr size_t kInitialWindowBytes = 16 << 10;
+inline constexpr size_t kMaxWindowBytes = 4 << 20;
+// If even the smallest window has too much delay for this long, the least round trip has risen.
+inline constexpr Duration kMaxStarvationDuration = std::chrono::milliseconds(500);
+// An echo that the peer has held for longer measures no round trip.
+inline constexpr Duration kMaxEchoHold = std::chrono::milliseconds(200);
 // The readers' released counts join other output after the first time, and go alone after the
-// second.
+// second, or after two intervals if those are longer.
 inline constexpr Duration kMinReleaseInterval = std::chrono::milliseconds(1);
 inline constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(4);
 
@@ -44,8 +68,9 @@ inline constexpr Duration kTunnelLingerTimeout = std::chrono::milliseconds(200);
 // ---- Relay ----
 
 // The agent restarts each watchdog this often, with kWatchdogTimeout.
-inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(20);
-inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(60);
+inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(50);
+// A busy hypervisor stops a thread for 100 ms or more, and every lane's move would add to its load.
+inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(300);
 // A lane that its own process relays looks for the agent this often.
 inline constexpr Duration kAgentSearchInterval = std::chrono::seconds(1);
 // A secret of the agent is valid for one to two of these.

@@ -59,7 +59,7 @@ void Link::AddLane(MirroredLane& lane) {
   lanes_[lane.stream_id()] = &lane;
   cursors_.push_back({lane.output_frame(), &lane, 0, 0, lane.output_stamp()});
   ready_indexes_.resize(cursors_.size() + 1);
-  awaits_release_ = true;
+  awaits_release_ = has_had_lane_ = true;
   DivideQuanta();
 }
 
@@ -128,17 +128,26 @@ size_t Link::ApplyRecords(std::span<const Word>& words, RecordHandler handle_rec
     bool is_valid = header.word_count < kMaxRecordWords;
     if (is_valid && header.word_count >= words.size()) break;
     if (is_valid && !IsLaneRecord(header.type)) [[unlikely]] {
-      is_valid = handle_record(header, words.subspan(1, header.word_count));
+      const std::span body = words.subspan(1, header.word_count);
+      is_valid = header.type == RecordType::kHeartbeat ? ApplyHeartbeat(body)
+                                                       : handle_record(header, body);
     } else if (const auto entry = lanes_.find(header.stream_id);
                is_valid && entry != lanes_.end()) {
       MirroredLane& lane = *entry->second;
       if (!lane.HasUnsignaledFrames()) unsignaled_lanes_.push_back(&lane);
+      const uint32_t first_number = lane.input_position().frame_number;
       is_valid = lane.ApplyRecord(header, words.subspan(1, header.word_count));
+      record_count += std::max(lane.input_position().frame_number - first_number, 1U) - 1;
     }
     has_failed_ |= !is_valid;
     words = is_valid ? words.subspan(1 + header.word_count) : words.last(0);
   }
   return record_count;
+}
+
+bool Link::ApplyHeartbeat(std::span<const Word> body) {
+  const std::optional<Heartbeat> heartbeat = ParseBody<Heartbeat>(body);
+  return heartbeat && pacer_.RecordHeartbeat(*heartbeat, read_clock_());
 }
 
 void Link::SignalReaders() {
@@ -153,22 +162,51 @@ void Link::SignalReaders() {
 // ---- Output ----
 
 size_t Link::Send(TimePoint now) {
-  if (now < next_send_time_ || has_failed_) return 0;
+  const TimePoint send_time = GetNextSendTime();
+  if (now < send_time || has_failed_) return 0;
   // A caller with many links comes by rarely, which must not limit the rate of a busy one.
-  auto send_count = std::min<int64_t>((now - next_send_time_) / kFullSendInterval, kMaxSendBurst);
+  auto send_count = std::min<int64_t>((now - send_time) / kFullSendInterval, kMaxSendBurst);
   size_t frame_count = 0;
-  bool was_full = false;
   do {
-    if (output_size_ < kFullOutputSize) frame_count += WriteFrames();
-    was_full = output_size_ >= kFullOutputSize;
-    if (now >= release_time_ + (output_size_ > 0 ? kMinReleaseInterval : kMaxReleaseInterval))
-      WriteControlFields(now);
-    if (output_size_ > 0) Flush(now);
-  } while (was_full && output_size_ == 0 && --send_count > 0);
+    frame_count += SendBatch(pacer_.GetAvailableBytes(), now);
+  } while (was_full_ && --send_count > 0);
   return frame_count;
 }
 
-size_t Link::WriteFrames() {
+size_t Link::SendNow() {
+  size_t frame_count = 0;
+  int send_count = has_failed_ ? 0 : kMaxSendBurst;
+  while (send_count-- > 0) {
+    frame_count += SendBatch(kMaxFullSendBytes, read_clock_());
+    if (!was_full_) break;
+  }
+  return frame_count;
+}
+
+size_t Link::SendBatch(size_t max_byte_count, TimePoint now) {
+  was_full_ = false;
+  if (unsent_size_ > 0) Flush(now);
+  if (unsent_size_ > 0) return 0;
+  const size_t max_size = lane::CountWords(max_byte_count);
+  const size_t frame_count = output_size_ < max_size ? WriteFrames(max_size) : 0;
+  const bool is_full = output_size_ * sizeof(Word) >= pacer_.GetFullSendBytes();
+  const bool needs_heartbeat = pacer_.NeedsHeartbeat();
+  if (now >= (output_size_ > 0 || needs_heartbeat ? release_time_ + kMinReleaseInterval
+                                                  : GetReleaseTime())) {
+    WriteControlFields(now);
+  }
+  if (output_size_ == 0 && !needs_heartbeat) return 0;
+  if (has_had_lane_ || needs_heartbeat) {
+    if (const auto heartbeat = pacer_.RecordSend(output_size_ * sizeof(Word), now))
+      AddRecord(RecordType::kHeartbeat, /*stream_id=*/0, *heartbeat);
+  }
+  unsent_size_ = output_size_;
+  Flush(now);
+  was_full_ = is_full && unsent_size_ == 0;
+  return frame_count;
+}
+
+size_t Link::WriteFrames(size_t max_size) {
   // Without a branch on the header, so that the cache misses overlap.
   uint32_t* ready_end = ready_indexes_.data();
   for (uint32_t index = 0; index < cursors_.size(); ++index) {
@@ -183,18 +221,23 @@ size_t Link::WriteFrames() {
   std::ranges::rotate(ready, std::ranges::lower_bound(ready, first_index_));
   size_t frame_count = 0;
   // The quanta divide a full send. They do not limit a tenant while there is room.
+  const auto word_cost = static_cast<int32_t>(kMaxFullSendBytes / pacer_.GetFullSendBytes());
   while (!ready.empty()) {
     size_t kept_count = 0;
     for (const uint32_t index : ready) {
-      if (output_size_ >= kFullOutputSize) return frame_count;
+      if (output_size_ >= max_size) return frame_count;
       first_index_ = index + 1;
       Cursor& cursor = cursors_[index];
       MirroredLane& lane = *cursor.lane;
-      for (cursor.deficit += cursor.quantum; cursor.deficit > 0 && lane.HasFrame(); ++frame_count) {
-        const size_t word_count = lane.WriteFrame(&output_[output_size_]) - &output_[output_size_];
+      cursor.deficit += cursor.quantum;
+      const uint32_t first_number = lane.output_frame_number();
+      while (cursor.deficit > 0 && lane.HasFrame()) {
+        Word* const start = &output_[output_size_];
+        const size_t word_count = lane.WriteFrames(start, cursor.deficit / word_cost) - start;
         output_size_ += word_count;
-        cursor.deficit -= static_cast<int32_t>(word_count);
+        cursor.deficit -= static_cast<int32_t>(word_count) * word_cost;
       }
+      frame_count += lane.output_frame_number() - first_number;
       if (cursor.deficit <= 0) ready[kept_count++] = index;
       cursor = {lane.output_frame(), &lane, std::min(cursor.deficit, 0), cursor.quantum,
                 lane.output_stamp()};
@@ -204,6 +247,10 @@ size_t Link::WriteFrames() {
   static_assert(kFullOutputSize + kTenantQuantumWords + MirroredLane::kMaxWrittenWords <
                 kMaxOutputSize / 2);
   return frame_count;
+}
+
+TimePoint Link::GetReleaseTime() const {
+  return release_time_ + std::max(kMaxReleaseInterval, 2 * pacer_.GetInterval());
 }
 
 void Link::WriteControlFields(TimePoint now) {
@@ -221,21 +268,21 @@ void Link::WriteControlFields(TimePoint now) {
 
 void Link::Flush(TimePoint now) {
   const std::span unsent =
-      std::as_bytes(std::span(output_.get(), output_size_)).subspan(sent_byte_count_);
-  const ssize_t count = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
-  // A receive finds the error too, after the input that preceded it.
-  if (count == std::ssize(unsent) || (count < 0 && errno != EAGAIN)) {
-    output_size_ = sent_byte_count_ = 0;
-    next_send_time_ =
-        std::max(next_send_time_, now - kMaxSendBurst * kSendInterval) + kSendInterval;
-    return;
+      std::as_bytes(std::span(output_.get(), unsent_size_)).subspan(sent_byte_count_);
+  ssize_t count = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  if (count < 0 && errno != EAGAIN && errno != ENOBUFS && errno != ENOMEM && errno != EINTR) {
+    // No later byte may follow the dropped ones. A receive finds the end of the stream, after the
+    // input that preceded it.
+    shutdown(socket_.get(), SHUT_RDWR);
+    count = std::ssize(unsent);
   }
   sent_byte_count_ += std::max<ssize_t>(count, 0);
   const size_t word_count = sent_byte_count_ / sizeof(Word);
   std::memmove(output_.get(), &output_[word_count], (output_size_ - word_count) * sizeof(Word));
   output_size_ -= word_count;
+  unsent_size_ -= word_count;
   sent_byte_count_ %= sizeof(Word);
-  next_send_time_ = now + kFullSocketRetryInterval;
+  retry_time_ = now + std::max(kFullSocketRetryInterval, pacer_.GetInterval());
 }
 
 void Link::RequestDoorbells() const {
@@ -243,9 +290,11 @@ void Link::RequestDoorbells() const {
 }
 
 TimePoint Link::GetSendTime() const {
-  if (output_size_ > 0 || std::ranges::any_of(cursors_, &Cursor::HasFrame)) return next_send_time_;
-  return awaits_release_ ? std::max(next_send_time_, release_time_ + kMaxReleaseInterval)
-                         : TimePoint::max();
+  if (output_size_ > 0 || pacer_.NeedsHeartbeat() ||
+      (pacer_.GetAvailableBytes() > 0 && std::ranges::any_of(cursors_, &Cursor::HasFrame))) {
+    return GetNextSendTime();
+  }
+  return awaits_release_ ? std::max(GetNextSendTime(), GetReleaseTime()) : TimePoint::max();
 }
 
 }  // namespace capsule::relay

@@ -8,11 +8,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "base/timing.h"
 #include "relay/mirrored_lane.h"
+#include "relay/pacer.h"
 
 namespace capsule::relay {
 
@@ -38,7 +40,9 @@ class Link {
   // Returns false if the record is malformed. It may add and remove lanes, and add records.
   using RecordHandler = absl::FunctionRef<bool(RecordHeader, std::span<const Word>)>;
 
-  explicit Link(FileDescriptor socket) : socket_(std::move(socket)) {}
+  // `read_clock` gives the time of an arrival, which a caller's older reading would precede.
+  Link(Side side, FileDescriptor socket, std::function<TimePoint()> read_clock = Clock::now)
+      : socket_(std::move(socket)), read_clock_(std::move(read_clock)), pacer_(side) {}
 
   // Requires that nothing has been sent. The queued records stay.
   void ReplaceSocket(FileDescriptor socket) {
@@ -59,15 +63,16 @@ class Link {
     AddRecord(type, stream_id, std::span<const std::byte>(std::as_bytes(std::span(&body, 1))));
   }
 
-  // Reads the socket once. `handle_record` gets the types that MirroredLane does not take. Returns
-  // the number of records.
+  // Reads the socket once. `handle_record` gets the types that neither MirroredLane nor Pacer
+  // takes. Returns the number of records.
   size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record);
   // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
   size_t Send(TimePoint now);
-  size_t SendNow() {
-    next_send_time_ = {};
-    return Send(Clock::now());
-  }
+  // As Send, but whatever the interval and the window.
+  size_t SendNow();
+  // The next Send has a heartbeat, which the peer answers.
+  void RequestEcho() { pacer_.RequestEcho(); }
+  Duration round_trip_time() const { return pacer_.round_trip_time(); }
 
   void RequestDoorbells() const;
   // When Send must be called next. TimePoint::max() if only after a doorbell or a Receive.
@@ -79,7 +84,7 @@ class Link {
 
  private:
   // In words. Frames are added only below the first size, and the link fails at the second.
-  static constexpr size_t kFullOutputSize = 8192;
+  static constexpr size_t kFullOutputSize = kMaxFullSendBytes / sizeof(Word);
   static constexpr size_t kMaxOutputSize = 65536;
 
   // What the scan for frames reads, and the lane's state in deficit round robin.
@@ -88,22 +93,33 @@ class Link {
 
     const Word* frame;
     MirroredLane* lane;
-    // In words.
+    // In words of the largest full send.
     int32_t deficit;
     uint16_t quantum;
     uint8_t stamp;
   };
 
   void DivideQuanta();
+  TimePoint GetNextSendTime() const { return unsent_size_ > 0 ? retry_time_ : pacer_.send_time(); }
   // Removes the complete records from the front of `words`, and returns their number.
   size_t ApplyRecords(std::span<const Word>& words, RecordHandler handle_record);
+  bool ApplyHeartbeat(std::span<const Word> body);
   void PrefetchRings(std::span<const Word> words) const;
   void SignalReaders();
-  size_t WriteFrames();
+  // Adds frames up to about `max_byte_count`, and sends the output. Returns the number of frames.
+  size_t SendBatch(size_t max_byte_count, TimePoint now);
+  // Stops once the output has `max_size` words.
+  size_t WriteFrames(size_t max_size);
+  // When the released counts go without other output.
+  TimePoint GetReleaseTime() const;
   void WriteControlFields(TimePoint now);
   void Flush(TimePoint now);
 
   FileDescriptor socket_;
+  const std::function<TimePoint()> read_clock_;
+  Pacer pacer_;
+  // Until then the link sends no heartbeat of its own, which a peer without lanes does not expect.
+  bool has_had_lane_ = false;
   bool has_failed_ = false;
   std::vector<Cursor> cursors_;
   absl::flat_hash_map<uint32_t, MirroredLane*> lanes_;
@@ -112,7 +128,12 @@ class Link {
   size_t output_size_ = 0;
   // Of the first word of `output_`.
   size_t sent_byte_count_ = 0;
-  TimePoint next_send_time_;
+  // The words at the front of `output_` that the pacer has counted, and the socket has not taken.
+  size_t unsent_size_ = 0;
+  // Of the next attempt to send those.
+  TimePoint retry_time_;
+  // The last send has left frames only because it was full.
+  bool was_full_ = false;
   // The cursor that is served first.
   size_t first_index_ = 0;
   TimePoint release_time_;

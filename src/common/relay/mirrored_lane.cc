@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstring>
 
-#include "base/words.h"
 #include "lane/doorbell.h"
 #include "lane/frames.h"
 
@@ -16,6 +15,10 @@ using lane::FrameType;
 
 // A tenant releases only whole chunks, and these frames cannot fill its ring.
 constexpr uint32_t kMaxUnreleasedTenantFrames = lane::kChunkCount / 4;
+
+// The last frame of a record starts before this many words.
+constexpr size_t kFullRecordWords = kMaxRecordWords - 1 - kMaxEncodedFrameWords;
+static_assert(kMaxRecordWords > 1 + kMaxEncodedFrameWords);
 
 uint32_t CountProgramWords(const Word* program) {
   const auto header = std::bit_cast<isa::ProgramHeader>(__atomic_load_n(program, __ATOMIC_RELAXED));
@@ -60,6 +63,8 @@ void MirroredLane::StartOutput(lane::RingPosition position) {
   output_control_ = ring.control;
   written_released_count_.reset();
   has_written_closing_ = false;
+  encoder_ = {};
+  decoder_ = {};
 }
 
 void MirroredLane::SetInputPosition(lane::RingPosition position) {
@@ -74,23 +79,37 @@ inline Word* MirroredLane::WriteHeader(Word* output, RecordType type, size_t wor
   return output + 1;
 }
 
-Word* MirroredLane::WriteFrame(Word* output) {
-  const FrameHeader header = reader_.LoadHeader();
-  const Word* const frame = reader_.frame();
-  if (const uint8_t segment = header.segment_index(); header.type() == FrameType::kCapsule &&
-                                                      segment != lane::kInlineProgram &&
-                                                      !written_segments_[segment]) [[unlikely]] {
-    written_segments_[segment] = true;
-    const Word* const program = &mapping_.memory().programs[segment * lane::kSegmentWords];
-    const uint32_t count = CountProgramWords(program);
-    output = std::copy_n(program, count, WriteHeader(output, RecordType::kSegment, count, segment));
-  }
-  has_written_close_frame_ |= header.type() == FrameType::kClose;
-  const uint32_t count = std::min(CountFrameWords(header, frame), lane::kMaxFrameWords);
-  output = WriteHeader(output, RecordType::kFrame, count);
-  *output = header.word();
-  reader_.Consume(header);
-  return CopyWords({frame + 1, count - 1}, output + 1);
+inline bool MirroredLane::LacksSegment(FrameHeader header) const {
+  return header.type() == FrameType::kCapsule && header.segment_index() != lane::kInlineProgram &&
+         !written_segments_[header.segment_index()];
+}
+
+Word* MirroredLane::WriteSegment(Word* output, uint8_t segment) {
+  written_segments_[segment] = true;
+  const Word* const program = &mapping_.memory().programs[segment * lane::kSegmentWords];
+  const uint32_t count = CountProgramWords(program);
+  return std::copy_n(program, count, WriteHeader(output, RecordType::kSegment, count, segment));
+}
+
+Word* MirroredLane::WriteFrames(Word* output, size_t word_limit) {
+  FrameHeader header = reader_.LoadHeader();
+  if (LacksSegment(header)) [[unlikely]]
+    output = WriteSegment(output, header.segment_index());
+  Word* const body = output + 1;
+  auto* end = reinterpret_cast<std::byte*>(body);
+  const std::byte* const limit = end + std::min(word_limit, kFullRecordWords) * sizeof(Word);
+  do {
+    const Word* const frame = reader_.frame();
+    has_written_close_frame_ |= header.type() == FrameType::kClose;
+    reader_.Consume(header);
+    Prefetch(reader_.frame());
+    end = encoder_.Encode(
+        header, {frame, std::min(CountFrameWords(header, frame), lane::kMaxFrameWords)}, end);
+    header = reader_.LoadHeader();
+  } while (end < limit && reader_.IsFrame(header) && !LacksSegment(header));
+  Word* const body_end = FrameEncoder::Finish(body, end);
+  WriteHeader(output, RecordType::kFrame, body_end - body);
+  return body_end;
 }
 
 Word* MirroredLane::WriteControlFields(Word* output) {
@@ -111,26 +130,30 @@ bool MirroredLane::AwaitsRelease() const {
          (side_ == Side::kTenant ? kMaxUnreleasedTenantFrames : 0);
 }
 
-inline void MirroredLane::ApplyFrame(std::span<const Word> frame) {
-  const FrameHeader header(frame[0]);
-  if (header.type() == FrameType::kClose) [[unlikely]] {
-    output_control_->is_closing = 1;
-  }
-  Word* const destination = GetInputFrame();
-  CopyWords(frame.subspan(1), destination + 1);
-  input_position_ = {input_position_.frame_number + 1, header.next_line()};
-  // The reader looks there next, and must not take older bytes for a frame.
-  if (lane::LoadHeader(GetInputFrame()).stamp() ==
-      FrameHeader::GetStamp(input_position_.frame_number)) [[unlikely]] {
-    lane::StoreHeader(GetInputFrame(), 0);
-  }
-  lane::StoreHeader(destination, header.word());
+inline bool MirroredLane::ApplyFrames(std::span<const Word> body) {
+  EncodedFrames frames(body);
+  do {
+    Word* const destination = GetInputFrame();
+    const std::optional<FrameHeader> header = decoder_.Decode(frames, destination);
+    if (!header) [[unlikely]]
+      return false;
+    if (header->type() == FrameType::kClose) [[unlikely]]
+      output_control_->is_closing = 1;
+    input_position_ = {input_position_.frame_number + 1, header->next_line()};
+    // The reader looks there next, and must not take older bytes for a frame.
+    if (lane::LoadHeader(GetInputFrame()).stamp() ==
+        FrameHeader::GetStamp(input_position_.frame_number)) [[unlikely]] {
+      lane::StoreHeader(GetInputFrame(), 0);
+    }
+    lane::StoreHeader(destination, header->word());
+  } while (frames.HasFrame());
+  return true;
 }
 
 bool MirroredLane::ApplyRecord(RecordHeader header, std::span<const Word> body) {
-  if (header.type == RecordType::kFrame && !body.empty()) [[likely]] {
-    ApplyFrame(body);
-  } else if (header.type == RecordType::kRelease && body.size() == 1) {
+  if (header.type == RecordType::kFrame && !body.empty()) [[likely]]
+    return ApplyFrames(body);
+  if (header.type == RecordType::kRelease && body.size() == 1) {
     output_control_->released_count.store(body[0], std::memory_order_release);
   } else if (header.type == RecordType::kSegment && body.size() <= lane::kMaxProgramWords &&
              header.segment_index != lane::kInlineProgram) {

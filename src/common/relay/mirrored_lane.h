@@ -18,10 +18,9 @@
 #include "base/file.h"
 #include "lane/mapping.h"
 #include "relay/format.h"
+#include "relay/frame_codec.h"
 
 namespace capsule::relay {
-
-enum class Side : uint8_t { kTenant, kSwitch };
 
 // Not thread-safe.
 class MirroredLane {
@@ -35,7 +34,8 @@ class MirroredLane {
   void SetMemory(lane::Mapping mapping, FileDescriptor doorbell, uint32_t tenant_id);
   // The methods below require SetMemory.
 
-  // `position` is that of the first frame that the other host lacks.
+  // `position` is that of the first frame that the other host lacks. Both ends call this before
+  // they exchange a frame, which also restarts the encoding in both directions.
   void StartOutput(lane::RingPosition position);
   // Of the next frame from the other host.
   lane::RingPosition input_position() const { return input_position_; }
@@ -46,8 +46,9 @@ class MirroredLane {
   const Word* output_frame() const { return reader_.frame(); }
   uint8_t output_stamp() const { return reader_.stamp(); }
   bool HasFrame() const { return reader_.HasFrame(); }
-  // Requires HasFrame.
-  Word* WriteFrame(Word* output);
+  // Writes one record of frames, which ends once it has `word_limit` words. Requires HasFrame.
+  Word* WriteFrames(Word* output, size_t word_limit);
+  uint32_t output_frame_number() const { return reader_.read_count(); }
   // Writes what has changed among the control fields.
   Word* WriteControlFields(Word* output);
   // Whether the writer on the other host may be waiting for a released count.
@@ -79,7 +80,9 @@ class MirroredLane {
  private:
   Word* GetInputFrame() const { return input_.words + input_position_.line * lane::kLineWords; }
   Word* WriteHeader(Word* output, RecordType type, size_t word_count, uint8_t segment = 0) const;
-  void ApplyFrame(std::span<const Word> frame);
+  bool LacksSegment(lane::FrameHeader header) const;
+  Word* WriteSegment(Word* output, uint8_t segment);
+  bool ApplyFrames(std::span<const Word> body);
 
   lane::RingReader reader_{{}};
   lane::RingMemory input_ = {};
@@ -98,6 +101,8 @@ class MirroredLane {
   uint32_t tenant_id_ = 0;
   lane::Mapping mapping_;
   FileDescriptor doorbell_;
+  FrameEncoder encoder_;
+  FrameDecoder decoder_;
 };
 
 }  // namespace capsule::relay

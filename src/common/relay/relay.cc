@@ -8,8 +8,8 @@
 #include "lane/doorbell.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
+#include "relay/link_monitor.h"
 #include "relay/reach_proof.h"
-#include "relay/stall_detector.h"
 #include "relay/tunnel.h"
 
 namespace capsule::relay {
@@ -25,7 +25,7 @@ constexpr int kFirstTcpAttemptCount = 2;
 struct Relay::SwitchLink {
   SwitchLink(Word address, TimePoint deadline) : address(address), deadline(deadline) {}
 
-  Link link{FileDescriptor()};
+  Link link{Side::kTenant, FileDescriptor()};
   const Word address;
   // The peer gets no byte before it has proved to be a switch.
   bool has_greeting = false;
@@ -38,10 +38,7 @@ struct Relay::SwitchLink {
   int remaining_tcp_attempt_count = kFirstTcpAttemptCount;
   // Null while the link uses TCP.
   std::unique_ptr<TunnelClient> tunnel;
-  // Since the last check, and when the next is due.
-  bool has_input = false;
-  TimePoint check_time;
-  StallDetector stall_detector;
+  LinkMonitor monitor;
   uint32_t last_stream_id = 0;
   std::optional<ReachSecret> sent_secret;
   absl::flat_hash_map<uint32_t, Stream*> streams;
@@ -68,7 +65,9 @@ struct Relay::Stream {
   lane::RingPosition output_position;
 };
 
-Relay::Relay(Kind kind) : kind_(kind), epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
+Relay::Relay(Kind kind) : kind_(kind), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  Watch(prober_.descriptor(), EPOLLIN);
+}
 
 Relay::~Relay() {
   ReadEvents(Clock::now());
@@ -195,13 +194,15 @@ size_t Relay::ReadEvents(TimePoint now) {
     if (const auto entry = links_by_descriptor_.find(descriptor);
         entry != links_by_descriptor_.end()) {
       SwitchLink& link = *entry->second;
-      link.has_input = true;
+      link.monitor.RecordInput();
       record_count += link.link.Receive(receive_buffer_, [&](RecordHeader header, auto body) {
         return HandleRecord(link, header, body);
       });
       if (!link.link.has_failed()) continue;
       UnwatchLink(link);
       next_check_time_ = now;
+    } else if (descriptor == prober_.descriptor()) {
+      ReadProbeAnswers(now);
     } else if ((event.events & EPOLLHUP) != 0) {
       const auto stream = streams_.find(descriptor);
       if (stream != streams_.end()) HandleHangup(*stream->second);
@@ -301,11 +302,18 @@ void Relay::RemoveStream(Stream& stream) {
   release_queue_.Add(std::move(streams_.extract(descriptor).mapped()));
 }
 
+void Relay::ReadProbeAnswers(TimePoint now) {
+  prober_.ReadAnswers([&](Word switch_address) {
+    const auto link = std::ranges::find(links_, switch_address, &SwitchLink::address);
+    if (link == links_.end()) return;
+    (*link)->monitor.RecordProbeAnswer();
+    next_check_time_ = now;
+  });
+}
+
 void Relay::CheckLinks(TimePoint now) {
-  size_t heartbeat_count = 0;
   std::erase_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
-    if (link->has_greeting ? CheckOpenLink(*link, heartbeat_count, now)
-                           : CheckConnectingLink(*link, now)) {
+    if (link->has_greeting ? CheckOpenLink(*link, now) : CheckConnectingLink(*link, now)) {
       return false;
     }
     while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
@@ -323,26 +331,26 @@ bool Relay::CheckConnectingLink(SwitchLink& link, TimePoint now) {
   return true;
 }
 
-bool Relay::CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint now) {
+bool Relay::CheckOpenLink(SwitchLink& link, TimePoint now) {
   if (!link.streams.empty()) link.deadline = now + kLinkIdleTimeout;
   if (link.link.has_failed() || now >= link.deadline) return false;
   // A lane that leaves the agent's stalled link must not find the idle link of its own relay, and
   // wait for that to stall too.
   if (link.streams.empty() && kind_ == Kind::kAgent) return true;
-  if (now >= link.check_time && heartbeat_count < kSendsPerTurn) {
-    link.check_time = now + kLinkCheckInterval;
-    if (std::exchange(link.has_input, false)) {
-      link.stall_detector = {};
-    } else {
-      const Duration stall = link.stall_detector.MeasureStall(link.link.descriptor(), now);
-      if (stall >= kLinkStallTimeout) return false;
-      if (stall == Duration::zero()) link.check_time = now + kLinkHeartbeatInterval;
-      link.link.AddRecord(RecordType::kHeartbeat, /*stream_id=*/0);
-      link.link.SendNow();
-      ++heartbeat_count;
-    }
+  switch (link.monitor.Check(link.link.round_trip_time(), now)) {
+    case LinkMonitor::Action::kNone:
+      break;
+    case LinkMonitor::Action::kSendProbe:
+      prober_.SendProbe(link.address);
+      [[fallthrough]];
+    case LinkMonitor::Action::kSendHeartbeat:
+      link.link.RequestEcho();
+      break;
+    case LinkMonitor::Action::kEndBrokenLink:
+    case LinkMonitor::Action::kEndSilentLink:
+      return false;
   }
-  next_check_time_ = std::min(next_check_time_, link.check_time);
+  next_check_time_ = std::min(next_check_time_, link.monitor.check_time());
   return true;
 }
 

@@ -9,6 +9,7 @@
 
 #include "relay/link.h"
 #include "relay/release_queue.h"
+#include "relay/switch_prober.h"
 #include "relay/watchdog.h"
 
 namespace capsule::relay {
@@ -64,10 +65,11 @@ class Relay {
   void EndStream(Stream& stream);
   void RemoveStream(Stream& stream);
   void RemoveClosingStreams();
+  void ReadProbeAnswers(TimePoint now);
   void CheckLinks(TimePoint now);
   // These two return false if the link must end.
   bool CheckConnectingLink(SwitchLink& link, TimePoint now);
-  bool CheckOpenLink(SwitchLink& link, size_t& heartbeat_count, TimePoint now);
+  bool CheckOpenLink(SwitchLink& link, TimePoint now);
 
   const Kind kind_;
   const FileDescriptor epoll_;
@@ -82,6 +84,7 @@ class Relay {
   std::vector<Stream*> closing_streams_;
   size_t next_link_index_ = 0;
   TimePoint next_check_time_;
+  SwitchProber prober_;
   Link::ReceiveBuffer receive_buffer_;
   ReleaseQueue release_queue_;
   WatchdogSet watchdogs_{release_queue_};
