@@ -53,7 +53,7 @@ std::string_view GetOutcomeName(Outcome outcome);
 enum class Bypass : uint8_t {
   kNever,
   // Unless Allocation::IsSwitchAvailable(), and after 100 ms without an answer of the switch.
-  // Requires `idempotent`.
+  // On a slow network that time grows to at most 500 ms. Requires `idempotent`.
   kIfUnavailable,
   kAlways,
   // The capsule is not sent until Allocation::IsSwitchAvailable(), and bypasses the switch if its
@@ -128,7 +128,8 @@ absl::Status ToStatus(const Completion& completion);
 struct ChannelOptions {
   // A switch's batch is sent when it has this many capsules. 1: one datagram and send for each.
   uint32_t max_batch = 64;
-  // Poll sends a partial batch once its first capsule has waited this long.
+  // Poll sends a partial batch once its first capsule has waited this long. While earlier ones are
+  // unanswered, a congested network can delay it by up to 50 ms.
   std::chrono::microseconds max_fill_delay{0};
   // How long an attempt waits for its reply. None starts later than this after the first.
   std::chrono::milliseconds timeout{1000};

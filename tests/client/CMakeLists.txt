@@ -5,7 +5,7 @@ capsule_add_test(channel_test
   LABEL threads)
 
 capsule_add_test(client_lane_test
-  SOURCES lane_channel_test.cc lane_endpoint_test.cc
+  SOURCES lane_channel_test.cc lane_endpoint_test.cc slow_path_test.cc
   DEPENDS capsule_channel
   LABEL threads)
 

@@ -3,6 +3,7 @@
 #include "client/credits.h"
 
 #include <deque>
+#include <random>
 
 #include "client/scripted_switch.h"
 
@@ -46,13 +47,14 @@ class SimulatedPath {
         ++result.delivered_count;
       }
       const uint32_t count = send_times_.size();
-      if (now_ >= credits_.GetIntervalEnd()) credits_.Update({count, count, 1s}, now_);
+      if (now_ >= credits_.GetIntervalEnd()) credits_.Update({count, count, 1s, path_delay}, now_);
     }
     return result;
   }
 
   static constexpr Duration kStep = 100us;
   Duration delay = 200us;
+  client::PathDelay path_delay;
   // The sender's own limit.
   size_t window = SIZE_MAX;
   Credits::Source source = Credits::Source::kSwitch;
@@ -102,6 +104,67 @@ TEST(CreditsTest, RarePollsDoNotLowerTheBaseRoundTrip) {
   ASSERT_EQ(credits.limit(), client::kMinCredits);
   for (int count = 0; count < 10; ++count) run_interval(100us, {});
   EXPECT_GT(credits.limit(), client::kMinCredits);
+}
+
+// B752: the time of a poll preceded a send.
+TEST(CreditsTest, NegativeRoundTripIsNoBaseRoundTrip) {
+  TimePoint now{1h};
+  Credits credits(now);
+  credits.RecordReply(Credits::Source::kSwitch, -15ms, {});
+  for (uint32_t interval = 0; interval < 10; ++interval) {
+    credits.RecordShortage(now);
+    for (uint32_t count = 0; count < credits.limit(); ++count)
+      credits.RecordReply(Credits::Source::kSwitch, 100us, {});
+    credits.Update({1000 * (interval + 1), credits.limit(), 1s}, now += client::kCreditInterval);
+  }
+  EXPECT_FALSE(credits.is_congested());
+  EXPECT_GE(credits.limit(), client::kInitialCredits);
+}
+
+// Changes the round trip every 50 ms, within 3 to 50 ms. The path carries 100,000 capsules/s.
+SimulatedPath::Result RunWithJitter(SimulatedPath& path, Duration duration, double offered_rate) {
+  std::mt19937 random(1);
+  SimulatedPath::Result sum;
+  path.path_delay = {.timeout_us = 400'000};
+  for (; duration > 0ms; duration -= 50ms) {
+    path.delay = 3ms + random() % 48 * 1ms;
+    const SimulatedPath::Result result = path.Run(50ms, offered_rate, 10);
+    sum.delivered_count += result.delivered_count;
+    sum.refused_count += result.refused_count;
+    sum.max_round_trip = std::max(sum.max_round_trip, result.max_round_trip);
+  }
+  return sum;
+}
+
+TEST(CreditsTest, JitterAndStallsRefuseNothing) {
+  SimulatedPath path;
+  EXPECT_EQ(RunWithJitter(path, 5s, 7).refused_count, 0);
+  EXPECT_EQ(path.Run(300ms, 2, 0).refused_count, 0);
+  EXPECT_EQ(RunWithJitter(path, 5s, 2).refused_count, 0);
+}
+
+TEST(CreditsTest, OverloadOfAJitteryPathKeepsTheRateAndBoundsTheWait) {
+  SimulatedPath path;
+  RunWithJitter(path, 1s, 5);
+  EXPECT_LT(RunWithJitter(path, 1s, 20).max_round_trip, 500ms);
+  const SimulatedPath::Result overload = RunWithJitter(path, 5s, 20);
+  EXPECT_GT(overload.delivered_count, 450'000);
+  EXPECT_LT(overload.max_round_trip, 250ms);
+  RunWithJitter(path, 1s, 1);
+  EXPECT_LT(RunWithJitter(path, 1s, 1).max_round_trip, 60ms);
+}
+
+TEST(CreditsTest, HeldCapsulesAreLimitedToWhatThePathDeliversInAnEighthOfTheTimeout) {
+  TimePoint now{1h};
+  Credits credits(now);
+  for (int interval = 0; interval < 20; ++interval) {
+    EXPECT_TRUE(interval > 12 || credits.max_held_count() == UINT32_MAX);
+    for (int count = 0; count < 40; ++count) credits.RecordReply(Credits::Source::kDelayed, {}, {});
+    credits.Update({10'000, 64, 1s}, now += client::kCreditInterval);
+  }
+  EXPECT_EQ(credits.max_held_count(), 500);
+  credits.Update({64, 64, 1s}, now + client::kCreditInterval);
+  EXPECT_EQ(credits.max_held_count(), UINT32_MAX);
 }
 
 // B671

@@ -82,7 +82,7 @@ size_t FindSettledSendCount(ProbeRounds& rounds, Duration round_trip, size_t ans
     for (size_t copy = 0; copy < answered_copy; ++copy) {
       first_id = rounds.RecordSend(now += rounds.GetSendInterval());
     }
-    EXPECT_EQ(rounds.RecordReply(first_id + 2, now + round_trip), 2);
+    EXPECT_EQ(rounds.RecordReply(first_id + 2, now + round_trip).value().probe_index, 2);
   }
   return rounds.GetSendCount();
 }
@@ -95,13 +95,13 @@ TEST(ProbeRoundsTest, DelayReducesTheCopiesAndLossDoesNot) {
   EXPECT_EQ(FindSettledSendCount(rounds, 1ms, 0), ProbeRounds::kMaxSendCount);
 }
 
-TEST(ProbeRoundsTest, ReplyAfterItsRoundAnswersNothingAndReducesTheCopies) {
+TEST(ProbeRoundsTest, ReplyAfterItsRoundNamesThatRoundAndReducesTheCopies) {
   ProbeRounds rounds(100ms);
   rounds.StartRound(0, 1);
   for (uint64_t round = 1; round <= 30; ++round) {
     const uint64_t id = rounds.RecordSend({});
     rounds.StartRound(round << 32, 1);
-    EXPECT_FALSE(rounds.RecordReply(id, {}));
+    EXPECT_EQ(rounds.RecordReply(id, {}).value().age, 1);
   }
   EXPECT_EQ(rounds.GetSendCount(), ProbeRounds::kMinSendCount);
 }

@@ -270,6 +270,16 @@ TEST_F(PipelineLaneTest, WaitsForAFullEndpointOnlyWhileItReads) {
   EXPECT_THAT(endpoint.Receive(), SizeIs(1));
 }
 
+TEST_F(PipelineLaneTest, WaitsLongerForAFullEndpointOnAnotherHost) {
+  const TestLane endpoint(pipeline_, bounds_, Role::kEndpoint, kEndpoint, /*is_relayed=*/true);
+  ServeUntilBlocked(forward_);
+  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout / 2);
+  EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
+  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout / 2);
+  EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
+  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kNeedsUdp);
+}
+
 TEST_F(PipelineLaneTest, ForwardsAOneWayCapsuleByUdpIfItsEndpointHasNoLane) {
   for (int count = 0; count < 2; ++count)
     channel_.WriteCapsule(target_, forward_, {0}, lane::kOneWayFlag);

@@ -48,9 +48,11 @@ class TestLane {
  public:
   TestLane(Pipeline& pipeline, const Bounds& bounds, lane::Role role = lane::Role::kChannel)
       : TestLane(pipeline, bounds, role, role == lane::Role::kChannel ? kClient : kEndpoint) {}
-  TestLane(Pipeline& pipeline, const Bounds& bounds, lane::Role role, Address peer)
+  TestLane(Pipeline& pipeline, const Bounds& bounds, lane::Role role, Address peer,
+           bool is_relayed = false)
       : pipeline_(pipeline),
-        lane_({wire::PackAddress(peer), bounds.allocation_id, bounds.tenant_id, role}, *memory_) {
+        lane_({wire::PackAddress(peer), bounds.allocation_id, bounds.tenant_id, role, is_relayed},
+              *memory_) {
     memory_->to_tenant_control.is_attached = 1;
     pipeline_.lanes().Add(lane_);
   }

@@ -25,9 +25,7 @@ struct Lane : pipeline::SwitchLane {
   };
 
   Lane(const lane::Ticket& ticket, LaneResources lane_resources)
-      : SwitchLane(ticket, lane_resources.mapping.memory()),
-        is_relayed(ticket.is_relayed != 0),
-        resources(std::move(lane_resources)) {}
+      : SwitchLane(ticket, lane_resources.mapping.memory()), resources(std::move(lane_resources)) {}
 
   // Of the tenant.
   FairScheduler::Account* account = nullptr;
@@ -44,8 +42,6 @@ struct Lane : pipeline::SwitchLane {
   TimePoint activity_time;
   // For Schedule::kBlocked.
   TimePoint retry_time;
-  // Its tenant is the Gateway.
-  const bool is_relayed;
   LaneResources resources;
 };
 

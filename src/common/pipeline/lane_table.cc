@@ -26,6 +26,7 @@ SwitchLane::SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory)
       tenant_id(ticket.tenant_id),
       role(ticket.role),
       writer({memory.to_tenant.data(), &memory.to_tenant_control}),
+      is_relayed(ticket.is_relayed != 0),
       allocation_id(ticket.allocation_id) {}
 
 void LaneTable::Add(SwitchLane& lane) {
@@ -154,8 +155,8 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint
       !lane.full_time) {
     lane.full_time = now;
   }
-  return now - *lane.full_time < kEndpointStallTimeout ? EndpointState::kFull
-                                                       : EndpointState::kUnavailable;
+  const Duration timeout = lane.is_relayed ? kRelayedEndpointStallTimeout : kEndpointStallTimeout;
+  return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
 }
 
 LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, TimePoint now) {

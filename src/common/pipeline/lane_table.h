@@ -73,6 +73,8 @@ struct alignas(lane::kLineBytes) SwitchLane {
   // Those after the writer's position, since the last write.
   uint32_t prefetched_line_count = 0;
 
+  // Its tenant is the Gateway.
+  const bool is_relayed;
   // Of an endpoint's lane.
   const AllocationId allocation_id;
   // Of an endpoint's lane: the released count when its ring was last found full, and since when it
@@ -105,6 +107,8 @@ class LaneTable {
   static constexpr uint32_t kMinForwardRoom = kMinRoom + kMaxInFlight / 2;
   // Capsules wait for an endpoint with a full ring only while it reads at least this often.
   static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(20);
+  // The same for one on another host, whose reads are known only a round trip later.
+  static constexpr Duration kRelayedEndpointStallTimeout = std::chrono::milliseconds(500);
   // For a channel's lane without outstanding forwards.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
   static constexpr Duration kOutstandingForwardTimeout = std::chrono::seconds(60);

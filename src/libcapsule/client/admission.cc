@@ -22,7 +22,8 @@ constexpr uint32_t kReservedSlotDivisor = 16;
   }
   RecordShortage(flow, ReadPollingClock());
   if (flow.pending_count < flow.credits.limit()) return Verdict::kSend;
-  if (flow.credits.is_congested()) return Verdict::kRefuse;
+  if (flow.credits.is_congested() || flow.held_count >= flow.credits.max_held_count())
+    return Verdict::kRefuse;
   return may_flood_endpoint && flow.route.IsSwitchAvailable() ? Verdict::kHold : Verdict::kSend;
 }
 
@@ -46,8 +47,7 @@ bool Admission::HasFreeSlot(Flow& flow, bool is_follow_up) const {
 void Admission::RecordShortage(Flow& flow, TimePoint now) const {
   // Replies that have arrived since the last poll belong to the interval.
   if (capsules_.last_poll_time() >= flow.credits.GetIntervalEnd())
-    flow.credits.Update({flow.pending_count, flow.CountInFlight(), capsules_.options().timeout},
-                        now);
+    flow.UpdateCredits(capsules_.options().timeout, now);
   flow.credits.RecordShortage(now);
 }
 

@@ -54,18 +54,58 @@ void BypassTransport::StartBypass(uint32_t slot_index) {
   const TimePoint now = Clock::now();
   slot.RecordStartTime(now);
   slot.progress.stage = CapsuleSlot::Stage::kBypassing;
+  // A caller without a capsule in flight may not poll again.
+  if (queue_->unsent_count == 0) {
+    const bool is_paced = !queue_->entries.empty() && !HasCompleted(queue_->entries.back());
+    const Duration interval = slot.flow->route.GetPathDelay().GetSendInterval();
+    queue_->first_send_time =
+        is_paced && interval > Duration::zero() ? queue_->last_send_time + interval : TimePoint();
+  }
   queue_->entries.push_back({slot_index, slot.generation, *endpoint, queue_->next_sequence++, now,
                              slot.start_time.Expand(now) + capsules_.options().timeout});
-  ++queue_->unsent_count;
-  capsules_.ScheduleWork(TimePoint());
+  if (++queue_->unsent_count >= capsules_.options().max_batch || !slot.options.expect_reply)
+    queue_->first_send_time = {};
+  capsules_.ScheduleWork(queue_->first_send_time);
+}
+
+void BypassTransport::RemoveCompletedEntries(bool visits_all, TimePoint now) {
+  const auto remove = [&](const Entry& entry) {
+    if (!HasCompleted(entry)) return false;
+    if (entry.last_send_time != TimePoint() && now < entry.deadline) {
+      TimePoint& time = queue_->silences[entry.endpoint].answered_send_time;
+      time = std::max(time, entry.last_send_time);
+    }
+    return true;
+  };
+  std::deque<Entry>& entries = queue_->entries;
+  while (!entries.empty() && remove(entries.front())) entries.pop_front();
+  if (visits_all) std::erase_if(entries, remove);
+}
+
+bool BypassTransport::ScheduleSend(Entry& entry, TimePoint now) {
+  const Duration interval = std::max<Duration>(
+      capsules_.options().retry_interval,
+      capsules_[entry.slot_index].flow->route.GetPathDelay().GetMinRetransmissionTimeout());
+  if (entry.last_send_time != TimePoint()) {
+    Silence& silence = queue_->silences[entry.endpoint];
+    if (silence.answered_send_time < entry.last_send_time) {
+      if (now < silence.next_probe_time) return false;
+      silence.next_probe_time = now + interval;
+    }
+  }
+  entry.last_send_time = now;
+  entry.next_send_time = now + std::max(interval, now - entry.first_send_time);
+  return true;
 }
 
 void BypassTransport::RunTimers(TimePoint now) {
   if (now < GetNextDeadline()) return;
   std::deque<Entry>& entries = queue_->entries;
   const bool is_check_due = queue_->check_time <= now;
-  const size_t unsent_count = std::exchange(queue_->unsent_count, 0);
-  while (!entries.empty() && HasCompleted(entries.front())) entries.pop_front();
+  const size_t unsent_count =
+      queue_->first_send_time <= now ? std::exchange(queue_->unsent_count, 0) : 0;
+  if (unsent_count > 0) queue_->last_send_time = now;
+  RemoveCompletedEntries(/*visits_all=*/is_check_due, now);
   StagedSend send(socket_);
   wire::SendBuffer* buffer = nullptr;
   const size_t visit_count = is_check_due ? entries.size() : std::min(unsent_count, entries.size());
@@ -77,7 +117,8 @@ void BypassTransport::RunTimers(TimePoint now) {
     // The endpoint holds it until the channel has answered, so it stays pending until then.
     const bool awaits_query = !slot.options.expect_reply && !slot.options.idempotent &&
                               !queue_->known_endpoints.contains(entry.endpoint);
-    if (!has_expired && now >= entry.next_send_time) {
+    if (entry.last_send_time == TimePoint() && unsent_count == 0 && !has_expired) continue;
+    if (!has_expired && now >= entry.next_send_time && ScheduleSend(entry, now)) {
       if (awaits_query && queue_->awaited_endpoints.insert(entry.endpoint).second) {
         queue_->query_deadline = now + kMaxSenderIdWait;
       }
@@ -85,8 +126,6 @@ void BypassTransport::RunTimers(TimePoint now) {
              !AppendForward(entry, *buffer)) {
         buffer = &send.OpenBuffer(entry.endpoint);
       }
-      entry.next_send_time =
-          now + std::max<Duration>(capsules_.options().retry_interval, now - entry.first_send_time);
     }
     if (awaits_query && has_expired) {
       queue_->known_endpoints.insert(entry.endpoint);
@@ -94,6 +133,8 @@ void BypassTransport::RunTimers(TimePoint now) {
     }
     if (has_expired || (!slot.options.expect_reply && !awaits_query)) {
       slot.progress.stage = CapsuleSlot::Stage::kNotWaiting;
+      // Its completion is no answer.
+      entry.last_send_time = {};
       if (has_expired) {
         capsules_.CompleteWithoutReply(entry.slot_index, Outcome::kTimeout);
       } else {
@@ -101,10 +142,7 @@ void BypassTransport::RunTimers(TimePoint now) {
       }
     }
   }
-  if (is_check_due) {
-    std::erase_if(entries, [this](const Entry& entry) { return HasCompleted(entry); });
-    queue_->check_time = TimePoint::max();
-  }
+  if (is_check_due) queue_->check_time = TimePoint::max();
   if (!entries.empty())
     queue_->check_time = std::min<TimePoint>(queue_->check_time, now + kBypassCheckInterval);
 }

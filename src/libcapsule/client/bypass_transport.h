@@ -24,6 +24,11 @@ class BypassTransport {
   void StartBypass(uint32_t slot_index);
   // Does the first sends, and the retransmissions and timeouts that are due.
   void RunTimers(TimePoint now);
+  // The same, but the first sends do not wait for the path's send interval.
+  void Flush(TimePoint now) {
+    if (queue_ != nullptr) queue_->first_send_time = {};
+    RunTimers(now);
+  }
   // Returns whether it consumed the next record of `reader`.
   bool AnswerClockQuery(wire::RecordReader& reader, Address source);
 
@@ -31,7 +36,8 @@ class BypassTransport {
   bool HasUnsentCapsules() const { return queue_ != nullptr && queue_->unsent_count > 0; }
   TimePoint GetNextDeadline() const {
     if (queue_ == nullptr) return TimePoint::max();
-    return queue_->unsent_count > 0 ? TimePoint() : queue_->check_time;
+    return std::min(queue_->check_time,
+                    queue_->unsent_count > 0 ? queue_->first_send_time : TimePoint::max());
   }
   // Until when Flush waits for the clock queries of endpoints.
   TimePoint GetFlushDeadline() const {
@@ -48,6 +54,15 @@ class BypassTransport {
     TimePoint deadline;
     // TimePoint() until the first send.
     TimePoint next_send_time{};
+    TimePoint last_send_time{};
+  };
+
+  // An endpoint that answers nothing is dead, or behind a queue that copies would only lengthen.
+  struct Silence {
+    // It has answered a capsule that was last sent at this time.
+    TimePoint answered_send_time;
+    // Until then, capsules that were sent later are not retransmitted.
+    TimePoint next_probe_time;
   };
 
   struct Queue {
@@ -58,6 +73,10 @@ class BypassTransport {
     // In order of sequence. The last `unsent_count` have not been sent. Some may have completed.
     std::deque<Entry> entries;
     size_t unsent_count = 0;
+    // When those are due, and when the last ones were sent.
+    TimePoint first_send_time;
+    TimePoint last_send_time;
+    std::map<Address, Silence> silences;
     // When the sent entries are next checked for retransmissions and timeouts.
     TimePoint check_time = TimePoint::max();
     // Those that have sent their clock query, or have had a capsule's timeout to do so.
@@ -68,6 +87,10 @@ class BypassTransport {
   };
 
   bool HasCompleted(const Entry& entry) const;
+  // Forgets the completed entries, and notes which of them were answered.
+  void RemoveCompletedEntries(bool visits_all, TimePoint now);
+  // Requires now >= entry.next_send_time. Returns false if the entry waits for another interval.
+  bool ScheduleSend(Entry& entry, TimePoint now);
   uint64_t GetStreamId(Address endpoint);
   // Returns false if `buffer` is full.
   bool AppendForward(const Entry& entry, wire::SendBuffer& buffer);

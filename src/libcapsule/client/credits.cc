@@ -5,8 +5,6 @@
 namespace capsule::client {
 namespace {
 
-// An endpoint's queue may hold a capsule for this fraction of the timeout.
-constexpr int kEndpointQueueTimeoutDivisor = 8;
 // At kMinCredits the queue is not this channel's, or the path has become longer. The base round
 // trip then follows the delay with this time constant.
 constexpr Duration kBaseDriftDuration = std::chrono::milliseconds(640);
@@ -26,7 +24,8 @@ void Credits::ShortenInterval() {
   const Source source = has_endpoint_replies_ ? Source::kEndpoint : Source::kSwitch;
   if (GetSample(source).reply_count < kMinReplyCountPerInterval) return;
   interval_end_time_ =
-      interval_start_time_ + std::clamp(base_round_trip_, kMinCreditInterval, kCreditInterval);
+      interval_start_time_ + std::clamp(std::max(base_round_trip_, target_queue_delay_),
+                                        kMinCreditInterval, kCreditInterval);
 }
 
 void Credits::RecordShortage(TimePoint now) {
@@ -60,13 +59,20 @@ void Credits::Update(const Usage& usage, TimePoint now) {
         has_shortage_ ? interval * usage.in_flight_count / endpoint_sample.reply_count : Duration();
     drain_durations_ = {drain_duration, drain_durations_[0]};
   }
+  target_queue_delay_ = usage.path_delay.GetTargetQueueDelay(usage.timeout);
+  // The replies of a slow path arrive in bursts.
+  const Duration rate_duration = std::max(interval, target_queue_delay_);
+  delivery_rate_ += (CountReplies() - CountDeliveries(interval)) / rate_duration.count();
+  LimitHeldCapsules(usage, now);
   if (CountReplies() > 0) {
     reply_time_ = now;
     has_queue_ = ShrinkToQueue(usage, interval, now);
-  } else if (now - reply_time_ >= kMinSilenceDuration) {
+  } else if (now - reply_time_ >=
+             usage.path_delay.ExtendTimeout(kMinSilenceDuration, usage.timeout)) {
     // An outage is no overload: refusing capsules would not shorten it.
     is_congested_ = has_queue_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
+    queue_start_time_.reset();
   }
   if (!has_queue_ && has_shortage_) {
     Grow(usage, now);
@@ -75,11 +81,35 @@ void Credits::Update(const Usage& usage, TimePoint now) {
     first_pending_count_.reset();
     const uint32_t decay = std::min<int64_t>(interval / kCreditInterval, kUnusedDecayDivisor) *
                            (limit_ / kUnusedDecayDivisor);
-    limit_ =
-        std::max({kInitialCredits, limit_ - decay, std::min(limit_, 2 * usage.in_flight_count)});
+    // The capsules in flight rise with the next jitter, which should not have to wait for credits.
+    const double needed_count =
+        std::max(2.0 * usage.in_flight_count, CountDeliveries(target_queue_delay_));
+    limit_ = std::max({kInitialCredits, limit_ - decay,
+                       static_cast<uint32_t>(std::min<double>(limit_, needed_count))});
   }
   had_shortage_ = std::exchange(has_shortage_, false);
   samples_ = {};
+}
+
+void Credits::LimitHeldCapsules(const Usage& usage, TimePoint now) {
+  if (usage.pending_count == usage.in_flight_count) {
+    hold_start_time_.reset();
+    max_held_count_ = UINT32_MAX;
+    return;
+  }
+  hold_reply_count_ += CountReplies();
+  if (hold_start_time_) {
+    const Duration max_wait = usage.timeout / kQueueTimeoutDivisor;
+    const Duration duration = std::max(now - *hold_start_time_, Duration(1));
+    if (duration < max_wait) return;
+    // Without any reply the credits double, which releases the held capsules.
+    const double count = 1.0 * hold_reply_count_ * max_wait.count() / duration.count();
+    max_held_count_ = hold_reply_count_ == 0
+                          ? UINT32_MAX
+                          : std::clamp<double>(count, kMaxUncongestedCount, kMaxCredits);
+  }
+  hold_start_time_ = now;
+  hold_reply_count_ = 0;
 }
 
 bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now) {
@@ -89,14 +119,21 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now
   if (path_delay == Duration::max()) return false;
   // The switch's own replies overtake the queue of an endpoint, so that is measured apart.
   Duration delay = path_delay;
-  Duration target_delay = base_round_trip_ + kTargetQueueDelay;
-  uint32_t reply_count = CountReplies();
+  Duration target_delay = base_round_trip_ + target_queue_delay_;
+  // The share of the replies that pass the queue.
+  double share = 1;
   if (delay <= target_delay) {
     delay = endpoint_sample.min_path_delay;
-    target_delay = base_round_trip_ + usage.timeout / kEndpointQueueTimeoutDivisor;
-    reply_count = endpoint_sample.reply_count;
-    if (reply_count == 0 || delay <= target_delay) return false;
+    target_delay = base_round_trip_ + usage.timeout / kQueueTimeoutDivisor;
+    share = 1.0 * endpoint_sample.reply_count / CountReplies();
+    if (endpoint_sample.reply_count == 0 || delay <= target_delay) {
+      queue_start_time_.reset();
+      return false;
+    }
   }
+  // The backlog of a stall drains by itself, so a queue counts once it has lasted for the target.
+  queue_start_time_ = queue_start_time_.value_or(now - std::min(interval, kCreditInterval));
+  if (now - *queue_start_time_ < target_queue_delay_ && !is_congested_) return false;
   const uint32_t first_count = first_pending_count_.value_or(usage.pending_count);
   first_pending_count_ = first_count;
   is_congested_ |=
@@ -105,7 +142,7 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now
   // One interval may have seen only the replies that a pause has delayed.
   if (!has_queue_ && !is_congested_) return true;
   const auto count_deliveries = [&](Duration duration) {
-    return 1.0 * reply_count * duration.count() / interval.count();
+    return share * CountDeliveries(duration);
   };
   // Only the excess goes, because the other capsules may be at a distant or a deferring endpoint.
   const double limit = std::max(count_deliveries(target_delay),
@@ -128,13 +165,14 @@ void Credits::Grow(const Usage& usage, TimePoint now) {
   uint32_t increase = endpoint_sample.reply_count;
   if (is_congested_) {
     // An increase shows in the replies only after a round trip.
-    const uint32_t interval_count = 1 + base_round_trip_ / kCreditInterval;
+    const uint32_t interval_count =
+        1 + std::max(base_round_trip_, target_queue_delay_) / kCreditInterval;
     increase = std::min(CountReplies(), 1 + limit_ / kCongestedGrowthDivisor / interval_count);
   } else if (now - endpoint_reply_time_ >= max_silence) {
     // The endpoints are dead or defer their replies, and must not hold up other capsules.
     increase = limit_;
   } else if (increase > 0 &&
-             endpoint_sample.min_round_trip <= base_round_trip_ + kTargetQueueDelay) {
+             endpoint_sample.min_round_trip <= base_round_trip_ + target_queue_delay_) {
     increase = CountReplies();
   }
   limit_ = std::min(limit_ + std::min(increase, limit_), kMaxCredits);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/timing.h"
+#include "client/path_delay.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -31,6 +32,7 @@ class Credits {
     uint32_t in_flight_count;
     // ChannelOptions::timeout.
     Duration timeout;
+    PathDelay path_delay{};
   };
 
   explicit Credits(TimePoint now)
@@ -40,12 +42,18 @@ class Credits {
 
   uint32_t limit() const { return limit_; }
   bool is_congested() const { return is_congested_; }
+  // Of the capsules that wait for a credit: what the path delivers in a short time.
+  uint32_t max_held_count() const { return max_held_count_; }
   // When Update is due.
   TimePoint GetIntervalEnd() const { return interval_end_time_; }
 
   // The reply was read `round_trip` after its capsule had been sent, and had not arrived
   // `poll_interval` earlier.
   void RecordReply(Source source, Duration round_trip, Duration poll_interval) {
+    // The time of a poll can precede that of a send, which says nothing about the path.
+    if (round_trip < Duration::zero()) [[unlikely]] {
+      source = Source::kDelayed;
+    }
     Sample& sample = samples_[static_cast<size_t>(source)];
     ++sample.reply_count;
     sample.min_round_trip = std::min(sample.min_round_trip, round_trip);
@@ -86,8 +94,12 @@ class Credits {
   void ForgetQueue() {
     is_congested_ = has_queue_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
+    queue_start_time_.reset();
     limit_ = std::max(limit_, kInitialCredits);
   }
+  // What the path delivers in `duration`, at its recent rate.
+  double CountDeliveries(Duration duration) const { return delivery_rate_ * duration.count(); }
+  void LimitHeldCapsules(const Usage& usage, TimePoint now);
   // Returns false if the interval shows no queue.
   bool ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now);
   void Grow(const Usage& usage, TimePoint now);
@@ -110,6 +122,15 @@ class Credits {
   std::array<Sample, 3> samples_;
   TimePoint interval_start_time_;
   Duration base_round_trip_ = Duration::max();
+  // Since when even the fastest replies have been late.
+  std::optional<TimePoint> queue_start_time_;
+  Duration target_queue_delay_ = kTargetQueueDelay;
+  // In replies for each unit of Duration, smoothed over the target queue delay.
+  double delivery_rate_ = 0;
+  uint32_t max_held_count_ = UINT32_MAX;
+  // The replies since `hold_start_time_`, while capsules have been held at each Update.
+  uint32_t hold_reply_count_ = 0;
+  std::optional<TimePoint> hold_start_time_;
   // Of the last reply that an endpoint did not defer, or of the start of the shortage.
   TimePoint endpoint_reply_time_;
   // Of the last two intervals with such a reply: how long the capsules in flight take at that

@@ -22,9 +22,10 @@ constexpr int kSilentRoundTripCount = 40;
 
 TimePoint DatagramTransport::GetSilenceDeadline(const Destination& destination) const {
   return destination.silence_start_time +
-         std::max(kMinSilenceDuration,
-                  std::min(kSilentRoundTripCount * destination.timer.mean_round_trip(),
-                           Duration(capsules_.options().timeout) / 2));
+         std::max(
+             destination.path_delay.ExtendTimeout(kMinSilenceDuration, capsules_.options().timeout),
+             std::min(kSilentRoundTripCount * destination.timer.mean_round_trip(),
+                      Duration(capsules_.options().timeout) / 2));
 }
 
 void DatagramTransport::RunTimers(size_t max_count, TimePoint now) {
@@ -127,7 +128,7 @@ size_t DatagramTransport::CheckOverdueDatagram(uint32_t index, TimePoint now) {
       datagram.first_send_time + capsules_.options().timeout);
   for (const uint32_t slot_index : ListWaitingSlots(index)) {
     check_time =
-        std::min(check_time, Dispatcher::GetBypassTime(capsules_[slot_index], &attempt, now));
+        std::min(check_time, dispatcher_.GetBypassTime(capsules_[slot_index], &attempt, now));
   }
   sent_.ScheduleCheck(index, check_time);
   if (!should_retransmit) {

@@ -32,7 +32,10 @@ Destination* DatagramTransport::QueueNewCapsule(uint32_t slot_index, Word switch
   if (size >= options.max_batch) return &destination;
   if (size == 1) {
     const bool is_due = options.max_fill_delay.count() == 0;
-    SetBatchDeadline(destination, is_due ? TimePoint() : Clock::now() + options.max_fill_delay);
+    destination.path_delay = capsules_[slot_index].flow->route.GetPathDelay();
+    SetBatchDeadline(destination,
+                     std::max(is_due ? TimePoint() : Clock::now() + options.max_fill_delay,
+                              destination.GetEarliestSendTime()));
   }
   return nullptr;
 }
@@ -51,7 +54,10 @@ void DatagramTransport::QueueAttempt(uint32_t slot_index, Word switch_address) {
     return destination.batch.PushFront({&entry, 1});
   }
   destination.batch.PushBack(entry);
-  if (!destination.is_blocked) SetBatchDeadline(destination, TimePoint());
+  if (destination.is_blocked) return;
+  destination.path_delay = slot.flow->route.GetPathDelay();
+  const bool is_full = destination.batch.size() >= capsules_.options().max_batch;
+  SetBatchDeadline(destination, is_full ? TimePoint() : destination.GetEarliestSendTime());
 }
 
 void DatagramTransport::SetBatchDeadline(Destination& destination, TimePoint deadline) {

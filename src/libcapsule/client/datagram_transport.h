@@ -105,7 +105,7 @@ class DatagramTransport {
 
   static Attempt MakeAttempt(const SentDatagram& datagram) {
     return {datagram.first_send_time, datagram.destination->packed_address, datagram.sender_id != 0,
-            datagram.is_in_flight};
+            datagram.is_in_flight, /*answer_time=*/{}};
   }
   static void RecordAnswer(const SentDatagram& datagram, uint8_t flags, TimePoint now) {
     const bool is_resent = (flags & wire::kResentFlag) != 0;
@@ -131,7 +131,9 @@ class DatagramTransport {
   void Retransmit(uint32_t index, TimePoint now);
   SlotIndexes ListWaitingSlots(uint32_t datagram_index);
   Duration GetRetransmissionTimeout(const Destination& destination) const {
-    return std::min(destination.timer.timeout(), Duration(capsules_.options().timeout) / 4);
+    return std::min(
+        std::max(destination.timer.timeout(), destination.path_delay.GetMinRetransmissionTimeout()),
+        Duration(capsules_.options().timeout) / 4);
   }
   // When a switch that answers nothing counts as silent, instead of slow.
   TimePoint GetSilenceDeadline(const Destination& destination) const;

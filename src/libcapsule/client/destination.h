@@ -10,6 +10,7 @@
 #include "base/timing.h"
 #include "client/batch.h"
 #include "client/congestion_window.h"
+#include "client/path_delay.h"
 #include "client/retransmission_timer.h"
 #include "client_limits/limits.h"
 
@@ -34,6 +35,12 @@ struct alignas(64) Destination {
     if (now - std::exchange(send_time, now) >= kSenderIdIdleTimeout) [[unlikely]] {
       sender_id = 0;
     }
+  }
+
+  // A partial batch waits until then. A caller without a datagram in flight may not poll again.
+  TimePoint GetEarliestSendTime() const {
+    const Duration interval = path_delay.GetSendInterval();
+    return in_flight_count > 0 && interval > Duration::zero() ? send_time + interval : TimePoint();
   }
 
   // How endpoints should reply: both ways until it is known whether direct replies arrive, and
@@ -83,6 +90,8 @@ struct alignas(64) Destination {
   // The endpoint replies in a row that came through the switch first. It starts as unknown.
   uint8_t relayed_reply_count = 1;
 
+  // That of the last capsule that opened a batch.
+  PathDelay path_delay;
   // 0 until the switch has issued one, and after it has forgotten it.
   uint64_t sender_id = 0;
   // Of the last batch.

@@ -118,15 +118,21 @@ void Dispatcher::HandleOneWayRefusal(const wire::ReplyView& reply, Address sourc
 }
 
 TimePoint Dispatcher::GetBypassTime(const CapsuleSlot& slot, const Attempt* attempt,
-                                    TimePoint now) {
+                                    TimePoint now) const {
   if (!slot.options.may_bypass) return TimePoint::max();
   if (!slot.flow->route.IsSwitchAvailable() || !slot.flow->IsCurrent()) return {};
   const CapsuleSlot::Progress& progress = slot.progress;
   // The wait for an endpoint does not count, because a bypass would only add to its queue.
   if (attempt != nullptr && !attempt->is_in_flight) return TimePoint::max();
-  if (progress.unanswered_count > 0 && progress.status == ReplyStatus::kOk)
-    return attempt == nullptr ? TimePoint::max() : attempt->send_time + kBypassDelay;
-  return (progress.has_start_time ? slot.start_time.Expand(now) : now) + kBypassDelay;
+  TimePoint start_time = progress.has_start_time ? slot.start_time.Expand(now) : now;
+  if (progress.status == ReplyStatus::kOk && attempt != nullptr) {
+    // The same holds for the queue of a path that still carries answers.
+    start_time = std::max(progress.unanswered_count > 0 ? attempt->send_time : start_time,
+                          attempt->answer_time);
+  } else if (progress.status == ReplyStatus::kOk && progress.unanswered_count > 0) {
+    return TimePoint::max();
+  }
+  return start_time + capsules_.ExtendTimeout(*slot.flow, kBypassDelay);
 }
 
 Dispatcher::Verdict Dispatcher::CheckUnansweredAttempt(const CapsuleSlot& slot,
@@ -140,7 +146,8 @@ Dispatcher::Verdict Dispatcher::CheckUnansweredAttempt(const CapsuleSlot& slot,
   if (now >= start_time + options.timeout || !slot.flow->IsCurrent()) return Verdict::kTimeOut;
   const bool has_moved = slot.flow->route.GetUsableAddress() != attempt.switch_address;
   if (!attempt.may_execute) return has_moved ? Verdict::kResend : Verdict::kWait;
-  const Duration retry_interval = options.retry_interval * (1 << std::min(unanswered_count, 2U));
+  const Duration retry_interval = capsules_.ExtendTimeout(
+      *slot.flow, options.retry_interval * (1 << std::min(unanswered_count, 2U)));
   const bool needs_new_attempt = slot.options.idempotent &&
                                  now >= attempt.send_time + retry_interval &&
                                  (!attempt.is_in_flight || (has_moved && !slot.WritesMemory())) &&

@@ -28,6 +28,8 @@ struct Attempt {
   bool may_execute;
   // The switch may still execute it.
   bool is_in_flight;
+  // When its path last carried an answer to any capsule of the channel.
+  TimePoint answer_time;
 };
 
 // Its methods may write to a lane, but otherwise only queue capsules.
@@ -66,7 +68,7 @@ class Dispatcher {
   // Carries out a verdict other than kWait, once the transport has given up the attempt.
   void ReplaceAttempt(uint32_t slot_index, const Attempt& attempt, Verdict verdict);
   // When the verdict becomes kBypass, unless the switch answers first. `attempt` may be null.
-  static TimePoint GetBypassTime(const CapsuleSlot& slot, const Attempt* attempt, TimePoint now);
+  TimePoint GetBypassTime(const CapsuleSlot& slot, const Attempt* attempt, TimePoint now) const;
 
   // Resends or completes about `max_count` of the parked capsules that are due.
   void RunTimers(size_t max_count, TimePoint now);

@@ -33,6 +33,13 @@ void FlowTable::UnbindLane(const ChannelLane& lane) {
   }
 }
 
+void FlowTable::RecordLaneAnswer(const ChannelLane& lane, TimePoint time) const {
+  for (const auto& [route, flow] : flows_) {
+    if (flow->lane == &lane && flow->route_sequence == route->GetSequence())
+      flow->route.RecordLaneAnswer(time);
+  }
+}
+
 void FlowTable::RepeatLaneSearch(Word switch_address) {
   for (const auto& [route, flow] : flows_) {
     if (flow->switch_address == switch_address) flow->ForgetLane();

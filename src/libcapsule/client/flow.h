@@ -26,6 +26,11 @@ struct alignas(64) Flow : HotObject {
   bool IsCurrent() const { return route.IsCurrent(generation, epoch()); }
   uint32_t CountInFlight() const { return pending_count - held_count; }
 
+  // Requires now >= credits.GetIntervalEnd().
+  void UpdateCredits(Duration timeout, TimePoint now) {
+    credits.Update({pending_count, CountInFlight(), timeout, route.GetPathDelay()}, now);
+  }
+
   void ForgetLane() {
     lane = nullptr;
     lane_request_countdown = lane_request_interval = 0;
@@ -76,6 +81,8 @@ class FlowTable {
   const Flow* last_flow() const { return last_; }
 
   void UnbindLane(const ChannelLane& lane);
+  // Tells the routes of the flows of `lane` that their switch has answered after `time`.
+  void RecordLaneAnswer(const ChannelLane& lane, TimePoint time) const;
   // A lane to the switch with this packed address has been added.
   void RepeatLaneSearch(Word switch_address);
   // Of all flows whose switch has this packed address.

@@ -109,10 +109,13 @@ void LaneTransport::MarkClosing(ChannelLane& lane) {
 void LaneTransport::SendBacklog(ChannelLane& lane, size_t max_parked_count, TimePoint now) {
   for (size_t parked_count = 0; !lane.backlog.empty() && parked_count < max_parked_count;) {
     const bool has_room = !lane.is_closing && lane.writer.HasRoom();
-    if (!has_room && !lane.is_closing && now < lane.progress_time + kMinSilenceDuration) return;
     const uint32_t slot_index = lane.backlog.front();
-    lane.backlog.pop_front();
     const Flow& flow = *capsules_[slot_index].flow;
+    if (!has_room && !lane.is_closing &&
+        now < lane.progress_time + capsules_.ExtendTimeout(flow, kMinSilenceDuration)) {
+      return;
+    }
+    lane.backlog.pop_front();
     if (has_room) lane.progress_time = now;
     if (flow.lane != &lane || flow.route_sequence != flow.route.GetSequence()) {
       dispatcher_.Dispatch(slot_index);
@@ -131,10 +134,11 @@ void LaneTransport::SendBacklog(ChannelLane& lane, size_t max_parked_count, Time
 
 Attempt LaneTransport::GetAttempt(const CapsuleSlot& slot, TimePoint now) const {
   Attempt attempt{slot.attempt_time.Expand(now), slot.flow->switch_address, /*may_execute=*/true,
-                  slot.lane_index == kFailedLaneIndex};
+                  slot.lane_index == kFailedLaneIndex, /*answer_time=*/{}};
   if (slot.lane_index < kClosedLaneIndex) {
     const ChannelLane& lane = *lanes_[slot.lane_index];
     attempt.switch_address = lane.key.switch_address;
+    attempt.answer_time = lane.answer_time;
     attempt.is_in_flight =
         static_cast<int32_t>(slot.attempt_index - lane.writer.GetReleasedCount()) >= 0;
   }
@@ -222,6 +226,7 @@ void LaneTransport::HandleOffers(TimePoint now) {
 
 [[gnu::noinline]] void LaneTransport::StartChecks(TimePoint now) {
   const ChannelOptions& options = capsules_.options();
+  check_start_time_ = now;
   check_time_ = now + std::min({kLaneCheckInterval, Duration(options.timeout) / 4,
                                 Duration(options.retry_interval) / 2});
 }
@@ -240,7 +245,19 @@ void LaneTransport::RunTimers(size_t max_count, TimePoint now) {
   if (check_time_ <= now) CheckAttempts(max_count, now);
 }
 
+[[gnu::noinline]] void LaneTransport::RecordAnswers(TimePoint now) {
+  for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
+    if (lane == nullptr) continue;
+    const uint32_t count = lane->reader.read_count() + lane->writer.GetReleasedCount();
+    if (std::exchange(lane->answer_count, count) == count) continue;
+    lane->answer_time = std::max(check_start_time_, now - kLaneCheckInterval);
+    // A caller that polls rarely must not make a dead switch look alive.
+    if (lane->tenant_lane->is_relayed()) flows_.RecordLaneAnswer(*lane, check_start_time_);
+  }
+}
+
 void LaneTransport::CheckAttempts(size_t max_count, TimePoint now) {
+  RecordAnswers(now);
   for (size_t work = 0; old_attempt_count_ > 0 && check_index_ < capsules_.slot_count(); ++work) {
     // The check stays due, and continues in the next Poll.
     if (work >= max_count * kSlotVisitsPerCapsule) return;

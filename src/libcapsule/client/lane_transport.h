@@ -58,6 +58,10 @@ struct ChannelLane : port::Lane {
   // The capsules that wait for room in the ring, and when it last had some.
   std::deque<uint32_t> backlog;
   TimePoint progress_time;
+  // As of the last RecordAnswers: the sum of the frames that were read and released, and about
+  // when that last rose.
+  uint32_t answer_count = 0;
+  TimePoint answer_time;
 };
 
 class LaneTransport {
@@ -139,6 +143,7 @@ class LaneTransport {
       return true;
     }
     if (old_attempt_count_ > 0) return false;
+    if (socket_.lanes().has_relayed_lanes()) RecordAnswers(now);
     FinishCheck(now);
     return true;
   }
@@ -170,6 +175,8 @@ class LaneTransport {
   void RemoveLane(ChannelLane& lane, std::optional<uint32_t> first_unread_number);
   void RemoveLaneAtFrame(ChannelLane& lane, lane::FrameHeader header);
   void StartChecks(TimePoint now);
+  // Notes which lanes have had an answer since the last call.
+  void RecordAnswers(TimePoint now);
   void CheckAttempts(size_t max_count, TimePoint now);
   void FinishCheck(TimePoint now);
   void SendBacklog(ChannelLane& lane, size_t max_parked_count, TimePoint now);
@@ -187,6 +194,8 @@ class LaneTransport {
   const ChannelLane* newest_lane_ = nullptr;
   TimePoint check_time_ = TimePoint::max();
 
+  // Of the last StartChecks.
+  TimePoint check_start_time_;
   TimePoint backlog_time_ = TimePoint::max();
   FlowTable& flows_;
   Dispatcher& dispatcher_;

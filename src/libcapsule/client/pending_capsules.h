@@ -160,6 +160,10 @@ class PendingCapsules {
   TimePoint work_time() const { return work_time_; }
   void set_work_time(TimePoint time) { work_time_ = time; }
   void ScheduleWork(TimePoint time) { work_time_ = std::min(work_time_, time); }
+  // `min_timeout`, or more on a slow path.
+  Duration ExtendTimeout(const Flow& flow, Duration min_timeout) const {
+    return flow.route.GetPathDelay().ExtendTimeout(min_timeout, options_.timeout);
+  }
   // When the channel last read its input.
   TimePoint last_poll_time() const { return last_poll_time_; }
   void set_last_poll_time(TimePoint time) { last_poll_time_ = time; }
@@ -223,7 +227,7 @@ inline void PendingCapsules::CompleteWithReply(uint32_t slot_index, const wire::
                                               : Credits::Source::kSwitch,
                            now - slot.start_time.Expand(now), now - last_poll_time_);
   if (now >= flow.credits.GetIntervalEnd()) [[unlikely]] {
-    flow.credits.Update({flow.pending_count, flow.CountInFlight(), options_.timeout}, now);
+    flow.UpdateCredits(options_.timeout, now);
   }
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted

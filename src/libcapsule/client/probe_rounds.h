@@ -3,8 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "base/timing.h"
@@ -18,13 +18,22 @@ class ProbeRounds {
   static constexpr size_t kMinSendCount = 2;
   static constexpr size_t kMaxSendCount = 5;
 
+  // A reply counts for this many rounds, its own included.
+  static constexpr size_t kKeptRoundCount = 8;
+
+  struct Reply {
+    // In rounds. 0 for a probe of the current one.
+    size_t age;
+    size_t probe_index;
+    Duration round_trip;
+  };
+
   explicit ProbeRounds(Duration interval) : interval_(interval) {}
 
   // `first_request_id` should be random.
   void StartRound(uint64_t first_request_id, size_t probe_count) {
-    previous_first_request_id_ = std::exchange(first_request_id_, first_request_id);
-    previous_id_count_ = send_times_.size() * std::exchange(probe_count_, probe_count);
-    send_times_.clear();
+    if (rounds_.size() == kKeptRoundCount) rounds_.pop_back();
+    rounds_.push_front({first_request_id, probe_count, {}});
     // Each copy waits for two round trips.
     send_count_ = std::clamp<size_t>(interval_ / std::max(2 * mean_round_trip_, Duration(1)),
                                      kMinSendCount, kMaxSendCount);
@@ -36,22 +45,31 @@ class ProbeRounds {
 
   // Returns the request ID of this copy of probe 0. The other probes have the following IDs.
   uint64_t RecordSend(TimePoint now) {
-    send_times_.push_back(now);
-    return first_request_id_ + (send_times_.size() - 1) * probe_count_;
+    Round& round = rounds_.front();
+    round.send_times.push_back(now);
+    return round.first_request_id + (round.send_times.size() - 1) * round.probe_count;
   }
 
-  // Returns the index of the probe, if it belongs to the current round.
-  std::optional<size_t> RecordReply(uint64_t request_id, TimePoint now) {
-    const uint64_t offset = request_id - first_request_id_;
-    if (offset < send_times_.size() * probe_count_) {
-      RecordRoundTrip(now - send_times_[offset / probe_count_]);
-      return offset % probe_count_;
+  // Returns nothing if `request_id` belongs to no kept round.
+  std::optional<Reply> RecordReply(uint64_t request_id, TimePoint now) {
+    for (size_t age = 0; age < rounds_.size(); ++age) {
+      const Round& round = rounds_[age];
+      const uint64_t offset = request_id - round.first_request_id;
+      if (offset >= round.send_times.size() * round.probe_count) continue;
+      const Duration round_trip = now - round.send_times[offset / round.probe_count];
+      RecordRoundTrip(age == 0 ? round_trip : interval_);
+      return Reply{age, offset % round.probe_count, round_trip};
     }
-    if (request_id - previous_first_request_id_ < previous_id_count_) RecordRoundTrip(interval_);
     return std::nullopt;
   }
 
  private:
+  struct Round {
+    uint64_t first_request_id;
+    size_t probe_count;
+    std::vector<TimePoint> send_times;
+  };
+
   // The limit keeps a pause of this process from counting for long.
   void RecordRoundTrip(Duration sample) {
     mean_round_trip_ += (std::min(sample, interval_ / 2) - mean_round_trip_) / 8;
@@ -59,12 +77,9 @@ class ProbeRounds {
 
   const Duration interval_;
   Duration mean_round_trip_{};
-  uint64_t first_request_id_ = 0;
-  size_t probe_count_ = 0;
   size_t send_count_ = kMaxSendCount;
-  std::vector<TimePoint> send_times_;
-  uint64_t previous_first_request_id_ = 0;
-  size_t previous_id_count_ = 0;
+  // Newest first.
+  std::deque<Round> rounds_;
 };
 
 }  // namespace capsule::client

@@ -1,9 +1,11 @@
 #include "client/prober.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <random>
 #include <vector>
@@ -11,6 +13,7 @@
 #include "base/status.h"
 #include "client/probe_rounds.h"
 #include "client/staged_send.h"
+#include "client/switch_paths.h"
 #include "client_limits/limits.h"
 #include "wire/udp_socket.h"
 
@@ -36,7 +39,12 @@ class Prober::Impl {
         thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
  private:
+  // An allocation and its epoch: the probes of a lost epoch say nothing about its successor.
+  using ProbeKey = std::pair<AllocationId, uint32_t>;
+
   struct Probe {
+    ProbeKey GetKey() const { return {route.allocation_id, route.adopted_epoch}; }
+
     std::weak_ptr<AllocationTracker> tracker;
     RouteState route;
     // Unanswered probes in a row, this one included until it is answered.
@@ -65,20 +73,22 @@ class Prober::Impl {
       stop_signal.wait_until(lock, stop, round_end, [] { return false; });
       if (stop.stop_requested()) break;
       ReceiveReplies();
-      ReportMisses();
+      paths_.FinishRound();
+      ReportRound();
     }
     // Handles outlive the prober, and nothing else would end their silence.
     for (const auto& tracker : registry_.List()) tracker->ClearSilence();
   }
 
   void PrepareRound() {
-    // By allocation and epoch: the misses of a lost epoch say nothing about its successor.
-    absl::flat_hash_map<std::pair<AllocationId, uint32_t>, uint32_t> miss_counts;
+    absl::flat_hash_map<ProbeKey, uint32_t> miss_counts;
     for (const Probe& probe : probes_) {
       if (probe.miss_count == 0) continue;
-      miss_counts[{probe.route.allocation_id, probe.route.adopted_epoch}] = probe.miss_count;
+      miss_counts[probe.GetKey()] = probe.miss_count;
     }
-    probes_.clear();
+    if (earlier_probes_.size() == ProbeRounds::kKeptRoundCount - 1) earlier_probes_.pop_back();
+    earlier_probes_.push_front(std::exchange(probes_, {}));
+    late_answers_.clear();
     for (const auto& tracker : registry_.List()) {
       const RouteState route = tracker->GetRoute()->Load();
       if (route.deleted || route.adopted_epoch < route.latest_epoch) continue;
@@ -121,9 +131,20 @@ class Prober::Impl {
   }
 
   void HandleReply(const wire::ReplyView& reply, Address source) {
-    const std::optional<size_t> index = rounds_.RecordReply(reply.header->request_id, Clock::now());
-    if (!index || source != probes_[*index].route.GetSwitchAddress()) return;
-    Probe& probe = probes_[*index];
+    const auto match = rounds_.RecordReply(reply.header->request_id, Clock::now());
+    if (!match) return;
+    Probe& probe =
+        (match->age == 0 ? probes_ : earlier_probes_[match->age - 1])[match->probe_index];
+    if (source != probe.route.GetSwitchAddress()) return;
+    paths_.RecordRoundTrip(source, match->round_trip);
+    if (match->age > 0) {
+      const ReplyStatus status = reply.header->status;
+      if (!std::exchange(probe.is_answered, true) &&
+          (status == ReplyStatus::kOk || status == ReplyStatus::kThrottled)) {
+        late_answers_.insert(probe.GetKey());
+      }
+      return;
+    }
     const auto tracker = probe.tracker.lock();
     if (!std::exchange(probe.is_answered, true)) --unanswered_count_;
     if (!tracker) return;
@@ -150,22 +171,41 @@ class Prober::Impl {
     }
   }
 
-  void ReportMisses() {
-    for (const Probe& probe : probes_) {
-      if (probe.miss_count == 0) continue;
+  void ReportRound() {
+    const TimePoint now = Clock::now();
+    for (Probe& probe : probes_) {
       const auto tracker = probe.tracker.lock();
       if (!tracker) continue;
-      // A switch that is busy or redirects is expected to serve soon.
-      const bool is_silent = !probe.is_answered || probe.refusal == ReplyStatus::kNoLease ||
-                             probe.refusal == ReplyStatus::kUnknownAllocation;
-      if (is_silent) tracker->MarkSilent(probe.route.GetSwitchAddress(), probe.route.adopted_epoch);
-      if (probe.miss_count < kProbeMissLimit) continue;
-      tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
-      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh != 0 &&
-          probe.miss_count != kDeclarationMissCount) {
-        continue;
+      if (probe.route.switch_port != 0)
+        tracker->GetRoute()->SetPathDelay(paths_.GetDelay(probe.route.GetSwitchAddress()));
+      if (!probe.is_answered && late_answers_.contains(probe.GetKey())) {
+        probe.miss_count = 0;
+        tracker->MarkReachable();
       }
-      refresh_(tracker->GetId());
+      if (probe.miss_count > 0) ReportMiss(probe, *tracker, now);
+    }
+  }
+
+  void ReportMiss(const Probe& probe, AllocationTracker& tracker, TimePoint now) {
+    const Route& route = *tracker.GetRoute();
+    const Duration timeout = route.GetPathDelay().ExtendTimeout(interval_);
+    // A congested network drops probes while the lanes still get their answers.
+    const bool has_lane_answer = now - route.GetLaneAnswerTime() < timeout;
+    // A switch that is busy or redirects is expected to serve soon.
+    const bool is_silent = probe.is_answered
+                               ? probe.refusal == ReplyStatus::kNoLease ||
+                                     probe.refusal == ReplyStatus::kUnknownAllocation
+                               : !has_lane_answer && probe.miss_count >= timeout / interval_;
+    if (is_silent) {
+      tracker.MarkSilent(probe.route.GetSwitchAddress(), probe.route.adopted_epoch);
+    } else if (!probe.is_answered && has_lane_answer) {
+      tracker.ClearSilence();
+    }
+    if (probe.miss_count < kProbeMissLimit) return;
+    tracker.MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
+    if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0 ||
+        probe.miss_count == kDeclarationMissCount) {
+      refresh_(tracker.GetId());
     }
   }
 
@@ -188,7 +228,12 @@ class Prober::Impl {
 
   // The current round, by switch address.
   std::vector<Probe> probes_;
+  // The other rounds that `rounds_` keeps, newest first.
+  std::deque<std::vector<Probe>> earlier_probes_;
+  // Those whose probe of an earlier round has succeeded during the current one.
+  absl::flat_hash_set<ProbeKey> late_answers_;
   ProbeRounds rounds_{interval_};
+  SwitchPaths paths_;
   size_t unanswered_count_ = 0;
   // Last, so that it is joined before the other members are destroyed.
   std::jthread thread_;

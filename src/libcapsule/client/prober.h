@@ -13,9 +13,10 @@
 
 namespace capsule::client {
 
-// A thread that probes every open allocation once per interval. It marks the switch silent after
-// one unanswered probe, and the allocation unreachable after kProbeMissLimit in a row. Counting
-// probes instead of time means that a client that was itself suspended reports nothing.
+// A thread that probes every open allocation once per interval. It measures each PathDelay, marks
+// the switch silent after one round without an answer, or several on a slow path, and the
+// allocation unreachable after kProbeMissLimit in a row. Counting rounds instead of time means that
+// a client that was itself suspended reports nothing.
 class Prober {
  public:
   static constexpr uint32_t kProbeMissLimit = 8;

@@ -39,6 +39,7 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
   const std::scoped_lock tracker_lock(route->tracker_mutex_);
   route->tracker_ = std::move(tracker);
   if (route->owner_.IsInherited()) route->owner_ = {};
+  route->SetPathDelay({});
   return route;
 }
 

@@ -11,6 +11,7 @@
 #include "base/fork.h"
 #include "capsule/address.h"
 #include "capsule/limits.h"
+#include "client/path_delay.h"
 #include "wire/format.h"
 
 namespace capsule::client {
@@ -110,6 +111,17 @@ class alignas(64) Route {
   // The caller serializes stores.
   void Store(const RouteState& state);
 
+  // What the prober and the channels know about the path to the switch. No part of the sequence.
+  PathDelay GetPathDelay() const { return path_delay_.load(std::memory_order_relaxed); }
+  void SetPathDelay(PathDelay delay) {
+    if (delay != GetPathDelay()) path_delay_.store(delay, std::memory_order_relaxed);
+  }
+  // A lane has had an answer of the switch after this time.
+  TimePoint GetLaneAnswerTime() const { return lane_answer_time_.load(std::memory_order_relaxed); }
+  void RecordLaneAnswer(TimePoint time) {
+    if (time > GetLaneAnswerTime()) lane_answer_time_.store(time, std::memory_order_relaxed);
+  }
+
   // Null when the route no longer belongs to `allocation_id`. Takes a lock.
   std::shared_ptr<AllocationTracker> FindTracker(AllocationId allocation_id);
 
@@ -129,6 +141,8 @@ class alignas(64) Route {
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
   ProcessOwner owner_;
+  std::atomic<PathDelay> path_delay_;
+  std::atomic<TimePoint> lane_answer_time_;
   ForkSafeMutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };

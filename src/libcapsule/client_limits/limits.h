@@ -46,6 +46,12 @@ inline constexpr size_t kMaxProbesPerSend = 512;
 // How long the thread reads replies before it checks for a stop request.
 inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
 
+// ---- Slow paths ----
+
+// The most that a timeout grows to with the round trip. Below the time of an unreachable notice.
+inline constexpr Duration kMaxPathTimeout = std::chrono::milliseconds(500);
+inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(50);
+
 // ---- Congestion window ----
 
 inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
@@ -56,6 +62,9 @@ inline constexpr Duration kCreditInterval = std::chrono::milliseconds(10);
 // While the pending capsules have reached the limit.
 inline constexpr Duration kMinCreditInterval = std::chrono::milliseconds(1);
 inline constexpr Duration kTargetQueueDelay = std::chrono::microseconds(500);
+// A queue may hold a capsule for this fraction of ChannelOptions::timeout: that of an endpoint, of
+// a slow path, or of the capsules that wait for a credit.
+inline constexpr int kQueueTimeoutDivisor = 8;
 // An endpoint that serves 64 forwards within the timeout survives a burst.
 inline constexpr uint32_t kInitialCredits = 64;
 inline constexpr uint32_t kMinCredits = 32;
@@ -164,7 +173,7 @@ inline constexpr std::chrono::milliseconds kOfferCheckInterval{1};
 
 // ---- Channel bypass ----
 
-// A capsule with Bypass::kIfUnavailable waits this long for its switch.
+// A capsule with Bypass::kIfUnavailable waits at least this long for its switch.
 inline constexpr std::chrono::milliseconds kBypassDelay{100};
 // Between the reads of one record that Allocation::ConfirmRecord starts.
 inline constexpr std::chrono::milliseconds kMinRecordReadInterval{5};

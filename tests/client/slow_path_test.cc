@@ -1,0 +1,178 @@
+// A path that is slow, and not interrupted, starts no fallback and gets fewer packets.
+#include <deque>
+
+#include "client/prober.h"
+#include "client/scripted_lanes.h"
+#include "client/switch_paths.h"
+
+namespace capsule::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// From a range that is reserved for documentation. Nothing is sent to them.
+constexpr Address kRemoteSwitch{0xcb00714d, 1};
+constexpr Address kOtherRemoteSwitch{0xcb00714e, 1};
+
+PathDelay RunProbeRounds(SwitchPaths& paths, int round_count, Duration round_trip,
+                         Address address = kRemoteSwitch) {
+  for (int count = 0; count < round_count; ++count) {
+    paths.RecordRoundTrip(address, round_trip);
+    paths.FinishRound();
+  }
+  return paths.GetDelay(address);
+}
+
+TEST(SwitchPathsTest, TimeoutFollowsTheRoundTripAndItsTailWithinACap) {
+  SwitchPaths paths;
+  EXPECT_EQ(RunProbeRounds(paths, 8, 3ms).ExtendTimeout(100ms), 100ms);
+  EXPECT_EQ(RunProbeRounds(paths, 8, 10ms).ExtendTimeout(100ms), 160ms);
+  RunProbeRounds(paths, 1, 200ms);
+  EXPECT_EQ(RunProbeRounds(paths, 100, 3ms).ExtendTimeout(100ms), 400ms);
+  EXPECT_EQ(RunProbeRounds(paths, 600, 3ms).ExtendTimeout(100ms), 100ms);
+  const PathDelay delay = RunProbeRounds(paths, 8, 1h);
+  EXPECT_EQ(delay.ExtendTimeout(100ms), kMaxPathTimeout);
+  EXPECT_EQ(delay.ExtendTimeout(100ms, /*capsule_timeout=*/300ms), 150ms);
+}
+
+TEST(SwitchPathsTest, PauseOnAFastNetworkDelaysNoDetection) {
+  SwitchPaths paths;
+  RunProbeRounds(paths, 8, 200us);
+  EXPECT_EQ(RunProbeRounds(paths, 2, 700ms).ExtendTimeout(100ms), 100ms);
+}
+
+TEST(SwitchPathsTest, SwitchOnThisHostHasNoDelay) {
+  SwitchPaths paths;
+  EXPECT_EQ(RunProbeRounds(paths, 8, 50ms, {kLoopback.ip, 1}), PathDelay());
+}
+
+TEST(SwitchPathsTest, OnlyAQueueSpacesSendsAndADeadSwitchFollowsTheOthers) {
+  SwitchPaths paths;
+  EXPECT_EQ(RunProbeRounds(paths, 8, 30ms).GetSendInterval(), 0ms);
+  RunProbeRounds(paths, 8, 40ms, kOtherRemoteSwitch);
+  EXPECT_EQ(paths.GetDelay(kRemoteSwitch).GetSendInterval(), 10ms);
+}
+
+class SlowPathTest : public testing::Test {
+ protected:
+  // Polls the channel for `duration`, and calls `step` about once in each millisecond.
+  void RunChannel(Duration duration, const std::function<void()>& step) {
+    for (const TimePoint end = Clock::now() + duration; Clock::now() < end; channel_->Poll(1ms))
+      step();
+  }
+  size_t CountBypassDatagrams() {
+    size_t count = 0;
+    do {
+      count += endpoint_->Receive(buffer_).size();
+    } while (buffer_.IsFull());
+    return count;
+  }
+  AllocationInfo MakeInfo() const {
+    AllocationInfo info = node_.MakeInfo();
+    info.spec.endpoints = {endpoint_->local_address().ToString()};
+    return info;
+  }
+  void SetPathDelay(Duration timeout, Duration queue_delay) {
+    tracker_->GetRoute()->SetPathDelay(
+        {static_cast<uint32_t>(timeout / 1us), static_cast<uint32_t>(queue_delay / 1us)});
+  }
+
+  const Request read_ = {.idempotent = true, .bypass = Bypass::kIfUnavailable};
+  const Program program_;
+  ScriptedSwitch node_;
+  ScriptedLane lane_;
+  const std::unique_ptr<wire::UdpSocket> endpoint_ = wire::UdpSocket::Bind(kLoopback).value();
+  wire::ReceiveBuffer buffer_;
+  AllocationRegistry registry_{[](const Notice&) {}};
+  const std::shared_ptr<AllocationTracker> tracker_ = registry_.Open(MakeInfo());
+  const Allocation allocation_{tracker_};
+  const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 60s}).value();
+};
+
+TEST_F(SlowPathTest, QueueOfALaneThatAnswersIsNotBypassedUntilItStops) {
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  for (int count = 0; count < 200; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, read_));
+  for (int count = 0; count < 60; ++count) {
+    std::this_thread::sleep_for(5ms);
+    lane_.Reply(lane_.ReadCapsules(1).at(0), ReplyStatus::kOk);
+    EXPECT_EQ(channel_->Poll().size(), 1);
+  }
+  EXPECT_EQ(CountBypassDatagrams(), 0);
+  EXPECT_TRUE(WaitUntil([&] { return channel_->Poll(1ms).empty() && CountBypassDatagrams() > 0; }));
+}
+
+TEST_F(SlowPathTest, BypassAndRepetitionWaitForThePathsTimeout) {
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  SetPathDelay(400ms, {});
+  TimePoint start = Clock::now();
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {.idempotent = true}));
+  ASSERT_EQ(lane_.ReadCapsules().size(), 1);
+  EXPECT_TRUE(
+      WaitUntil([&] { return channel_->Poll(1ms).empty() && !lane_.ReadCapsules().empty(); }));
+  EXPECT_GT(Clock::now() - start, 390ms);
+  start = Clock::now();
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, read_));
+  EXPECT_TRUE(WaitUntil([&] { return channel_->Poll(1ms).empty() && CountBypassDatagrams() > 0; }));
+  EXPECT_GT(Clock::now() - start, 390ms);
+}
+
+TEST_F(SlowPathTest, QueueDelayMergesDatagramsButFlushSendsAtOnce) {
+  node_.Connect(*channel_);
+  SetPathDelay(500ms, 50ms);
+  const TimePoint start = Clock::now();
+  RunChannel(200ms, [&] { channel_->Submit(allocation_, program_, {}); });
+  EXPECT_LE(channel_->GetCounters().batches, 3 + (Clock::now() - start) / 50ms);
+  channel_->Flush();
+  EXPECT_EQ(channel_->GetCounters().sent, channel_->GetCounters().submitted);
+}
+
+TEST_F(SlowPathTest, QueueDelayMergesBypasses) {
+  SetPathDelay(500ms, 50ms);
+  const TimePoint start = Clock::now();
+  size_t send_count = 0;
+  RunChannel(200ms, [&] {
+    channel_->Submit(allocation_, program_, {.bypass = Bypass::kAlways});
+    send_count += CountBypassDatagrams() > 0 ? 1 : 0;
+  });
+  EXPECT_GT(send_count, 0);
+  // With one retransmission for each 200 ms.
+  EXPECT_LE(send_count, 3 + (Clock::now() - start) / 40ms);
+}
+
+TEST_F(SlowPathTest, SilentEndpointGetsOneRetransmissionAtATime) {
+  for (int count = 0; count < 1000; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {.bypass = Bypass::kAlways}));
+  const TimePoint start = Clock::now();
+  channel_->Flush();
+  ASSERT_GT(CountBypassDatagrams(), 20);
+  size_t count = 0;
+  RunChannel(300ms, [&] { count += CountBypassDatagrams(); });
+  EXPECT_LE(count, (Clock::now() - start) / 50ms);
+}
+
+TEST_F(SlowPathTest, SwitchThatAnswersEachProbeInALaterRoundIsAvailable) {
+  const auto prober = Prober::Start(registry_, 100ms, [](AllocationId) {}).value();
+  std::deque<std::pair<TimePoint, ReceivedRequest>> probes;
+  const TimePoint start = Clock::now();
+  EXPECT_TRUE(WaitUntil([&] {
+    for (const ReceivedRequest& probe : node_.Receive()) probes.emplace_back(Clock::now(), probe);
+    for (; !probes.empty() && Clock::now() > probes[0].first + 250ms; probes.pop_front())
+      node_.Reply(probes[0].second, ReplyStatus::kOk);
+    return Clock::now() > start + 1s && allocation_.IsSwitchAvailable();
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return !allocation_.IsSwitchAvailable(); }));
+}
+
+TEST_F(SlowPathTest, LostProbesAreNoSilenceWhileALaneIsAnswered) {
+  const auto prober = Prober::Start(registry_, 100ms, [](AllocationId) {}).value();
+  ASSERT_TRUE(WaitUntil([&] { return !allocation_.IsSwitchAvailable(); }));
+  EXPECT_TRUE(WaitUntil([&] {
+    tracker_->GetRoute()->RecordLaneAnswer(Clock::now());
+    return allocation_.IsSwitchAvailable();
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return !allocation_.IsSwitchAvailable(); }));
+}
+
+}  // namespace
+}  // namespace capsule::client
