@@ -179,6 +179,126 @@ TEST(ElasticTest, ARequestThatCannotFitReclaimsNothing) {
   EXPECT_EQ(fleet.GetRowCount(elastic), kStageWords);
 }
 
+proto::LedgerRequest MakeWideShards(uint32_t row_count, uint32_t shard_count) {
+  proto::LedgerRequest request = MakeCreate(row_count, kStageCount);
+  request.mutable_create()->mutable_spec()->set_shard_count(shard_count);
+  return request;
+}
+
+void DrainAndSettle(ElasticFleet& fleet, SwitchId switch_id) {
+  ASSERT_OK(
+      GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
+  fleet.RunFor(seconds(3));
+}
+
+TEST(ElasticTest, AShardedCreateThatCannotFitReclaimsNothing) {
+  ElasticFleet fleet(3);
+  const std::vector<proto::Allocation> elastic = fleet.FillSwitches();
+  EXPECT_THAT(fleet.Run(MakeWideShards(60'000, 4)),
+              FailsWith(StatusCode::kResourceExhausted, "each of the 4 shards"));
+  for (const proto::Allocation& allocation : elastic)
+    EXPECT_EQ(fleet.GetRowCount(allocation), kStageWords);
+}
+
+TEST(ElasticTest, AShardedCreateShrinksOnlyWhatEachShardNeeds) {
+  ElasticFleet fleet(4);
+  const std::vector<proto::Allocation> elastic = fleet.FillSwitches();
+  // Two switches have room, a third lacks little, and the last is full.
+  const std::vector<uint32_t> row_counts = {20'000, 20'000, 36'000, kStageWords};
+  for (size_t index = 0; index < elastic.size(); ++index)
+    fleet.RunChange(MakeDesire(elastic[index], row_counts[index]));
+  fleet.RunFor(kElasticSettleTime);
+  fleet.RunChange(MakeWideShards(30'000, 3));
+  size_t shrunk_count = 0;
+  for (size_t index = 0; index < elastic.size(); ++index) {
+    const uint32_t row_count = fleet.GetRowCount(elastic[index]);
+    EXPECT_GE(row_count, std::min(row_counts[index], 33'000U));
+    shrunk_count += row_count < row_counts[index] ? 1 : 0;
+  }
+  EXPECT_EQ(shrunk_count, 1);
+}
+
+TEST(ElasticTest, ShardsOfAnAffinityGroupReclaimInARackThatCanHoldAll) {
+  RunningFleet fleet({.switches_per_cell = 3, .switches_per_rack = 2});
+  for (uint32_t tenant_id = 2; tenant_id <= 3; ++tenant_id) {
+    proto::LedgerRequest request = MakeElasticCreate(tenant_id);
+    request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(0);
+    fleet.RunChange(MakeDesire(fleet.RunChange(request).allocation(), kStageWords));
+  }
+  fleet.RunFor(kElasticSettleTime);
+  proto::LedgerRequest request = MakeWideShards(30'000, 2);
+  request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+  EXPECT_EQ(fleet.RunChange(request).allocation().rack(), 0);
+}
+
+TEST(ElasticTest, AResizeThatCannotMoveReclaimsNothing) {
+  ElasticFleet fleet(2);
+  const std::vector<proto::Allocation> elastic = fleet.FillSwitches();
+  fleet.RunChange(MakeDelete(elastic[1]));
+  // The first table is larger than the room beside the minimum of the elastic allocation.
+  proto::LedgerRequest request = MakeCreate(kStageWords - 128, kStageCount / 2);
+  proto::AllocationSpec& spec = *request.mutable_create()->mutable_spec();
+  *spec.add_tables() = spec.tables(0);
+  spec.mutable_tables(1)->set_row_count(1);
+  const proto::Allocation resized = fleet.RunChange(request).allocation();
+  // A neighbor that cannot move leaves the second table no room to grow.
+  request = MakeCreate(1, kStageCount / 2);
+  proto::AllocationSpec& neighbor = *request.mutable_create()->mutable_spec();
+  *neighbor.add_tables() = neighbor.tables(0);
+  neighbor.mutable_tables(1)->set_row_count(kStageWords - 128);
+  neighbor.mutable_racks()->add_allowed_racks(resized.rack());
+  fleet.RunChange(request);
+  // The new size would fit the other switch, but the move there would not.
+  EXPECT_THAT(fleet.Run(MakeResize(resized, {1, 60'000})),
+              FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_EQ(fleet.GetRowCount(elastic[0]), kStageWords);
+}
+
+TEST(ElasticTest, ABlockedDrainShrinksNothing) {
+  ElasticFleet fleet(3);
+  proto::LedgerRequest request = MakeElasticCreate(1);
+  request.mutable_create()->mutable_spec()->set_shard_count(3);
+  const proto::Allocation shard = fleet.RunChange(request).allocation();
+  fleet.RunChange(MakeDesire(shard, 20'000));
+  fleet.RunFor(seconds(1));
+  DrainAndSettle(fleet, shard.switch_id());
+  EXPECT_EQ(fleet.Get(shard).switch_id(), shard.switch_id());
+  EXPECT_EQ(fleet.GetRowCount(shard), 20'000);
+}
+
+TEST(ElasticTest, ADrainShrinksItsAllocationOnlyUntilItFits) {
+  ElasticFleet fleet(2);
+  const proto::Allocation elastic = fleet.CreateElastic(2, kStageWords);
+  fleet.RunFor(kElasticSettleTime);
+  const proto::Allocation guaranteed = fleet.Create(5000, kStageCount);
+  uint32_t min_row_count = kStageWords;
+  fleet.on_change_batch = [&](const proto::ChangeBatch& batch) {
+    for (const proto::Allocation& allocation : batch.allocations()) {
+      if (allocation.id() != elastic.id()) continue;
+      min_row_count = std::min(min_row_count, allocation.spec().tables(1).row_count());
+    }
+  };
+  DrainAndSettle(fleet, elastic.switch_id());
+  EXPECT_EQ(fleet.Get(elastic).switch_id(), guaranteed.switch_id());
+  EXPECT_GT(min_row_count, 55'000);
+}
+
+TEST(ElasticTest, ADrainShrinksAnAffinityGroupThatThenFitsAnotherRack) {
+  ElasticFleet fleet(2);
+  std::vector<proto::Allocation> members;
+  while (members.size() < 2) {
+    proto::LedgerRequest request = MakeElasticCreate(2);
+    request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+    members.push_back(fleet.RunChange(request).allocation());
+    fleet.RunChange(MakeDesire(members.back(), kStageWords));
+  }
+  fleet.RunFor(kElasticSettleTime);
+  const proto::Allocation guaranteed = fleet.Create(50'000, kStageCount);
+  DrainAndSettle(fleet, members[0].switch_id());
+  for (const proto::Allocation& member : members)
+    EXPECT_EQ(fleet.Get(member).switch_id(), guaranteed.switch_id());
+}
+
 TEST(ElasticTest, ShardsAndMovesReclaimOnEachSwitchThatTheyNeed) {
   ElasticFleet fleet(3);
   const std::vector<proto::Allocation> elastic = fleet.FillSwitches();

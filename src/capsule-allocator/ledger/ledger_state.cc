@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "ledger/elastic_tables.h"
 
 namespace capsule::allocator {
 namespace {
@@ -254,21 +255,26 @@ placement::Resident LedgerState::MakeResident(const Record& record,
           .is_leaving = !is_target,
           .racks = GetAutomaticMoveRacks(record, residency.rack()),
           .packets_per_s = is_target ? GetPacketRate(record) : 0,
-          .core_share = is_target ? GetAllocationTraffic(record.id()).core_share.value_or(0) : 0};
+          .core_share = is_target ? GetAllocationTraffic(record.id()).core_share.value_or(0) : 0,
+          .min_block_counts = is_target && IsElastic(record.spec())
+                                  ? CountArrayBlocks(MakeElasticTables(record.spec(), 0))
+                                  : std::vector<uint32_t>()};
 }
 
-void LedgerState::VisitSettledMemory(
-    std::vector<TrialLayout> layouts,
-    absl::FunctionRef<void(const placement::FleetMemory&)> function) {
+void LedgerState::VisitTrialMemory(
+    MemoryTrial trial, absl::FunctionRef<void(const placement::FleetMemory&)> function) {
   const auto swap_layouts = [&] {
-    for (auto& [switch_id, id, layout] : layouts) {
+    for (auto& [switch_id, id, layout] : trial.layouts) {
       placement::Resident resident = memory_.switches().at(switch_id).residents.at(id);
       std::swap(resident.layout, layout);
       memory_.SetResident(switch_id, id, std::move(resident));
     }
   };
+  const auto visit = [&](const placement::FleetMemory& memory) {
+    trial.is_at_minimum ? memory_.VisitAtMinimum(function) : function(memory);
+  };
   swap_layouts();
-  memory_.VisitSettled(function);
+  trial.is_settled ? memory_.VisitSettled(visit) : visit(memory_);
   swap_layouts();
 }
 

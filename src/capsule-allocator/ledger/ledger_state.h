@@ -26,6 +26,23 @@ struct CommittedRecords {
   std::map<AllocationId, RecordPointer> allocations;
 };
 
+// A state of the fleet's memory in which to try a plan.
+struct MemoryTrial {
+  // A part of the blocks of a resident.
+  struct Layout {
+    SwitchId switch_id = 0;
+    AllocationId allocation_id = 0;
+    placement::BlockLayout layout;
+  };
+
+  // Every change in progress has succeeded.
+  bool is_settled = false;
+  // Every elastic allocation is at its minimum.
+  bool is_at_minimum = false;
+  // These residents have no other blocks.
+  std::vector<Layout> layouts = {};
+};
+
 class LedgerState {
  public:
   LedgerState(Context& context, Ledger& ledger, Publisher& publisher);
@@ -77,18 +94,9 @@ class LedgerState {
   size_t CountCells() const { return std::max<size_t>(switch_counts_by_cell_.size(), 1); }
   const AllocationIndex& allocations() const { return allocations_; }
   const placement::FleetMemory& memory() const { return memory_; }
-  void VisitSettledMemory(absl::FunctionRef<void(const placement::FleetMemory&)> function) {
-    memory_.VisitSettled(function);
-  }
-  // A part of the blocks of a resident.
-  struct TrialLayout {
-    SwitchId switch_id = 0;
-    AllocationId allocation_id = 0;
-    placement::BlockLayout layout;
-  };
-  // The same while those residents have only `layouts`.
-  void VisitSettledMemory(std::vector<TrialLayout> layouts,
-                          absl::FunctionRef<void(const placement::FleetMemory&)> function);
+  // Calls `function` while memory() is as `trial` describes.
+  void VisitTrialMemory(MemoryTrial trial,
+                        absl::FunctionRef<void(const placement::FleetMemory&)> function);
 
   // The switch still has the contents of `residency`.
   bool IsLive(const proto::Residency& residency) const;

@@ -112,33 +112,19 @@ AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& re
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
                            MakeDemand(state_, record, record.spec().tables()));
-  const proto::RackConstraints& racks = record.spec().racks();
-  const uint32_t shard_count = record.spec().shard_count();
-  if (!racks.affinity_group().empty()) ConfineToBestRack(state_.memory(), shard_count, demand);
-  const auto plan_create = [&](const placement::FleetMemory& memory) {
-    return placement::PlanCreate(memory, demand);
-  };
-  // The shards are equal and on distinct switches, so no plan takes the room of another.
-  const bool needs_own_rack = !racks.anti_affinity_group().empty();
-  std::vector<placement::Plan> plans;
-  while (plans.size() < shard_count) {
-    demand.may_move_neighbor = change.moved_neighbor_count == 0 && plans.size() + 1 == shard_count;
-    absl::StatusOr<placement::Plan> plan = plan_create(state_.memory());
-    if (!plan.ok()) {
-      plan = MakeError(plan.status().code(),
-                       "each of the {} shards needs a {} of its own{}, and {} have room: {}",
-                       shard_count, needs_own_rack ? "rack" : "switch",
-                       racks.affinity_group().empty() ? "" : " in one rack", plans.size(),
-                       GetMessage(plan.status()));
-    }
-    if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_create);
-    demand.excluded_switch_ids.push_back(plan->switch_id);
-    if (needs_own_rack)
-      demand.racks.excluded.push_back(state_.memory().switches().at(plan->switch_id).rack);
-    plans.push_back(*std::move(plan));
+  demand.may_move_neighbor = change.moved_neighbor_count == 0;
+  const ShardPlans plans = PlanShards(state_.memory(), record, demand);
+  if (plans.granted.size() == record.spec().shard_count()) {
+    StoreNewShards(context_, state_, record, plans.granted);
+    return {};
   }
-  StoreNewShards(context_, state_, record, plans);
-  return {};
+  const auto plan_next_shard = [&](const placement::FleetMemory& memory) {
+    return placement::PlanCreate(memory, plans.next_demand);
+  };
+  return HandleShortage(change, record, plans.next_demand, plans.next_plan, [&] {
+    const std::optional<AttemptResult> wait = WaitForRelease(change, record, plan_next_shard);
+    return wait ? wait : WaitForDonor(change, ReclaimForShards(state_, record, demand));
+  });
 }
 
 absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
@@ -195,32 +181,50 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
   const Tables& current = record.spec().tables();
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, record, tables));
   demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  const auto plan_resize = [&](const placement::FleetMemory& memory) {
-    return placement::PlanResize(memory, switch_id, record.id(), demand);
+  const bool shrinks = HasMoreRows(current, tables);
+  // A move cannot shrink a table. The shrink follows on the new switch.
+  const auto get_moved_tables = [&] { return TakeLargerRowCounts(tables, current); };
+  const auto plan_one_step = [&](const placement::FleetMemory& memory, placement::Demand& tried) {
+    auto plan = placement::PlanResize(memory, switch_id, record.id(), tried);
+    if (!plan.ok() || plan->switch_id == switch_id || !shrinks) return plan;
+    tried.block_counts = CountArrayBlocks(get_moved_tables());
+    const absl::Status status = CheckQuota(state_, record.tenant(), current, get_moved_tables());
+    return status.ok() ? placement::PlanResize(memory, switch_id, record.id(), tried) : status;
   };
-  const Tables target = tables;
-  auto plan = plan_resize(state_.memory());
-  if (plan.ok() && plan->switch_id != switch_id && HasMoreRows(current, tables)) {
-    // A move cannot shrink a table. The shrink follows on the new switch.
-    tables = TakeLargerRowCounts(std::move(tables), current);
-    demand.block_counts = CountArrayBlocks(tables);
-    const absl::Status quota_status = CheckQuota(state_, record.tenant(), current, tables);
-    plan = quota_status.ok() ? plan_resize(state_.memory()) : quota_status;
-  }
-  if (!plan.ok() && HasMoreRows(current, target)) {
-    if (StartResizeInTwoSteps(state_, record, target)) return {};
-    if (!change.has_moved_first &&
-        MoveForResizeInTwoSteps(state_, *state_.allocations().Find(record.id()), demand.racks,
-                                target)) {
+  const auto plan_first_move = [&](const placement::FleetMemory& memory) {
+    return change.has_moved_first
+               ? std::nullopt
+               : PlanMoveForResizeInTwoSteps(memory, record, demand.racks, tables);
+  };
+  // Succeeds where one of the steps below would.
+  const auto plan_any_step = [&](const auto& memory) -> absl::StatusOr<placement::Plan> {
+    placement::Demand tried = demand;
+    absl::StatusOr<placement::Plan> plan = plan_one_step(memory, tried);
+    if (plan.ok() || !shrinks) return plan;
+    if (CanResizeInTwoSteps(memory, record, tables)) return placement::Plan{switch_id, {}, {}};
+    if (auto move = plan_first_move(memory)) return *std::move(move);
+    return plan;
+  };
+  placement::Demand tried = demand;
+  const absl::StatusOr<placement::Plan> plan = plan_one_step(state_.memory(), tried);
+  if (!plan.ok() && shrinks) {
+    if (StartResizeInTwoSteps(state_, record, tables)) return {};
+    if (const auto move = plan_first_move(state_.memory())) {
+      StartMove(state_, *state_.allocations().Find(record.id()), move->switch_id, current,
+                move->layout);
       change.has_moved_first = true;
       return WaitFor(record.id());
     }
   }
-  if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_resize);
+  if (!IsGranted(plan)) {
+    return HandleShortage(change, record, tried, plan,
+                          [&] { return WaitForRoom(change, record, plan_any_step); });
+  }
   if (plan->switch_id == switch_id) {
     BeginResizeInPlace(record, tables, plan->layout);
     state_.StoreAllocation(std::move(record));
   } else {
+    tables = get_moved_tables();
     StartMove(state_, std::move(record), plan->switch_id, tables, plan->layout);
   }
   return {};
@@ -242,12 +246,8 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
                            MakeDemand(state_, record, record.spec().tables()));
   const absl::Status status = PlanAndStartMove(state_, record, destination);
   if (status.ok()) return {};
-  const auto plan_move =
-      [&](const placement::FleetMemory& memory) -> absl::StatusOr<placement::Plan> {
-    CAPSULE_ASSIGN_OR_RETURN(const placement::Move move,
-                             placement::PlanMove(memory, record.primary().host().switch_id(),
-                                                 record.id(), demand.racks, destination));
-    return placement::Plan{move.destination, move.layout, std::nullopt};
+  const auto plan_move = [&](const placement::FleetMemory& memory) {
+    return PlanMoveOf(memory, record, demand.racks, destination);
   };
   return WaitForRoom(change, record, plan_move).value_or(status);
 }
@@ -304,17 +304,20 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
     return placement::PlanCreate(memory, demand);
   };
   const auto plan = plan_create(state_.memory());
-  if (!IsGranted(plan)) return HandleShortage(change, record, demand, plan, plan_create);
+  if (!IsGranted(plan)) {
+    return HandleShortage(change, record, demand, plan,
+                          [&] { return WaitForRoom(change, record, plan_create); });
+  }
   if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
   state_.StoreAllocation(std::move(record));
   return {};
 }
 
-AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record& record,
-                                            const placement::Demand& demand,
-                                            const absl::StatusOr<placement::Plan>& plan,
-                                            Planner planner) {
+AttemptResult ChangeHandler::HandleShortage(
+    PendingChange& change, const Record& record, const placement::Demand& demand,
+    const absl::StatusOr<placement::Plan>& plan,
+    absl::FunctionRef<std::optional<AttemptResult>()> wait_for_room) {
   if (plan.ok()) {
     const placement::Move& move = *plan->neighbor_move;
     ++change.moved_neighbor_count;
@@ -322,8 +325,7 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
     state_.AddReservation(move.allocation_id, plan->reservation);
     return WaitFor(move.allocation_id);
   }
-  if (std::optional<AttemptResult> wait = WaitForRoom(change, record, planner))
-    return *std::move(wait);
+  if (std::optional<AttemptResult> wait = wait_for_room()) return *std::move(wait);
   shortages_.Push({record.tenant().id(), record.id(), demand, context_.now});
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
@@ -332,9 +334,12 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change, const Record&
 
 std::optional<AttemptResult> ChangeHandler::WaitForRoom(PendingChange& change, const Record& record,
                                                         Planner planner) {
-  std::optional<AttemptResult> wait = WaitForRelease(change, record, planner);
-  if (wait) return wait;
-  const std::optional<AllocationId> donor_id = ReclaimElasticMemory(state_, record, planner);
+  const std::optional<AttemptResult> wait = WaitForRelease(change, record, planner);
+  return wait ? wait : WaitForDonor(change, ReclaimElasticMemory(state_, record, planner));
+}
+
+std::optional<AttemptResult> ChangeHandler::WaitForDonor(
+    PendingChange& change, std::optional<AllocationId> donor_id) const {
   if (!donor_id) return std::nullopt;
   change.release_deadline.reset();
   AttemptResult result = WaitFor(*donor_id);
@@ -349,7 +354,8 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
   if (context_.now >= *change.release_deadline) return std::nullopt;
   const placement::FleetMemory& memory = state_.memory();
   absl::StatusOr<placement::Plan> settled_plan;
-  state_.VisitSettledMemory([&](const auto& settled) { settled_plan = planner(settled); });
+  state_.VisitTrialMemory({.is_settled = true},
+                          [&](const auto& settled) { settled_plan = planner(settled); });
   const std::optional<AllocationId> blocker_id =
       settled_plan.ok() ? placement::FindBlockingChange(memory, *settled_plan)
                         : FindMemberInTwoRacks(state_, record);

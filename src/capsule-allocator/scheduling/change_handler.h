@@ -75,14 +75,18 @@ class ChangeHandler {
   // Finds a switch for a record that has none.
   AttemptResult Place(PendingChange& change, Record record);
 
-  using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::FleetMemory&)>;
-  // For a `plan` of `planner` for `demand` that is a refusal, or needs a neighbor to move first.
+  // For a `plan` for `demand` that is a refusal, or needs a neighbor to move first. The refusal
+  // stands if `wait_for_room` returns nothing.
   AttemptResult HandleShortage(PendingChange& change, const Record& record,
                                const placement::Demand& demand,
-                               const absl::StatusOr<placement::Plan>& plan, Planner planner);
+                               const absl::StatusOr<placement::Plan>& plan,
+                               absl::FunctionRef<std::optional<AttemptResult>()> wait_for_room);
   // WaitForRelease, or else a wait for memory that it reclaims from elastic allocations.
   std::optional<AttemptResult> WaitForRoom(PendingChange& change, const Record& record,
                                            Planner planner);
+  // Absent without a `donor_id`, whose shrink makes room.
+  std::optional<AttemptResult> WaitForDonor(PendingChange& change,
+                                            std::optional<AllocationId> donor_id) const;
   // Absent unless `planner` would grant the request once the changes in progress have ended, or a
   // move in the anti-affinity group of `record` is about to free a rack.
   std::optional<AttemptResult> WaitForRelease(PendingChange& change, const Record& record,

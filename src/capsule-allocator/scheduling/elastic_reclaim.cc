@@ -2,88 +2,158 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <set>
 
-#include "scheduling/elastic_shares.h"
+#include "base/status.h"
+#include "ledger/elastic_tables.h"
+#include "placement/stage_fit.h"
+#include "scheduling/group_moves.h"
 
 namespace capsule::allocator {
 namespace {
 
-using ReclaimPlanner =
-    absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::FleetMemory&)>;
+using FitCheck = absl::FunctionRef<bool(const placement::FleetMemory&)>;
 
-// The first search covers this many switches, and each further one this many times more.
-constexpr size_t kReclaimBatchFactor = 16;
+// Bounds the work of one attempt. The next one continues with the other donors.
+constexpr size_t kMaxDonorsPerAttempt = 64;
 // The parts of each surplus that may stay, in the order in which they are tried.
-constexpr std::array kKeptFractions = {0.97, 0.9, 0.75, 0.5, 0.25};
+constexpr std::array kKeptFractions = {0.97, 0.9, 0.75, 0.5, 0.25, 0.0};
 
-struct Donor {
-  uint64_t CountKeptWords(double kept_fraction) const {
-    const auto surplus_count = static_cast<double>(CountSurplusWords(record->spec()));
-    return CountWords(record->spec().tables()) -
-           static_cast<uint64_t>(surplus_count * (1 - kept_fraction));
+uint64_t CountKeptWords(const Record& record, double kept_fraction) {
+  const auto surplus_count = static_cast<double>(CountSurplusWords(record.spec()));
+  return CountWords(record.spec().tables()) -
+         static_cast<uint64_t>(surplus_count * (1 - kept_fraction));
+}
+
+std::vector<uint32_t> CountKeptBlocks(const Record& record, double kept_fraction) {
+  return CountArrayBlocks(
+      TakeSmallerRowCounts(MakeElasticTables(record.spec(), CountKeptWords(record, kept_fraction)),
+                           record.spec().tables()));
+}
+
+// Returns a RequestPlanner.
+auto WrapPlanner(Planner planner) {
+  return [planner](const auto& memory) -> absl::StatusOr<std::vector<placement::Plan>> {
+    CAPSULE_ASSIGN_OR_RETURN(placement::Plan plan, planner(memory));
+    return std::vector{std::move(plan)};
+  };
+}
+
+// Chooses the shrinks for the plans of one request, and then starts them.
+class Reclaim {
+ public:
+  // `is_settled`: the plans count on the changes in progress.
+  Reclaim(LedgerState& state, const Record& requester, bool is_settled)
+      : state_(state), requester_(requester), is_settled_(is_settled) {}
+
+  // Returns false if no shrinks let `planner` succeed.
+  bool ChooseShrinks(RequestPlanner planner) {
+    absl::StatusOr<std::vector<placement::Plan>> plans;
+    state_.VisitTrialMemory({.is_settled = is_settled_, .is_at_minimum = true},
+                            [&](const auto& memory) { plans = planner(memory); });
+    if (!plans.ok()) return false;
+    for (const placement::Plan& plan : *plans) {
+      switch_ids_.insert(plan.switch_id);
+      if (plan.neighbor_move) switch_ids_.insert(plan.neighbor_move->destination);
+    }
+    if (plans->size() == 1 || plans->back().neighbor_move) {
+      return ChooseShrinksOn(switch_ids_, [&](const auto& memory) { return planner(memory).ok(); });
+    }
+    // Each shard needs room on one switch only.
+    const std::vector<uint32_t> block_counts = CountArrayBlocks(requester_.spec().tables());
+    return std::ranges::all_of(switch_ids_, [&](SwitchId id) {
+      return ChooseShrinksOn({id}, [&](const placement::FleetMemory& memory) {
+        return placement::CanFit(memory.switches().at(id).free_blocks.stage_counts(), block_counts,
+                                 {});
+      });
+    });
   }
 
-  SwitchId switch_id = 0;
-  RecordPointer record;
+  // Returns an allocation to wait for. Absent if the plans need no shrink, and none is in progress
+  // on their switches.
+  std::optional<AllocationId> StartShrinks() {
+    std::optional<AllocationId> blocker_id;
+    for (const auto& [record, word_count] : shrinks_) {
+      if (IsBusy(*record) || StartElasticShrink(state_, *record, word_count))
+        blocker_id = record->id();
+    }
+    if (blocker_id) return blocker_id;
+    for (const SwitchId switch_id : switch_ids_) {
+      const std::optional<AllocationId> id = state_.memory().FindPendingRelease(switch_id);
+      if (id && IsElastic(state_.allocations().Find(*id)->spec())) return id;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Donor {
+    uint32_t surplus_count = 0;
+    SwitchId switch_id = 0;
+    AllocationId id = 0;
+
+    auto operator<=>(const Donor&) const = default;
+  };
+
+  // The elastic allocations with surplus blocks on `switch_ids`, and the requester if it has any.
+  std::vector<Donor> ListDonors(const std::set<SwitchId>& switch_ids) const {
+    std::vector<Donor> donors;
+    const auto add_donor = [&](SwitchId switch_id, AllocationId id, const auto& resident) {
+      if (const uint32_t count = resident.CountSurplusBlocks(); count > 0)
+        donors.push_back({count, switch_id, id});
+    };
+    for (const SwitchId switch_id : switch_ids) {
+      for (const auto& [id, resident] : state_.memory().switches().at(switch_id).residents)
+        add_donor(switch_id, id, resident);
+    }
+    const SwitchId own_id = requester_.primary().host().switch_id();
+    if (!switch_ids.contains(own_id) && state_.memory().HasResident(own_id, requester_.id()))
+      add_donor(own_id, requester_.id(), state_.memory().CopyResident(own_id, requester_.id()));
+    return donors;
+  }
+
+  bool FitsAfterShrinks(std::span<const Donor> donors, double kept_fraction, FitCheck fits) {
+    MemoryTrial trial{.is_settled = is_settled_};
+    for (const auto& [surplus_count, switch_id, id] : donors) {
+      trial.layouts.push_back(
+          {switch_id, id,
+           placement::TruncateLayout(
+               state_.memory().switches().at(switch_id).residents.at(id).layout,
+               CountKeptBlocks(*state_.allocations().Find(id), kept_fraction))});
+    }
+    bool has_room = false;
+    state_.VisitTrialMemory(std::move(trial), [&](const auto& memory) { has_room = fits(memory); });
+    return has_room;
+  }
+
+  // Chooses the smallest shrinks on `switch_ids` that satisfy `fits`. Returns false if none does.
+  bool ChooseShrinksOn(const std::set<SwitchId>& switch_ids, FitCheck fits) {
+    if (shrinks_.size() >= kMaxDonorsPerAttempt || FitsAfterShrinks({}, 1, fits)) return true;
+    std::vector<Donor> donors = ListDonors(switch_ids);
+    const bool has_more_donors = donors.size() > kMaxDonorsPerAttempt;
+    std::ranges::sort(donors, std::greater());
+    if (has_more_donors) donors.resize(kMaxDonorsPerAttempt);
+    const auto* const fraction = std::ranges::find_if(kKeptFractions, [&](double kept_fraction) {
+      return FitsAfterShrinks(donors, kept_fraction, fits);
+    });
+    if (fraction == kKeptFractions.end() && !has_more_donors) return false;
+    const double kept_fraction = fraction == kKeptFractions.end() ? 0 : *fraction;
+    for (const Donor& donor : donors) {
+      const RecordPointer record = state_.allocations().Find(donor.id);
+      if (CountKeptBlocks(*record, kept_fraction) != CountArrayBlocks(record->spec().tables()))
+        shrinks_.emplace_back(record, CountKeptWords(*record, kept_fraction));
+    }
+    return true;
+  }
+
+  LedgerState& state_;
+  const Record& requester_;
+  const bool is_settled_;
+  // Those on which the plans need room.
+  std::set<SwitchId> switch_ids_;
+  // Each with the words that it keeps.
+  std::vector<std::pair<RecordPointer, uint64_t>> shrinks_;
 };
-
-// The switch of `requester`, and then the emptiest.
-std::vector<SwitchId> ListDonorSwitches(const LedgerState& state, const Record& requester) {
-  const auto& elastic_ids = state.allocations().elastic_ids();
-  const SwitchId own_id = requester.primary().host().switch_id();
-  std::vector<SwitchId> ids;
-  if (elastic_ids.contains(own_id)) ids.push_back(own_id);
-  for (const auto& [used_count, id] : state.memory().accepting_switches()) {
-    if (id != own_id && elastic_ids.contains(id)) ids.push_back(id);
-  }
-  return ids;
-}
-
-void AppendDonors(const LedgerState& state, SwitchId switch_id, std::vector<Donor>& donors) {
-  for (const AllocationId id : state.allocations().elastic_ids().at(switch_id)) {
-    RecordPointer record = state.allocations().Find(id);
-    if (CountSurplusWords(record->spec()) > 0 && state.memory().HasResident(switch_id, id)) {
-      donors.push_back({switch_id, std::move(record)});
-    }
-  }
-}
-
-// The plan once `donors` have shrunk and the changes in progress have ended.
-absl::StatusOr<placement::Plan> PlanAfterShrinks(LedgerState& state, std::span<const Donor> donors,
-                                                 double kept_fraction, ReclaimPlanner planner) {
-  std::vector<LedgerState::TrialLayout> layouts;
-  for (const Donor& donor : donors) {
-    const Record& record = *donor.record;
-    const auto& resident = state.memory().switches().at(donor.switch_id).residents.at(record.id());
-    const Tables tables = MakeElasticTables(record.spec(), donor.CountKeptWords(kept_fraction));
-    layouts.push_back({donor.switch_id, record.id(), TruncateLayout(resident.layout, tables)});
-  }
-  absl::StatusOr<placement::Plan> plan;
-  state.VisitSettledMemory(std::move(layouts), [&](const auto& memory) { plan = planner(memory); });
-  return plan;
-}
-
-// Shrinks those of `donors` that `plan` needs, by as little as `planner` allows.
-std::optional<AllocationId> ShrinkDonors(LedgerState& state, std::vector<Donor> donors,
-                                         const placement::Plan& plan, AllocationId requester_id,
-                                         ReclaimPlanner planner) {
-  std::erase_if(donors, [&](const Donor& donor) {
-    return donor.switch_id != plan.switch_id && donor.record->id() != requester_id &&
-           !(plan.neighbor_move && donor.switch_id == plan.neighbor_move->destination);
-  });
-  const auto* const fraction = std::ranges::find_if(kKeptFractions, [&](double kept_fraction) {
-    return PlanAfterShrinks(state, donors, kept_fraction, planner).ok();
-  });
-  const double kept_fraction = fraction == kKeptFractions.end() ? 0 : *fraction;
-  std::optional<AllocationId> blocker_id;
-  for (const Donor& donor : donors) {
-    if (IsBusy(*donor.record) ||
-        StartElasticShrink(state, *donor.record, donor.CountKeptWords(kept_fraction))) {
-      blocker_id = donor.record->id();
-    }
-  }
-  return blocker_id;
-}
 
 }  // namespace
 
@@ -102,36 +172,52 @@ bool StartElasticShrink(LedgerState& state, Record record, uint64_t word_count) 
   return true;
 }
 
-std::optional<AllocationId> ReclaimElasticMemory(LedgerState& state, const Record& requester,
-                                                 ReclaimPlanner planner) {
+std::optional<AllocationId> ReclaimForPlans(LedgerState& state, const Record& requester,
+                                            RequestPlanner planner) {
   if (state.allocations().elastic_ids().empty()) return std::nullopt;
-  const std::vector<SwitchId> switch_ids = ListDonorSwitches(state, requester);
-  std::vector<Donor> donors;
-  for (size_t index = 0, end = kReclaimBatchFactor; index < switch_ids.size();
-       end *= kReclaimBatchFactor) {
-    for (; index < std::min(end, switch_ids.size()); ++index) {
-      AppendDonors(state, switch_ids[index], donors);
-    }
-    if (donors.empty()) continue;
-    const absl::StatusOr<placement::Plan> plan = PlanAfterShrinks(state, donors, 0, planner);
-    if (plan.ok()) return ShrinkDonors(state, std::move(donors), *plan, requester.id(), planner);
+  // If the changes in progress make enough room, the request has already waited for them in vain.
+  for (const bool is_settled : {true, false}) {
+    Reclaim reclaim(state, requester, is_settled);
+    if (!reclaim.ChooseShrinks(planner)) break;
+    if (const std::optional<AllocationId> blocker_id = reclaim.StartShrinks()) return blocker_id;
   }
   return std::nullopt;
 }
 
+std::optional<AllocationId> ReclaimElasticMemory(LedgerState& state, const Record& requester,
+                                                 Planner planner) {
+  return ReclaimForPlans(state, requester, WrapPlanner(planner));
+}
+
 bool ReclaimForRelocation(LedgerState& state, const Record& record,
                           const placement::Demand& demand) {
-  if (state.allocations().elastic_ids().empty() && !IsElastic(record.spec())) return false;
-  if (IsElastic(record.spec()) && StartElasticShrink(state, record, 0)) return true;
-  const auto planner = [&](const placement::FleetMemory& memory) {
-    return placement::PlanCreate(memory, demand);
-  };
-  // Earlier shrinks may be enough.
-  if (const auto plan = PlanAfterShrinks(state, {}, 0, planner); plan.ok()) {
-    const std::optional<AllocationId> id = state.memory().FindPendingRelease(plan->switch_id);
-    return id && IsElastic(state.allocations().Find(*id)->spec());
+  if (!record.has_primary()) {
+    // It has no keys to drop.
+    if (IsElastic(record.spec()) && StartElasticShrink(state, record, 0)) return true;
+    if (!CheckLostMembersAllowRack(state, record).ok()) return false;
   }
-  return ReclaimElasticMemory(state, record, planner).has_value();
+  const auto planner = [&](const placement::FleetMemory& memory) {
+    return record.has_primary() ? PlanMoveOf(memory, record, demand.racks, std::nullopt)
+                                : placement::PlanCreate(memory, demand);
+  };
+  // A later attempt finds the room that the changes in progress make, so it needs no shrink.
+  Reclaim reclaim(state, record, /*is_settled=*/true);
+  return !state.allocations().elastic_ids().empty() &&
+         reclaim.ChooseShrinks(WrapPlanner(planner)) && reclaim.StartShrinks();
+}
+
+bool ShrinkForFurtherMoves(LedgerState& state, const Record& record) {
+  if (CountSurplusWords(record.spec()) == 0) return false;
+  absl::StatusOr<placement::Demand> demand = MakeDemand(state, record, record.spec().tables());
+  const auto can_evict = [&](double kept_fraction) {
+    demand->block_counts = CountKeptBlocks(record, kept_fraction);
+    return placement::PlanEviction(state.memory(), *demand).has_value();
+  };
+  if (demand.ok() && can_evict(0)) {
+    const double kept_fraction = *std::ranges::find_if(kKeptFractions, can_evict);
+    return StartElasticShrink(state, record, CountKeptWords(record, kept_fraction));
+  }
+  return CanMoveMembersAtMinimum(state, record) && StartElasticShrink(state, record, 0);
 }
 
 }  // namespace capsule::allocator

@@ -43,17 +43,6 @@ bool GrowTrialSize(placement::FreeBlocks& free_blocks, const ElasticClaim& claim
 
 }  // namespace
 
-placement::BlockLayout TruncateLayout(const placement::BlockLayout& layout, const Tables& tables) {
-  placement::BlockLayout truncated;
-  for (const uint32_t block_count : CountArrayBlocks(tables)) {
-    for (const placement::BlockId block : layout[truncated.size()].first(block_count)) {
-      truncated.AppendBlock(block);
-    }
-    truncated.EndArray();
-  }
-  return truncated;
-}
-
 // Progressive filling, with real layouts because each stage fills by itself.
 std::vector<uint64_t> ComputeElasticShares(placement::FreeBlocks free_blocks,
                                            std::span<const ElasticClaim> claims) {
@@ -64,7 +53,8 @@ std::vector<uint64_t> ComputeElasticShares(placement::FreeBlocks free_blocks,
     if (claim.desired_word_count > CountWords(tables)) {
       tenants[claim.tenant_id].open_claims.emplace(0, sizes.size());
     }
-    sizes.push_back({CountWords(tables), TruncateLayout(*claim.layout, tables)});
+    sizes.push_back(
+        {CountWords(tables), placement::TruncateLayout(*claim.layout, CountArrayBlocks(tables))});
     ReplaceLayout(free_blocks, *claim.layout, sizes.back().layout);
   }
   std::set<std::pair<uint64_t, uint32_t>> queue;

@@ -17,9 +17,6 @@ struct ElasticClaim {
   const placement::BlockLayout* layout = nullptr;
 };
 
-// The blocks that `layout` keeps in a shrink to `tables`.
-placement::BlockLayout TruncateLayout(const placement::BlockLayout& layout, const Tables& tables);
-
 // A word count for each claim. The tenants' words above their minimums are max-min fair: a tenant
 // has less than another only if it desires no more, or the stages of its arrays are full. So a
 // tenant that overstates its desire takes nothing from one that has less. `free_blocks` are those

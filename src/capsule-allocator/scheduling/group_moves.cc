@@ -6,6 +6,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "ledger/elastic_tables.h"
 #include "placement/stage_fit.h"
 #include "scheduling/placer.h"
 
@@ -18,6 +19,10 @@ using GroupKind = AllocationIndex::GroupKind;
 constexpr size_t kMaxMoveGroupSize = 64;
 constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
 static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
+
+// kTrialAtMinimum starts nothing, and plans the elastic members on draining switches at their
+// minimum.
+enum class GroupAction : uint8_t { kStart, kTrialAtMinimum };
 
 struct Member {
   RecordPointer record;
@@ -46,17 +51,22 @@ bool CanAffinityGroupMoveTo(const LedgerState& state, const Record& record, uint
 }
 
 // `record` and the rest of its affinity group, largest first.
-std::vector<Member> ListMembers(const LedgerState& state, const Record& record) {
+std::vector<Member> ListMembers(const LedgerState& state, const Record& record,
+                                GroupAction action) {
   AllocationIdSet ids = GetAffinityGroup(state, record);
   ids.insert(record.id());
   std::vector<Member> members;
   for (const AllocationId id : ids) {
     const RecordPointer member = state.allocations().Find(id);
-    members.push_back({member, MakeDemandWithoutAffinity(state, *member, member->spec().tables())});
+    const proto::AllocationSpec& spec = member->spec();
+    const bool shrinks = action == GroupAction::kTrialAtMinimum && IsElastic(spec) &&
+                         state.draining_switch_ids().contains(member->primary().host().switch_id());
+    const Tables tables = shrinks ? MakeElasticTables(spec, 0) : spec.tables();
+    members.push_back({member, MakeDemandWithoutAffinity(state, *member, tables)});
     members.back().demand.may_move_neighbor = false;
   }
   std::ranges::stable_sort(members, std::greater<>(), [](const Member& member) {
-    return CountGrantedWords(member.record->spec().tables());
+    return std::reduce(member.demand.block_counts.begin(), member.demand.block_counts.end());
   });
   return members;
 }
@@ -167,9 +177,9 @@ void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t
   }
 }
 
-bool MoveToOneRack(LedgerState& state, const Record& record,
-                   std::optional<uint32_t> excluded_rack) {
-  std::vector<Member> members = ListMembers(state, record);
+bool MoveToOneRack(LedgerState& state, const Record& record, std::optional<uint32_t> excluded_rack,
+                   GroupAction action) {
+  std::vector<Member> members = ListMembers(state, record, action);
   if (state.fleet().recovering()) return false;
   std::vector<uint32_t> racks;
   for (const Member& member : members) {
@@ -189,7 +199,7 @@ bool MoveToOneRack(LedgerState& state, const Record& record,
   }
   for (const uint32_t rack : racks) {
     if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack)) continue;
-    StartPlans(state, members, rack);
+    if (action == GroupAction::kStart) StartPlans(state, members, rack);
     return true;
   }
   return false;
@@ -197,33 +207,22 @@ bool MoveToOneRack(LedgerState& state, const Record& record,
 
 // Whether `record` and its affinity group would fit in `rack` but for its anti-affinity group.
 bool FitsInVacatedRack(const LedgerState& state, const placement::FleetMemory& memory,
-                       const Record& record, uint32_t rack) {
-  std::vector<Member> members = ListMembers(state, record);
+                       const Record& record, uint32_t rack, GroupAction action) {
+  std::vector<Member> members = ListMembers(state, record, action);
   for (Member& member : members) {
     if (member.record->id() == record.id()) member.demand.racks.excluded.clear();
   }
   return PlanInRack(memory, members, rack);
 }
 
-}  // namespace
-
-const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
-  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
-                                      record.spec().racks().affinity_group());
-}
-
-bool MoveAffinityGroup(LedgerState& state, const Record& record) {
-  return !record.spec().racks().affinity_group().empty() &&
-         MoveToOneRack(state, record, std::nullopt);
-}
-
-absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
-                                        const std::set<SwitchId>& excluded_ids) {
+absl::StatusOr<SwitchId> MoveToOneSwitch(LedgerState& state, const Record& record,
+                                         const std::set<SwitchId>& excluded_ids,
+                                         GroupAction action) {
   if (GetAffinityGroup(state, record).size() > kMaxMoveGroupSize) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "its affinity group has over {} members", kMaxMoveGroupSize);
   }
-  std::vector<Member> members = ListMembers(state, record);
+  std::vector<Member> members = ListMembers(state, record, action);
   CAPSULE_ASSIGN_OR_RETURN(const uint32_t source_rack, FindSourceRack(state, members));
   if (state.fleet().recovering()) return absl::FailedPreconditionError("a recovery is in progress");
   absl::Status error = MakeNoRoomError();
@@ -239,6 +238,7 @@ absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record
           "a move has failed to reach switch {}, which has room for its affinity group", switch_id);
       continue;
     }
+    if (action == GroupAction::kTrialAtMinimum) return switch_id;
     if (HasBusyMember(members))
       return absl::UnavailableError("a member of its affinity group has a change in progress");
     StoreMoveGroup(state, members);
@@ -247,9 +247,9 @@ absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record
   return error;
 }
 
-std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
-                                                    const Record& record) {
-  const std::vector<Member> members = ListMembers(state, record);
+std::optional<placement::Move> PlanGroupEviction(const LedgerState& state, const Record& record,
+                                                 GroupAction action) {
+  const std::vector<Member> members = ListMembers(state, record, action);
   const absl::StatusOr<uint32_t> source_rack = FindSourceRack(state, members);
   if (!source_rack.ok()) return std::nullopt;
   // One array for each stage, with the blocks that the members have in it now.
@@ -263,7 +263,8 @@ std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
         demand.racks.excluded.push_back(host.rack);
     }
     if (!member.record->has_primary()) continue;
-    const placement::BlockLayout layout = DecodeBlocks(member.record->primary().layout());
+    const placement::BlockLayout layout = placement::TruncateLayout(
+        DecodeBlocks(member.record->primary().layout()), member.demand.block_counts);
     for (const placement::BlockId block : layout.blocks())
       ++demand.block_counts[placement::GetStage(block)];
   }
@@ -272,6 +273,55 @@ std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
   for (uint32_t& count : demand.block_counts) count = std::clamp(count, 1U, kBlocksPerStage);
   if (placement::PlanCreate(state.memory(), demand).ok()) return std::nullopt;
   return placement::PlanEviction(state.memory(), demand);
+}
+
+bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
+  std::vector<RecordPointer> peers;
+  for (const AllocationId id :
+       state.allocations().GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
+                                    record.spec().racks().anti_affinity_group())) {
+    RecordPointer peer = state.allocations().Find(id);
+    if (id != record.id() && peer->has_primary()) peers.push_back(std::move(peer));
+  }
+  if (peers.empty()) return false;
+  placement::FleetMemory vacated = state.memory();
+  for (const RecordPointer& peer : peers) {
+    vacated.RemoveResident(peer->primary().host().switch_id(), peer->id());
+  }
+  // A breadth-first search for a chain of members, each of which can take the next one's rack.
+  std::vector<RecordPointer> chain = {state.allocations().Find(record.id())};
+  for (size_t index = 0; index < chain.size(); ++index) {
+    for (RecordPointer& peer : peers) {
+      if (!peer ||
+          !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack(), action))
+        continue;
+      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack(), action)) return true;
+      chain.push_back(std::exchange(peer, nullptr));
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
+  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
+                                      record.spec().racks().affinity_group());
+}
+
+bool MoveAffinityGroup(LedgerState& state, const Record& record) {
+  return !record.spec().racks().affinity_group().empty() &&
+         MoveToOneRack(state, record, std::nullopt, GroupAction::kStart);
+}
+
+absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
+                                        const std::set<SwitchId>& excluded_ids) {
+  return MoveToOneSwitch(state, record, excluded_ids, GroupAction::kStart);
+}
+
+std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
+                                                    const Record& record) {
+  return PlanGroupEviction(state, record, GroupAction::kStart);
 }
 
 void MoveGroupsToReservedRacks(LedgerState& state) {
@@ -336,29 +386,17 @@ absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& r
 }
 
 bool VacateRack(LedgerState& state, const Record& record) {
-  std::vector<RecordPointer> peers;
-  for (const AllocationId id :
-       state.allocations().GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
-                                    record.spec().racks().anti_affinity_group())) {
-    RecordPointer peer = state.allocations().Find(id);
-    if (id != record.id() && peer->has_primary()) peers.push_back(std::move(peer));
-  }
-  if (peers.empty()) return false;
-  placement::FleetMemory vacated = state.memory();
-  for (const RecordPointer& peer : peers) {
-    vacated.RemoveResident(peer->primary().host().switch_id(), peer->id());
-  }
-  // A breadth-first search for a chain of members, each of which can take the next one's rack.
-  std::vector<RecordPointer> chain = {state.allocations().Find(record.id())};
-  for (size_t index = 0; index < chain.size(); ++index) {
-    for (RecordPointer& peer : peers) {
-      if (!peer || !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack()))
-        continue;
-      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack())) return true;
-      chain.push_back(std::exchange(peer, nullptr));
-    }
-  }
-  return false;
+  return MovePeer(state, record, GroupAction::kStart);
+}
+
+bool CanMoveMembersAtMinimum(LedgerState& state, const Record& record) {
+  constexpr GroupAction kTrial = GroupAction::kTrialAtMinimum;
+  if (MovePeer(state, record, kTrial)) return true;
+  if (record.spec().racks().affinity_group().empty()) return false;
+  if (MoveToOneRack(state, record, std::nullopt, kTrial)) return true;
+  const absl::Status status = MoveToOneSwitch(state, record, {}, kTrial).status();
+  return status.ok() ||
+         (absl::IsResourceExhausted(status) && PlanGroupEviction(state, record, kTrial));
 }
 
 }  // namespace capsule::allocator

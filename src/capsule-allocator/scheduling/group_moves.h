@@ -47,4 +47,8 @@ absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& r
 // anti-affinity group holds. Returns as MoveAffinityGroup.
 bool VacateRack(LedgerState& state, const Record& record);
 
+// Whether one of the steps above would start for `record` if the elastic members on draining
+// switches were at their minimum. Changes nothing.
+bool CanMoveMembersAtMinimum(LedgerState& state, const Record& record);
+
 }  // namespace capsule::allocator

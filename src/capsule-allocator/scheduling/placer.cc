@@ -217,9 +217,18 @@ bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tabl
   return true;
 }
 
-bool MoveForResizeInTwoSteps(LedgerState& state, const Record& record,
-                             const placement::RackFilter& racks, const Tables& tables) {
-  for (const auto& [switch_id, host] : state.memory().switches()) {
+bool CanResizeInTwoSteps(const placement::FleetMemory& memory, const Record& record,
+                         const Tables& tables) {
+  const auto& host = memory.switches().at(record.primary().host().switch_id());
+  return FitInTwoSteps(host.free_blocks, DecodeBlocks(record.primary().layout()), record, tables)
+      .has_value();
+}
+
+std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::FleetMemory& memory,
+                                                           const Record& record,
+                                                           const placement::RackFilter& racks,
+                                                           const Tables& tables) {
+  for (const auto& [switch_id, host] : memory.switches()) {
     if (switch_id == record.primary().host().switch_id() || !host.accepts_placements ||
         !host.Accepts(racks))
       continue;
@@ -228,11 +237,10 @@ bool MoveForResizeInTwoSteps(LedgerState& state, const Record& record,
     if (!layout) continue;
     placement::FreeBlocks free_blocks = host.free_blocks;
     for (const placement::BlockId block : layout->blocks()) free_blocks.Grant(block);
-    if (!FitInTwoSteps(free_blocks, *layout, record, tables)) continue;
-    StartMove(state, record, switch_id, record.spec().tables(), *layout);
-    return true;
+    if (FitInTwoSteps(free_blocks, *layout, record, tables))
+      return placement::Plan{switch_id, *layout, std::nullopt};
   }
-  return false;
+  return std::nullopt;
 }
 
 void BeginPendingGrowth(Record& record, const Tables& tables,
@@ -259,14 +267,22 @@ void StartEviction(LedgerState& state, const placement::Move& move) {
   state.AddReservation(move.allocation_id, reservation);
 }
 
+absl::StatusOr<placement::Plan> PlanMoveOf(const placement::FleetMemory& memory,
+                                           const Record& record, const placement::RackFilter& racks,
+                                           std::optional<SwitchId> destination) {
+  CAPSULE_ASSIGN_OR_RETURN(placement::Move move,
+                           placement::PlanMove(memory, record.primary().host().switch_id(),
+                                               record.id(), racks, destination));
+  return placement::Plan{move.destination, std::move(move.layout), std::nullopt};
+}
+
 absl::Status PlanAndStartMove(LedgerState& state, Record record,
                               std::optional<SwitchId> destination) {
   const Tables tables = record.spec().tables();
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand, MakeDemand(state, record, tables));
-  CAPSULE_ASSIGN_OR_RETURN(const placement::Move move,
-                           placement::PlanMove(state.memory(), record.primary().host().switch_id(),
-                                               record.id(), demand.racks, destination));
-  StartMove(state, std::move(record), move.destination, tables, move.layout);
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Plan plan,
+                           PlanMoveOf(state.memory(), record, demand.racks, destination));
+  StartMove(state, std::move(record), plan.switch_id, tables, plan.layout);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 // Between allocation records and the planner: builds its input and applies its output.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <optional>
@@ -10,6 +11,9 @@
 #include "placement/planner.h"
 
 namespace capsule::allocator {
+
+// Pure, so that a request can be tried in any state of the memory.
+using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::FleetMemory&)>;
 
 // What `record` needs in order to hold `tables`, with its rack constraints resolved against the
 // other members of its groups. UNAVAILABLE while its affinity group is changing rack.
@@ -61,12 +65,21 @@ void BeginShrink(const LedgerState& state, Record& record, const Tables& tables)
 // The record holds the blocks of the growth as retired ones meanwhile, so the growth cannot fail.
 // Returns false if it would not fit the switch even then.
 bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tables);
-// Starts a move, at the current size, to a switch where that would succeed. Returns false if none.
-bool MoveForResizeInTwoSteps(LedgerState& state, const Record& record,
-                             const placement::RackFilter& racks, const Tables& tables);
+bool CanResizeInTwoSteps(const placement::FleetMemory& memory, const Record& record,
+                         const Tables& tables);
+// A move, at the current size, to a switch where that would succeed.
+std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::FleetMemory& memory,
+                                                           const Record& record,
+                                                           const placement::RackFilter& racks,
+                                                           const Tables& tables);
 // The switch has confirmed the shrink, and has zeroed `held_blocks`.
 void BeginPendingGrowth(Record& record, const Tables& tables,
                         std::span<const placement::BlockId> held_blocks);
+
+// placement::PlanMove for the primary of `record`.
+absl::StatusOr<placement::Plan> PlanMoveOf(const placement::FleetMemory& memory,
+                                           const Record& record, const placement::RackFilter& racks,
+                                           std::optional<SwitchId> destination);
 
 // Plans and starts a move of an idle record, at its current size.
 absl::Status PlanAndStartMove(LedgerState& state, Record record,

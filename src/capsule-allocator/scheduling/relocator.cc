@@ -252,7 +252,9 @@ void Relocator::Relocate(AllocationId id) {
     search.retry_time = context_.now;
   if (!IsSearchDue(search)) return;
   --step_budget_;
-  if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record, search)) {
+  const bool has_started =
+      demand.ok() ? StartNextStep(*record, *demand, search) : MoveGroupMembers(*record, search);
+  if (!has_started && !(search.error.ok() && ShrinkForFurtherMoves(state_, *record))) {
     RecordBlockage(*record, refusal, search);
     // No returning switch will make room for that member.
     if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);

@@ -5,7 +5,8 @@
 #include <utility>
 
 #include "base/status.h"
-#include "scheduling/placer.h"
+#include "placement/stage_fit.h"
+#include "scheduling/elastic_reclaim.h"
 
 namespace capsule::allocator {
 namespace {
@@ -23,6 +24,35 @@ absl::Status DescribeIncompleteSet(const std::vector<RecordPointer>& shards) {
     return {static_cast<absl::StatusCode>(operation.status_code()), operation.status_message()};
   }
   return absl::ResourceExhaustedError("a shard lost its switch during the create");
+}
+
+// For the shards of an affinity group. Of the racks that `demand` allows, keeps the one with room
+// for the most of `shard_count` shards, and of equal ones that with the emptiest switch.
+void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_count,
+                       placement::Demand& demand) {
+  std::vector<uint32_t> racks;
+  std::map<uint32_t, uint32_t> room_counts;
+  for (const auto& [used_count, switch_id] : memory.accepting_switches()) {
+    const placement::SwitchMemory& host = memory.switches().at(switch_id);
+    if (!demand.racks.Accepts(host.rack)) continue;
+    const auto [entry, is_new] = room_counts.try_emplace(host.rack);
+    if (is_new) racks.push_back(host.rack);
+    if (entry->second < shard_count && placement::CanReceive(switch_id, host, demand))
+      ++entry->second;
+  }
+  if (racks.empty()) return;
+  demand.racks.allowed = {
+      *std::ranges::max_element(racks, {}, [&](uint32_t rack) { return room_counts.at(rack); })};
+}
+
+// Whether the neighbor that `plans.next_plan` moves leaves an earlier shard too little room.
+bool TakesRoomOfShard(const placement::FleetMemory& memory, const ShardPlans& plans) {
+  const placement::Move& move = *plans.next_plan->neighbor_move;
+  if (std::ranges::count(plans.granted, move.destination, &placement::Plan::switch_id) == 0)
+    return false;
+  placement::FreeBlocks free_blocks = memory.switches().at(move.destination).free_blocks;
+  for (const placement::BlockId block : move.layout.blocks()) free_blocks.Grant(block);
+  return !placement::CanFit(free_blocks.stage_counts(), plans.next_demand.block_counts, {});
 }
 
 }  // namespace
@@ -44,21 +74,63 @@ std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record
   return std::nullopt;
 }
 
-void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_count,
-                       placement::Demand& demand) {
-  std::vector<uint32_t> racks;
-  std::map<uint32_t, uint32_t> room_counts;
-  for (const auto& [used_count, switch_id] : memory.accepting_switches()) {
-    const placement::SwitchMemory& host = memory.switches().at(switch_id);
-    if (!demand.racks.Accepts(host.rack)) continue;
-    const auto [entry, is_new] = room_counts.try_emplace(host.rack);
-    if (is_new) racks.push_back(host.rack);
-    if (entry->second < shard_count && placement::CanReceive(switch_id, host, demand))
-      ++entry->second;
+ShardPlans PlanShards(const placement::FleetMemory& memory, const Record& record,
+                      placement::Demand demand, std::span<const SwitchId> preferred_ids) {
+  const proto::RackConstraints& racks = record.spec().racks();
+  const uint32_t shard_count = record.spec().shard_count();
+  if (!racks.affinity_group().empty()) ConfineToBestRack(memory, shard_count, demand);
+  const bool needs_own_rack = !racks.anti_affinity_group().empty();
+  const bool may_move_neighbor = demand.may_move_neighbor;
+  const auto has_room = [&](SwitchId id) {
+    return placement::CanReceive(id, memory.switches().at(id), demand);
+  };
+  // The shards are equal and on distinct switches, so no plan takes the room of another.
+  ShardPlans plans;
+  for (auto preferred = preferred_ids.begin(); plans.granted.size() < shard_count;) {
+    demand.may_move_neighbor = may_move_neighbor && plans.granted.size() + 1 == shard_count;
+    preferred = std::find_if(preferred, preferred_ids.end(), has_room);
+    if (preferred != preferred_ids.end()) demand.switch_id = *preferred;
+    absl::StatusOr<placement::Plan> plan = placement::PlanCreate(memory, demand);
+    demand.switch_id.reset();
+    if (!plan.ok()) {
+      plan = MakeError(plan.status().code(),
+                       "each of the {} shards needs a {} of its own{}, and {} have room: {}",
+                       shard_count, needs_own_rack ? "rack" : "switch",
+                       racks.affinity_group().empty() ? "" : " in one rack", plans.granted.size(),
+                       GetMessage(plan.status()));
+    }
+    if (!plan.ok() || plan->neighbor_move) {
+      plans.next_plan = std::move(plan);
+      plans.next_demand = std::move(demand);
+      break;
+    }
+    demand.excluded_switch_ids.push_back(plan->switch_id);
+    if (needs_own_rack) demand.racks.excluded.push_back(memory.switches().at(plan->switch_id).rack);
+    plans.granted.push_back(*std::move(plan));
   }
-  if (racks.empty()) return;
-  demand.racks.allowed = {
-      *std::ranges::max_element(racks, {}, [&](uint32_t rack) { return room_counts.at(rack); })};
+  return plans;
+}
+
+std::optional<AllocationId> ReclaimForShards(LedgerState& state, const Record& record,
+                                             const placement::Demand& demand) {
+  if (state.allocations().elastic_ids().empty()) return std::nullopt;
+  // Those that need no shrink.
+  std::vector<SwitchId> preferred_ids;
+  state.VisitTrialMemory({.is_settled = true}, [&](const placement::FleetMemory& memory) {
+    for (const auto& [id, host] : memory.switches()) {
+      if (placement::CanReceive(id, host, demand)) preferred_ids.push_back(id);
+    }
+  });
+  return ReclaimForPlans(
+      state, record, [&](const auto& memory) -> absl::StatusOr<std::vector<placement::Plan>> {
+        ShardPlans plans = PlanShards(memory, record, demand, preferred_ids);
+        if (plans.granted.size() == record.spec().shard_count()) return std::move(plans.granted);
+        CAPSULE_RETURN_IF_ERROR(plans.next_plan.status());
+        if (TakesRoomOfShard(memory, plans))
+          return absl::ResourceExhaustedError("the neighbor would take the room of a shard");
+        plans.granted.push_back(*std::move(plans.next_plan));
+        return std::move(plans.granted);
+      });
 }
 
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,

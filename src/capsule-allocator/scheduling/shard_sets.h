@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "ledger/ledger_state.h"
@@ -20,10 +21,22 @@ std::vector<RecordPointer> ListShards(const LedgerState& state, const Record& re
 // A shard of the set of `record` with a change in progress.
 std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record& record);
 
-// For the shards of an affinity group. Of the racks that `demand` allows, keeps the one with room
-// for the most of `shard_count` shards, and of equal ones that with the emptiest switch.
-void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_count,
-                       placement::Demand& demand);
+struct ShardPlans {
+  // For the first shards. None moves a neighbor.
+  std::vector<placement::Plan> granted;
+  // If those are too few: for the next shard. It is a refusal, or moves a neighbor.
+  absl::StatusOr<placement::Plan> next_plan;
+  placement::Demand next_demand;
+};
+
+// Plans the shards of the new `record`, each of which needs `demand`. Only the last may move a
+// neighbor. It takes those of `preferred_ids` that have room before any other switch.
+ShardPlans PlanShards(const placement::FleetMemory& memory, const Record& record,
+                      placement::Demand demand, std::span<const SwitchId> preferred_ids = {});
+
+// ReclaimForPlans for all shards of the new `record`.
+std::optional<AllocationId> ReclaimForShards(LedgerState& state, const Record& record,
+                                             const placement::Demand& demand);
 
 // Stores one copy of the new `record` for each of `plans`.
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,

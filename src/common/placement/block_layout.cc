@@ -30,6 +30,17 @@ std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLay
   return retired;
 }
 
+BlockLayout TruncateLayout(const BlockLayout& layout, std::span<const uint32_t> block_counts) {
+  BlockLayout truncated;
+  for (const uint32_t block_count : block_counts) {
+    for (const BlockId block : layout[truncated.size()].first(block_count)) {
+      truncated.AppendBlock(block);
+    }
+    truncated.EndArray();
+  }
+  return truncated;
+}
+
 FreeBlocks::FreeBlocks() {
   masks_.fill(~uint64_t{0});
   stage_counts_.fill(kBlocksPerStage);
@@ -52,6 +63,14 @@ void FreeBlocks::Release(BlockId block) {
   masks_[block / kMaskBits] ^= uint64_t{1} << (block % kMaskBits);
   ++stage_counts_[GetStage(block)];
   ++total_count_;
+}
+
+void FreeBlocks::ReleaseAll(const FreeBlocks& other) {
+  for (size_t index = 0; index < masks_.size(); ++index) masks_[index] |= ~other.masks_[index];
+  for (uint32_t stage = 0; stage < kStageCount; ++stage) {
+    stage_counts_[stage] += kBlocksPerStage - other.stage_counts_[stage];
+  }
+  total_count_ += kBlocksPerSwitch - other.total_count_;
 }
 
 void FreeBlocks::SetReservedCounts(const StageCounts& counts) {

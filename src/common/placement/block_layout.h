@@ -54,6 +54,9 @@ StageCounts CountByStage(std::span<const BlockId> blocks);
 // them.
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after);
 
+// The blocks that `layout` keeps in a shrink to `block_counts`, which has one count for each array.
+BlockLayout TruncateLayout(const BlockLayout& layout, std::span<const uint32_t> block_counts);
+
 // The free blocks of one switch.
 class FreeBlocks {
  public:
@@ -65,6 +68,8 @@ class FreeBlocks {
   // Abort if `block` is already granted, or already free.
   void Grant(BlockId block);
   void Release(BlockId block);
+  // Releases the blocks that are granted in `other`. They must be granted here.
+  void ReleaseAll(const FreeBlocks& other);
 
   // Grants and returns a block of `stage`, which must have one, for the first of `array_count`
   // arrays whose rows are accessed together. A switch runs fastest when their blocks have the same

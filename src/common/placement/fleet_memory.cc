@@ -1,6 +1,8 @@
 #include "placement/fleet_memory.h"
 
 #include <algorithm>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 namespace capsule::placement {
@@ -17,6 +19,11 @@ void AddPart(auto& load, const auto& part, double sign) {
 bool RackFilter::Accepts(uint32_t rack) const {
   return (allowed.empty() || std::ranges::count(allowed, rack) > 0) &&
          std::ranges::count(excluded, rack) == 0;
+}
+
+uint32_t Resident::CountSurplusBlocks() const {
+  if (min_block_counts.empty()) return 0;
+  return layout.blocks().size() - std::reduce(min_block_counts.begin(), min_block_counts.end());
 }
 
 bool SwitchMemory::Accepts(const RackFilter& filter) const {
@@ -38,6 +45,9 @@ void FleetMemory::ClearSwitch(SwitchId switch_id) {
   memory->accepts_placements = false;
   UpdateIndex(switch_id, *memory);
   *memory = SwitchMemory();
+  unsettled_keys_.erase(unsettled_keys_.lower_bound({switch_id, 0}),
+                        unsettled_keys_.upper_bound({switch_id, UINT64_MAX}));
+  surplus_blocks_.erase(switch_id);
 }
 
 void FleetMemory::RemoveSwitch(SwitchId switch_id) {
@@ -48,6 +58,25 @@ void FleetMemory::RemoveSwitch(SwitchId switch_id) {
 void FleetMemory::AddLoad(SwitchMemory& memory, const Resident& resident, double sign) {
   AddPart(memory, resident, sign);
   AddPart(total_load_, resident, sign);
+}
+
+void FleetMemory::IndexResident(SwitchId switch_id, AllocationId allocation_id,
+                                const Resident& resident, bool is_added) {
+  if (!resident.IsSettled()) {
+    if (is_added) {
+      unsettled_keys_.emplace(switch_id, allocation_id);
+    } else {
+      unsettled_keys_.erase({switch_id, allocation_id});
+    }
+  }
+  if (resident.CountSurplusBlocks() == 0) return;
+  FreeBlocks& surplus = surplus_blocks_[switch_id];
+  for (size_t array = 0; array < resident.layout.size(); ++array) {
+    for (const BlockId block : resident.layout[array].subspan(resident.min_block_counts[array])) {
+      is_added ? surplus.Grant(block) : surplus.Release(block);
+    }
+  }
+  if (surplus.total_count() == kBlocksPerSwitch) surplus_blocks_.erase(switch_id);
 }
 
 void FleetMemory::UpdateIndex(SwitchId switch_id, SwitchMemory& memory) {
@@ -72,7 +101,7 @@ void FleetMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Re
   memory.free_blocks.SetReservedCounts({});
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
   AddLoad(memory, resident, 1);
-  memory.unsettled_count += resident.IsSettled() ? 0 : 1;
+  IndexResident(switch_id, allocation_id, resident, true);
   resident.stage_counts = CountByStage(resident.layout.blocks());
   if (resident.racks.shard_set_id != 0) memory.shard_set_ids.push_back(resident.racks.shard_set_id);
   memory.residents[allocation_id] = std::move(resident);
@@ -90,8 +119,7 @@ uint32_t FleetMemory::UpdateResident(SwitchId switch_id, AllocationId allocation
   Resident& current = memory.residents.at(allocation_id);
   AddLoad(memory, current, -1);
   AddLoad(memory, resident, 1);
-  memory.unsettled_count -= current.IsSettled() ? 0 : 1;
-  memory.unsettled_count += resident.IsSettled() ? 0 : 1;
+  IndexResident(switch_id, allocation_id, current, false);
   const uint32_t released_count = current.retired_blocks.size() - resident.retired_blocks.size();
   if (released_count > 0) {
     for (const BlockId block : current.retired_blocks) memory.free_blocks.Release(block);
@@ -100,6 +128,7 @@ uint32_t FleetMemory::UpdateResident(SwitchId switch_id, AllocationId allocation
   resident.layout = std::move(current.layout);
   resident.stage_counts = current.stage_counts;
   current = std::move(resident);
+  IndexResident(switch_id, allocation_id, current, true);
   return released_count;
 }
 
@@ -111,7 +140,7 @@ uint32_t FleetMemory::RemoveResident(SwitchId switch_id, AllocationId allocation
   const Resident& resident = entry->second;
   const uint32_t block_count = resident.CountBlocks();
   AddLoad(*memory, resident, -1);
-  memory->unsettled_count -= resident.IsSettled() ? 0 : 1;
+  IndexResident(switch_id, allocation_id, resident, false);
   resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
   std::erase(memory->shard_set_ids, resident.racks.shard_set_id);
   memory->residents.erase(entry);
@@ -189,7 +218,10 @@ bool FleetMemory::IsMovable(AllocationId allocation_id, const Resident& resident
 std::optional<AllocationId> FleetMemory::FindPendingRelease(SwitchId switch_id) const {
   // The largest release, and of equal ones that with the highest ID.
   std::pair<size_t, AllocationId> largest;
-  for (const auto& [id, resident] : switches_.at(switch_id).residents) {
+  for (auto key = unsettled_keys_.lower_bound({switch_id, 0});
+       key != unsettled_keys_.end() && key->first == switch_id; ++key) {
+    const AllocationId id = key->second;
+    const Resident& resident = switches_.at(switch_id).residents.at(id);
     largest = std::max(
         largest,
         {resident.is_leaving ? resident.CountBlocks() : resident.retired_blocks.size(), id});
@@ -204,35 +236,67 @@ std::optional<AllocationId> FleetMemory::FindPendingRelease(SwitchId switch_id) 
 void FleetMemory::VisitSettled(absl::FunctionRef<void(const FleetMemory&)> function) {
   const Load total_load = total_load_;
   std::map<AllocationId, Reservation> reservations = std::exchange(reservations_, {});
-  std::map<SwitchId, SwitchMemory> originals;
-  for (const auto& [id, reservation] : reservations) {
-    if (const SwitchMemory* memory = switches_.Find(reservation.switch_id))
-      originals.try_emplace(reservation.switch_id, *memory);
+  std::vector<std::tuple<SwitchId, AllocationId, Resident>> originals;
+  // Adding and subtracting a load would leave rounding errors.
+  std::map<SwitchId, Load> loads;
+  for (const auto& [switch_id, id] : unsettled_keys_) {
+    const SwitchMemory& memory = switches_.at(switch_id);
+    originals.emplace_back(switch_id, id, memory.residents.at(id));
+    loads[switch_id] = {memory.packets_per_s, memory.core_share};
   }
-  for (const auto& [switch_id, memory] : switches_) {
-    if (memory.unsettled_count > 0) originals.try_emplace(switch_id, memory);
+  for (const auto& [switch_id, id, original] : originals) {
+    if (original.is_leaving) {
+      RemoveResident(switch_id, id);
+      continue;
+    }
+    Resident settled = original;
+    settled.movable = true;
+    settled.retired_blocks.clear();
+    UpdateResident(switch_id, id, std::move(settled));
   }
-  for (const auto& [switch_id, original] : originals) {
-    SwitchMemory& memory = switches_.at(switch_id);
-    for (const auto& [id, resident] : original.residents) {
-      if (resident.is_leaving) RemoveResident(switch_id, id);
-    }
-    for (auto& [id, resident] : memory.residents) {
-      resident.movable = true;
-      for (const BlockId block : std::exchange(resident.retired_blocks, {}))
-        memory.free_blocks.Release(block);
-    }
+  for (const auto& [id, reservation] : reservations) ApplyReservations(reservation.switch_id);
+  function(*this);
+  reservations_ = std::move(reservations);
+  for (auto& [switch_id, id, original] : originals) SetResident(switch_id, id, std::move(original));
+  for (const auto& [id, reservation] : reservations_) ApplyReservations(reservation.switch_id);
+  for (const auto& [switch_id, load] : loads) {
+    switches_.at(switch_id).packets_per_s = load.packets_per_s;
+    switches_.at(switch_id).core_share = load.core_share;
+  }
+  total_load_ = total_load;
+}
+
+void FleetMemory::VisitAtMinimum(absl::FunctionRef<void(const FleetMemory&)> function) {
+  std::vector<std::pair<SwitchId, FreeBlocks>> originals;
+  originals.reserve(surplus_blocks_.size());
+  for (const auto& [switch_id, surplus] : surplus_blocks_) {
+    FreeBlocks& free_blocks = switches_.at(switch_id).free_blocks;
+    originals.emplace_back(switch_id, free_blocks);
+    free_blocks.ReleaseAll(surplus);
     ApplyReservations(switch_id);
   }
+  is_at_minimum_ = true;
   function(*this);
-  for (auto& [switch_id, original] : originals) {
+  is_at_minimum_ = false;
+  for (const auto& [switch_id, free_blocks] : originals) {
     SwitchMemory& memory = switches_.at(switch_id);
-    original.indexed_used_count = memory.indexed_used_count;
-    memory = std::move(original);
+    memory.free_blocks = free_blocks;
     UpdateIndex(switch_id, memory);
   }
-  reservations_ = std::move(reservations);
-  total_load_ = total_load;
+}
+
+StageCounts FleetMemory::GetStageCounts(const Resident& resident) const {
+  if (!is_at_minimum_ || resident.min_block_counts.empty()) return resident.stage_counts;
+  return CountByStage(TruncateLayout(resident.layout, resident.min_block_counts).blocks());
+}
+
+Resident FleetMemory::CopyResident(SwitchId switch_id, AllocationId allocation_id) const {
+  Resident resident = switches_.at(switch_id).residents.at(allocation_id);
+  if (is_at_minimum_ && !resident.min_block_counts.empty()) {
+    resident.layout = TruncateLayout(resident.layout, resident.min_block_counts);
+    resident.stage_counts = CountByStage(resident.layout.blocks());
+  }
+  return resident;
 }
 
 FleetMemory FleetMemory::CopyWithoutResidents() const {
@@ -242,16 +306,10 @@ FleetMemory FleetMemory::CopyWithoutResidents() const {
   copy.spare_count_ = spare_count_;
   copy.total_load_ = total_load_;
   for (const auto& [id, memory] : switches_) {
-    copy.switches_.FindOrInsert(id) = {memory.rack,
-                                       memory.accepts_placements,
-                                       memory.packets_per_s,
-                                       memory.core_share,
-                                       memory.has_delays,
-                                       {},
-                                       memory.free_blocks,
-                                       0,
-                                       memory.indexed_used_count,
-                                       memory.shard_set_ids};
+    copy.switches_.FindOrInsert(id) = {
+        memory.rack,        memory.accepts_placements, memory.packets_per_s,
+        memory.core_share,  memory.has_delays,         {},
+        memory.free_blocks, memory.indexed_used_count, memory.shard_set_ids};
   }
   return copy;
 }

@@ -44,10 +44,14 @@ struct Resident {
   double core_share = 0;
   // Of `layout`. FleetMemory sets it.
   StageCounts stage_counts{};
+  // For an elastic allocation: the blocks of each array at its minimum. Otherwise empty.
+  std::vector<uint32_t> min_block_counts = {};
 
   // No change of the allocation is in progress.
   bool IsSettled() const { return movable && !is_leaving && retired_blocks.empty(); }
   uint32_t CountBlocks() const { return layout.blocks().size() + retired_blocks.size(); }
+  // The blocks of `layout` beyond `min_block_counts`.
+  uint32_t CountSurplusBlocks() const;
 
   template <typename Function>
   void ForEachBlock(Function function) const {
@@ -68,8 +72,6 @@ struct SwitchMemory {
   // The order of iteration varies between processes, so no plan may depend on it.
   absl::flat_hash_map<AllocationId, Resident> residents;
   FreeBlocks free_blocks;
-  // Of `residents`, those that are not settled.
-  uint32_t unsettled_count = 0;
   // Its key in FleetMemory::accepting_switches(), if it is there.
   std::optional<uint32_t> indexed_used_count = std::nullopt;
   // The RackFilter::shard_set_id of each resident that has one.
@@ -141,6 +143,16 @@ class FleetMemory {
   // Calls `function` while the memory is as it will be if every change in progress succeeds,
   // without reservations(). That invalidates references to residents.
   void VisitSettled(absl::FunctionRef<void(const FleetMemory&)> function);
+  // Calls `function` while the surplus blocks of every elastic allocation are free, which takes a
+  // constant time for each switch that has any. The residents keep their layouts, so a plan reads
+  // them with the next three functions. PlanCreate, PlanResize and PlanMove do.
+  void VisitAtMinimum(absl::FunctionRef<void(const FleetMemory&)> function);
+  uint32_t CountBlocks(const Resident& resident) const {
+    return resident.CountBlocks() - (is_at_minimum_ ? resident.CountSurplusBlocks() : 0);
+  }
+  StageCounts GetStageCounts(const Resident& resident) const;
+  Resident CopyResident(SwitchId switch_id, AllocationId allocation_id) const;
+  bool HasSurplusBlocks() const { return !surplus_blocks_.empty(); }
   // For trying out several grants. The residents' blocks stay granted.
   FleetMemory CopyWithoutResidents() const;
 
@@ -165,12 +177,20 @@ class FleetMemory {
  private:
   // `sign` is 1 or -1.
   void AddLoad(SwitchMemory& memory, const Resident& resident, double sign);
+  // Adds the resident to `unsettled_keys_` and `surplus_blocks_`, or removes it.
+  void IndexResident(SwitchId switch_id, AllocationId allocation_id, const Resident& resident,
+                     bool is_added);
   // Call it after each change of a switch. It also updates `accepting_switches_`.
   void ApplyReservations(SwitchId switch_id);
   void UpdateIndex(SwitchId switch_id, SwitchMemory& memory);
 
   SwitchTable<SwitchMemory> switches_;
   absl::btree_set<SwitchFullness> accepting_switches_;
+  // Of the residents that are not settled.
+  absl::btree_set<std::pair<SwitchId, AllocationId>> unsettled_keys_;
+  // For each switch that has surplus blocks: exactly those are granted.
+  std::map<SwitchId, FreeBlocks> surplus_blocks_;
+  bool is_at_minimum_ = false;
   uint32_t spare_count_ = 0;
   Load total_load_;
   std::map<AllocationId, Reservation> reservations_;

@@ -61,13 +61,14 @@ void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& 
   const uint32_t max_neighbor_count = memory.FindMaxFreeCount(switch_id);
   if (available_count + max_neighbor_count < block_count) return;
   for (const auto& [id, resident] : host.residents) {
-    const uint32_t neighbor_count = resident.CountBlocks();
+    const uint32_t neighbor_count = memory.CountBlocks(resident);
     if (!memory.IsMovable(id, resident) || (requester && id == requester->allocation_id) ||
         neighbor_count > max_neighbor_count || available_count + neighbor_count < block_count) {
       continue;
     }
     StageCounts free_counts = host.free_blocks.stage_counts();
-    std::ranges::transform(free_counts, resident.stage_counts, free_counts.begin(), std::plus());
+    std::ranges::transform(free_counts, memory.GetStageCounts(resident), free_counts.begin(),
+                           std::plus());
     if (CanFit(free_counts, demand.block_counts, current)) {
       neighbors.push_back({neighbor_count + (current.empty() ? block_count : 0), switch_id, id});
     }
@@ -76,9 +77,8 @@ void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& 
 
 Reservation MakeReservation(const FleetMemory& memory, const Demand& demand,
                             std::optional<Requester> requester, const Move& move) {
-  const SwitchMemory& host = memory.switches().at(move.source);
-  FreeBlocks free_blocks = host.free_blocks;
-  host.residents.at(move.allocation_id).ForEachBlock([&](BlockId block) {
+  FreeBlocks free_blocks = memory.switches().at(move.source).free_blocks;
+  memory.CopyResident(move.source, move.allocation_id).ForEachBlock([&](BlockId block) {
     free_blocks.Release(block);
   });
   const BlockLayout& current = GetCurrentLayout(memory, move.source, requester);
@@ -93,7 +93,7 @@ std::optional<Plan> ChooseNeighbor(const FleetMemory& memory, const Demand& dema
   std::ranges::sort(neighbors);
   neighbors.resize(std::min(neighbors.size(), kMaxSingleNeighborsTried));
   for (const auto& [copied_block_count, host, id] : neighbors) {
-    Demand displaced = GetCurrentDemand(memory.switches().at(host).residents.at(id));
+    Demand displaced = GetCurrentDemand(memory.CopyResident(host, id));
     displaced.spread_min_free_blocks = demand.spread_min_free_blocks;
     if (const auto destination = ChooseSwitch(memory, displaced, host)) {
       const Move move{id, host, *destination, FitNewLayout(memory, *destination, displaced)};
@@ -182,7 +182,7 @@ std::optional<AllocationId> FindBlockingChange(const FleetMemory& memory,
 absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
                               AllocationId allocation_id, const RackFilter& racks,
                               std::optional<SwitchId> destination) {
-  Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
+  Demand demand = GetCurrentDemand(memory.CopyResident(source, allocation_id));
   demand.racks = racks;
   if (destination) {
     const SwitchMemory* target = memory.switches().Find(*destination);
