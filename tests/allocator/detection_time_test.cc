@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -200,7 +201,12 @@ TEST_P(ManyLostRecordsTest, NoNoticeWaitsForTheRewriteOfTheRecords) {
   ASSERT_TRUE(fleet.RunUntil([&] { return is_lost(allocations.front()); }));
   EXPECT_TRUE(std::ranges::all_of(allocations, is_lost));
   const uint32_t leader_id = *fleet.FindLeader();
-  EXPECT_TRUE(fleet.GetReplica(leader_id).authority->IsSaturated());
+  const auto is_rewritten = [&](const proto::Allocation& allocation) {
+    proto::AllocationRecord record;
+    return record.ParseFromString(fleet.store.values.at(GetAllocationKey(allocation.id()))) &&
+           record.epoch() == 2;
+  };
+  EXPECT_LE(std::ranges::count_if(allocations, is_rewritten), 1500);
 
   // The fleet checks that the next leader gives each revision the same contents.
   if (GetParam()) fleet.KillReplica(leader_id);

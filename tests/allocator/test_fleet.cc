@@ -154,6 +154,7 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
   options.advance_fleet_time = [this](int64_t time_ms) {
     min_fleet_time_ms = std::max(min_fleet_time_ms, time_ms);
   };
+  options.max_slice_work = shape_.max_slice_work;
   options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
   Replica& replica = GetReplica(replica_id);
   replica.authority = std::make_unique<Authority>(std::move(options), replica.now);
@@ -219,13 +220,21 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   if (!replica.authority) return replica.inbox.clear();
   if (replica.is_paused) return;
   const TimePoint start_time = Clock::now();
+  const uint64_t start_work = replica.authority->GetWorkCount();
+  replica.has_read_ledger = false;
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
   if (now_.time_since_epoch() % kTickInterval == Duration::zero())
     replica.authority->Tick(replica.now);
   for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
   PollWatch(replica);
   Effects effects = replica.authority->TakeEffects(replica.now);
-  replica.busy_time += Clock::now() - start_time;
+  const Duration step_time = Clock::now() - start_time;
+  replica.busy_time += step_time;
+  if (!replica.has_read_ledger &&
+      std::ranges::count(effects.events, "leader_elected", &proto::FleetEvent::kind) == 0) {
+    max_step_work = std::max(max_step_work, replica.authority->GetWorkCount() - start_work);
+    max_step_time = std::max(max_step_time, step_time);
+  }
   PerformEffects(replica_id, std::move(effects));
   if (now_.time_since_epoch() % kHeartbeatInterval != Duration::zero()) return;
   ShareSteadyTime(replica);
@@ -283,6 +292,7 @@ void TestFleet::CallStore(Replica& replica, const StoreCall& call) {
     result.call_id = call_id;
     Transmit(nullptr, replica, [&replica, kill_count, result = std::move(result)] {
       if (replica.kill_count != kill_count) return;
+      replica.has_read_ledger |= result.entries.size() > 1;
       replica.authority->HandleStoreResult(replica.now, result);
     });
   };

@@ -20,6 +20,9 @@ namespace capsule::allocator {
 inline constexpr TimePoint kStartTime{std::chrono::hours(1)};
 inline constexpr Duration kStepDuration = std::chrono::milliseconds(1);
 
+// In the units of a WorkMeter: about 10 ms.
+inline constexpr uint64_t kMaxStepWork = 40'000;
+
 struct FleetShape {
   // Switch IDs count from 1, cell by cell.
   uint32_t switches_per_cell = 6;
@@ -31,6 +34,7 @@ struct FleetShape {
   // A switch without input or work runs only in one of this many steps, which speeds up large
   // fleets.
   uint32_t idle_switch_step_count = 1;
+  uint64_t max_slice_work = LedgerOptions().max_slice_work;
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.
@@ -65,6 +69,8 @@ class TestFleet {
     uint64_t kill_count = 0;
     // Real time spent in `authority`.
     Duration busy_time{};
+    // In the current step.
+    bool has_read_ledger = false;
   };
   struct Switch : Node {
     proto::SwitchSpec spec;
@@ -121,6 +127,10 @@ class TestFleet {
   // The highest that a leader has passed to LedgerOptions::advance_fleet_time.
   int64_t min_fleet_time_ms = 0;
   uint64_t transaction_count = 0;
+  // The most that a replica has done in one step, by its WorkMeter and in real time. The steps in
+  // which one reads the whole ledger or begins to lead do not count.
+  uint64_t max_step_work = 0;
+  Duration max_step_time{};
   // Of reads of the whole ledger.
   uint64_t ledger_read_count = 0;
   // Of the keys and values written, and of the batches for watchers.

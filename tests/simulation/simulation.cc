@@ -96,8 +96,11 @@ void RunClosingPhase(World& world, Workload& workload) {
 }  // namespace
 
 SimulationResult RunSimulation(uint64_t seed) {
+  const bool has_short_slices = seed >= kFirstShortSliceSeed;
+  if (has_short_slices) seed -= kFirstShortSliceSeed;
   Random random(seed);
-  const allocator::FleetShape shape = DrawShape(random, seed);
+  allocator::FleetShape shape = DrawShape(random, seed);
+  if (has_short_slices) shape.max_slice_work = 1;
   World world{random,
               TestFleet(shape),
               GetProfile(seed),
@@ -121,6 +124,11 @@ SimulationResult RunSimulation(uint64_t seed) {
     RunFaultPhase(world, faults, workload, kFaultPhaseDuration / 4, /*takes_backup=*/false);
   }
   if (RunSettlingPhase(world, faults, workload)) RunClosingPhase(world, workload);
+
+  if (world.fleet.max_step_work > allocator::kMaxStepWork) {
+    world.ReportViolation("bounded work: a step of a replica took {} units, over {}",
+                          world.fleet.max_step_work, allocator::kMaxStepWork);
+  }
 
   SimulationResult result{std::move(world.violations), std::move(world.log),
                           workload.change_count(), workload.answer_count()};

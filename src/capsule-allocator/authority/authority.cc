@@ -165,8 +165,12 @@ void Authority::HandleHeadAnnouncement(TimePoint now, const proto::HeadAnnouncem
 Effects Authority::TakeEffects(TimePoint now) {
   state_->context.now = now;
   if (state_->leader) state_->leader->Flush();
+  state_->context.work.EndTurn();
+  state_->context.effects.needs_turn = state_->context.work.was_turn_requested();
   return std::exchange(state_->context.effects, {});
 }
+
+uint64_t Authority::GetWorkCount() const { return state_->context.work.count(); }
 
 std::optional<uint32_t> Authority::GetLeaderId() const {
   if (state_->leader) return state_->context.options.replica_id;

@@ -66,6 +66,8 @@ class Authority {
   // failure of a switch is committed after at most that one. The same holds while many lost
   // allocations are being placed.
   bool IsSaturated() const;
+  // See WorkMeter.
+  uint64_t GetWorkCount() const;
   // This replica has recently stepped down because a switch confirmed none of its commands.
   bool DeclinesLeadership() const;
 

@@ -22,7 +22,7 @@ Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
       moves_(context, ledger_, state_, requests_, lifecycle_),
       scheduler_(context, ledger_, state_, requests_),
       relocator_(context, state_, requests_, scheduler_),
-      maintenance_(context, state_, scheduler_),
+      maintenance_(context, state_, scheduler_, jobs_),
       consolidator_(context, state_, relocator_, scheduler_.shortages()),
       filler_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
@@ -42,10 +42,9 @@ void Leader::Tick() {
   requests_.Tick();
   barrier_.Tick();
   voters_.Tick();
-  policy_barrier_.Tick();
   verifier_.Tick();
   lifecycle_.Tick();
-  // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
+  // The losses of a switch that was just declared down come before any other change.
   RunWorkList();
   scheduler_.Tick();
   if (!IsActive()) return;
@@ -139,6 +138,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 }
 
 void Leader::Flush() {
+  if (ledger_.is_loaded() && context_.work.was_turn_requested()) RunWorkList();
   if (std::exchange(is_first_probe_due_, false)) ProbeSwitches();
   if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
   if (IsActive()) {
@@ -178,17 +178,15 @@ void Leader::RunWorkList() {
   is_ready_ =
       ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
                                                     : monitor_.HasFinishedFirstProbeRound());
-  if (!IsActive()) return;
+  if (!IsActive()) return jobs_.Run();
   if (!std::exchange(has_started_clock_, true)) {
     context_.options.steady_clock->Start(context_.now, context_.GetSteadyTimeMs());
   }
   detector_.FinishElectionCheck();
-  // A switch failure wakes all its allocations. No request may run until each is marked lost.
-  absl::InlinedVector<AllocationId, 16> advanced_ids;
-  while (const std::optional<AllocationId> id = state_.TakeWokenId()) {
-    AdvanceAllocation(*id);
-    advanced_ids.push_back(*id);
-  }
+  switch_jobs_.StartJobs();
+  jobs_.Run();
+  while (const std::optional<AllocationId> id = state_.TakeWokenId()) AdvanceAllocation(*id);
+  const std::vector<AllocationId> advanced_ids = std::exchange(advanced_ids_, {});
   const auto is_busy = [this](AllocationId id) {
     const RecordPointer record = state_.allocations().Find(id);
     return record && IsBusy(*record);
@@ -205,10 +203,12 @@ void Leader::RunWorkList() {
   for (const AllocationId id : advanced_ids) {
     if (!is_busy(id)) scheduler_.Resume(id);
   }
+  scheduler_.ContinueResumes();
   GrantFreedMemory();
 }
 
 void Leader::GrantFreedMemory() {
+  if (state_.HasUnrecordedLosses()) return;
   if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
     relocator_.PlaceLostAllocations();
   }
@@ -216,6 +216,7 @@ void Leader::GrantFreedMemory() {
 }
 
 void Leader::AdvanceAllocation(AllocationId id) {
+  advanced_ids_.push_back(id);
   const RecordPointer record = state_.allocations().Find(id);
   if (record && !record->primary().rejection().empty()) {
     lifecycle_.AdvanceRejection(*record);

@@ -5,8 +5,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "authority/administration.h"
+#include "authority/switch_jobs.h"
 #include "authority/verifier.h"
 #include "ledger/follower.h"
 #include "liveness/policy_barrier.h"
@@ -60,7 +62,8 @@ class Leader {
   // Does nothing until the follower has every earlier transaction.
   void FinishLoad();
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
-  // Advances every woken allocation, and starts the changes that this unblocks.
+  // Runs a slice of the jobs, advances every woken allocation, and starts the changes that this
+  // unblocks.
   void RunWorkList();
   // Freed memory goes first to lost allocations, then to the queue, then to new requests.
   void GrantFreedMemory();
@@ -87,6 +90,7 @@ class Leader {
   Ledger& ledger_ = follower_->ledger();
   Publisher& publisher_ = follower_->publisher();
   LedgerState& state_ = follower_->state();
+  JobQueue jobs_{context_, ledger_};
   SwitchMonitor monitor_;
   ReportBarrier barrier_;
   VoterSet voters_{context_, ledger_, state_, monitor_, barrier_};
@@ -103,7 +107,10 @@ class Leader {
   ElasticSizer elastic_sizer_{context_, state_};
   Administration administration_;
   Verifier verifier_;
-  PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_};
+  PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_, jobs_};
+  SwitchJobs switch_jobs_{state_, jobs_, [this](AllocationId id) { AdvanceAllocation(id); }};
+  // Since the last RunWorkList() that has started the changes which waited for them.
+  std::vector<AllocationId> advanced_ids_;
   // FinishLoad() leaves it to Flush(), so that its own duration is not taken for silence.
   bool is_first_probe_due_ = false;
   bool is_ready_ = false;

@@ -129,12 +129,9 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
     return ledger_.RespondAfterCommit(handle, {});
   }
   state_.policies().Store(tenant_id);
-  maintenance_.ApplyTenantPolicy(tenant_id);
   // A halted leader sends nothing, and its recovery clears the switches.
-  if (request.apply_tenant().skips_confirmations() || state_.IsHalted()) {
-    return ledger_.RespondAfterCommit(handle, {});
-  }
-  policy_barrier_.RespondAfterConfirmations(handle, tenant_id);
+  policy_barrier_.ApplyPolicy(handle, tenant_id,
+                              !request.apply_tenant().skips_confirmations() && !state_.IsHalted());
 }
 
 void Leader::StartChange(RequestIdentity identity, Request request) {

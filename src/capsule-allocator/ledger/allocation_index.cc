@@ -56,6 +56,12 @@ std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& 
   return taken;
 }
 
+bool AdvanceCursor(const AllocationIdSet& ids, AllocationId& cursor) {
+  const auto next = ids.upper_bound(cursor);
+  if (next != ids.end()) cursor = *next;
+  return next != ids.end();
+}
+
 RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
   RecordPointer& current = records_[id];
   RecordPointer previous = std::exchange(current, std::move(record));
@@ -70,7 +76,10 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
   return previous;
 }
 
-RecordPointer AllocationIndex::Find(AllocationId id) const { return FindOrEmpty(records_, id); }
+RecordPointer AllocationIndex::Find(AllocationId id) const {
+  work_.AddLookups(1);
+  return FindOrEmpty(records_, id);
+}
 
 std::vector<RecordPointer> AllocationIndex::ListRecords() const {
   std::vector<RecordPointer> records;

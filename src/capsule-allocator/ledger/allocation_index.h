@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "ledger/records.h"
+#include "ledger/work_meter.h"
 #include "placement/switch_table.h"
 
 namespace capsule::allocator {
@@ -22,6 +23,9 @@ using AllocationIdSet = absl::btree_set<AllocationId>;
 // Round robin: up to `max_count` distinct IDs that follow `cursor`, which advances to the last one.
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
                                       size_t max_count);
+
+// Advances `cursor` to the next of `ids`. Returns false after the last.
+bool AdvanceCursor(const AllocationIdSet& ids, AllocationId& cursor);
 
 class AllocationIndex {
  public:
@@ -47,6 +51,9 @@ class AllocationIndex {
     uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
   };
   enum class GroupKind { kAffinity, kAntiAffinity };
+
+  // `work` counts each record that is looked up.
+  explicit AllocationIndex(WorkMeter& work) : work_(work) {}
 
   // Adds or replaces the record, or erases it when `record` is null. Returns the previous one.
   RecordPointer Replace(AllocationId id, RecordPointer record);
@@ -79,6 +86,7 @@ class AllocationIndex {
   // switches are left alone.
   void UpdateIndexes(const Record& record, bool is_added, bool keeps_ids);
 
+  WorkMeter& work_;
   absl::flat_hash_map<AllocationId, RecordPointer> records_;
   absl::flat_hash_map<uint32_t, Usage> tenants_;
   placement::SwitchTable<Usage> switches_;

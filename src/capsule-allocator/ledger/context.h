@@ -11,6 +11,7 @@
 
 #include "ledger/effects.h"
 #include "ledger/ledger_options.h"
+#include "ledger/work_meter.h"
 
 namespace capsule::allocator {
 
@@ -24,6 +25,7 @@ struct Context {
   // The newest head that the Election has seen was built no later than this.
   TimePoint head_observation_time = now;
   Effects effects;
+  WorkMeter work;
   uint64_t last_call_id = 0;
   absl::btree_set<RequestHandle> unanswered_handles;
 

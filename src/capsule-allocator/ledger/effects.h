@@ -92,6 +92,8 @@ struct Effects {
   std::vector<proto::ChangeBatch> change_batches;
   // For the log: elections, failures, fencing, drains, halts.
   std::vector<proto::FleetEvent> events;
+  // A job has work left. The caller takes the effects again after the events that already wait.
+  bool needs_turn = false;
 };
 
 }  // namespace capsule::allocator

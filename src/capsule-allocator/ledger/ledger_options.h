@@ -35,6 +35,10 @@ struct LedgerOptions {
   std::shared_ptr<SteadyClock> steady_clock = std::make_shared<SteadyClock>();
   // The time of `steady_clock` if no node remembers it.
   std::function<int64_t()> estimate_steady_time_ms = [] { return int64_t{0}; };
+  // A WorkSlice ends after this many units of a WorkMeter, which is about 200 rewritten records,
+  // or after 3 ms on this clock, which stands still in a simulation.
+  uint64_t max_slice_work = 8000;
+  std::function<TimePoint()> get_work_time = [] { return TimePoint(); };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.
   double rebalance_min_packets_per_s = 500'000;
 };

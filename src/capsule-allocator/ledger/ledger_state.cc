@@ -11,6 +11,8 @@ namespace {
 
 // A write of the fleet's record reserves this many allocation IDs.
 constexpr uint64_t kAllocationNumberBatchSize = 256;
+// Of the allocations that wait for one switch.
+constexpr size_t kMaxDirectWakeCount = 128;
 
 // Where the planner may move an allocation by itself. A member of a group stays in its rack, which
 // keeps every constraint without looking at the other members.
@@ -44,6 +46,8 @@ void LedgerState::ApplyCommitted(CommittedRecords records) {
     const proto::SwitchRecord* previous = FindSwitch(switch_id);
     if (record && previous != nullptr && previous->generation() == record->generation()) continue;
     replaced_ids.push_back(switch_id);
+    // No earlier record has a residency of a new generation.
+    if (record && previous != nullptr && previous->generation() < record->generation()) continue;
     // The generation decides which of their residencies are live.
     for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).ids) {
       records.allocations.emplace(id, allocations_.Find(id));
@@ -60,6 +64,7 @@ void LedgerState::ApplyCommitted(CommittedRecords records) {
   }
   for (const auto& [id, record] : records.allocations) {
     if (record) CheckRecord(*record);
+    context_.work.AddWrite(0);
     const RecordPointer previous = allocations_.Replace(id, record);
     if (record) GrantBlocks(*record);
     publisher_.UpdatePlacements(previous.get(), record.get());
@@ -72,19 +77,21 @@ void LedgerState::BeginTerm(const LedgerSnapshot& snapshot) {
   policies_.Load(snapshot, records);
   publisher_.BeginTerm();
   allocation_traffic_.reserve(records.size());
-  AllocationIdSet lost_ids;
   for (const RecordPointer& record : records) {
     RecordChange(*record);
     // The last leader may have committed a loss or a deletion and never announced it. Watchers
     // should not wait for a list to learn of those.
     if (record->state() != proto::ALLOCATION_STATE_SERVING) publisher_.Announce(*record);
-    if (!IsLive(record->primary())) {
-      lost_ids.insert(record->id());
-    } else if (!IsSettled(*record)) {
+    if (record->has_primary() && !IsLive(record->primary())) {
+      AddFailedSwitch(record->primary().host().switch_id());
+    }
+    if (IsBusy(*record)) {
       Wake(record->id());
+    } else {
+      for (const proto::Residency& residency : record->revoked())
+        backlog_switch_ids_.insert(residency.host().switch_id());
     }
   }
-  WakeLostAllocations(lost_ids);
   publisher_.FinishTransaction();
 }
 
@@ -110,14 +117,6 @@ void LedgerState::StoreGrantorHistories(GrantorHistories histories) {
 void LedgerState::StoreRevision(Record record, Mutation mutation) {
   AddRevision(std::move(record), mutation);
   ledger_.Append(std::move(mutation));
-}
-
-void LedgerState::StoreLoss(Record record, const proto::Residency& residency) {
-  Mutation mutation;
-  RecordPointer lost = AddRevision(std::move(record), mutation, /*announces=*/false);
-  ledger_.Append(std::move(mutation));
-  if (publisher_.FindSession(residency) == nullptr) return publisher_.Announce(*lost);
-  pending_notices_[residency.generation()].push_back(std::move(lost));
 }
 
 RecordPointer LedgerState::AddRevision(Record record, Mutation& mutation, bool announces) {
@@ -170,6 +169,7 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
     changed_tenant_ids_.push_back(tenant_id);
     if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.Forget(tenant_id);
   }
+  context_.work.AddWrite(write.value ? write.value->size() : 0);
   Wake(id);
   ++uncommitted_counts_[id];
   mutation.commit_callbacks.emplace_back([this, id, previous, record, announces] {
@@ -258,7 +258,8 @@ placement::Resident LedgerState::MakeResident(const Record& record,
           .core_share = is_target ? GetAllocationTraffic(record.id()).core_share.value_or(0) : 0,
           .min_block_counts = is_target && IsElastic(record.spec())
                                   ? CountArrayBlocks(MakeElasticTables(record.spec(), 0))
-                                  : std::vector<uint32_t>()};
+                                  : std::vector<uint32_t>(),
+          .tenant_id = record.tenant().id()};
 }
 
 void LedgerState::VisitTrialMemory(
@@ -273,6 +274,7 @@ void LedgerState::VisitTrialMemory(
   const auto visit = [&](const placement::FleetMemory& memory) {
     trial.is_at_minimum ? memory_.VisitAtMinimum(function) : function(memory);
   };
+  context_.work.AddLookups(switches_.size());
   swap_layouts();
   trial.is_settled ? memory_.VisitSettled(visit) : visit(memory_);
   swap_layouts();
@@ -363,7 +365,8 @@ void LedgerState::UpdateAdmission(SwitchId switch_id) {
   const proto::SwitchRecord& record = switches_.at(switch_id);
   const bool accepts_placements =
       record.state() == proto::SWITCH_STATE_UP && !record.draining() && !IsDrainOnly(record) &&
-      record.unregistered_data_address().empty() && healthy_switch_ids_.contains(switch_id);
+      record.unregistered_data_address().empty() && healthy_switch_ids_.contains(switch_id) &&
+      !failed_switch_ids_.contains(switch_id);
   memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
   if (accepts_placements) {
     ++release_count_;
@@ -408,21 +411,17 @@ double LedgerState::GetPacketRate(const Record& record) const {
 }
 
 void LedgerState::WakeWaiters(SwitchId switch_id) {
-  for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).waiting_ids) {
+  const AllocationIdSet& ids = allocations_.GetSwitchUsage(switch_id).waiting_ids;
+  if (ids.size() > kMaxDirectWakeCount) {
+    backlog_switch_ids_.insert(switch_id);
+    return;
+  }
+  for (const AllocationId id : ids) {
     if (IsCommitted(id)) Wake(id);
   }
 }
 
-void LedgerState::WakeLostAllocations(const AllocationIdSet& ids) {
-  absl::flat_hash_map<uint32_t, uint32_t> counts_by_tenant;
-  for (const AllocationId id : ids) {
-    woken_lost_ids_.emplace(counts_by_tenant[allocations_.Find(id)->tenant().id()]++, id);
-  }
-}
-
 std::optional<AllocationId> LedgerState::TakeWokenId() {
-  if (!woken_lost_ids_.empty())
-    return woken_lost_ids_.extract(woken_lost_ids_.begin()).value().second;
   if (woken_ids_.empty()) return std::nullopt;
   const AllocationId id = *woken_ids_.begin();
   woken_ids_.erase(woken_ids_.begin());

@@ -43,6 +43,9 @@ struct MemoryTrial {
   std::vector<Layout> layouts = {};
 };
 
+// Gives `record` a new epoch without a switch.
+void MarkLost(Record& record, std::string reason, int64_t unix_time_ms);
+
 class LedgerState {
  public:
   LedgerState(Context& context, Ledger& ledger, Publisher& publisher);
@@ -64,11 +67,23 @@ class LedgerState {
   void StoreAllocation(Record record, Mutation mutation = {});
   // StoreAllocation for each, in one transaction.
   void StoreAllocations(std::vector<Record> records);
-  // StoreRevision for the loss of the idle allocation on `residency`. That follows from the
-  // switch's record alone, so the watchers learn of it at that record's commit, however many
-  // precede this one.
-  void StoreLoss(Record record, const proto::Residency& residency);
   void EraseAllocation(AllocationId id, Mutation mutation = {});
+
+  // A switch's record commits its failure before its allocations are rewritten. Until then the loss
+  // of an idle allocation follows from that record, and no other change of it may be stored. These
+  // are in loss_records.cc.
+  bool HasUnrecordedLoss(const Record& record) const;
+  // Stores the loss of the allocation, if it is unrecorded. Call it before a read or a change.
+  void RecordLoss(AllocationId id);
+  // Tells the watchers of an unrecorded loss. Returns false until the switch's record is committed.
+  bool AnnounceLoss(AllocationId id);
+  // The switches that have failed since the last call.
+  std::set<SwitchId> TakeFailedSwitchIds() { return std::exchange(new_failed_switch_ids_, {}); }
+  // From such a failure to FinishLosses(). The failed switches get no allocation meanwhile.
+  bool HasUnrecordedLosses() const { return !failed_switch_ids_.empty(); }
+  void FinishLosses();
+  // Why the contents of `residency`, which is not live, are gone.
+  std::string DescribeFailure(const proto::Residency& residency) const;
 
   // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
   // before their commit: the number must not go to different contents if that commit never happens.
@@ -171,8 +186,10 @@ class LedgerState {
 
   // The work list: allocations that may be able to take their next step.
   void Wake(AllocationId id) { woken_ids_.insert(id); }
-  // Skips those with an uncommitted change, which their commit wakes.
+  // Skips those with an uncommitted change, which their commit wakes. If they are more than a slice
+  // could rewrite, it leaves them to the caller of TakeBacklogSwitchIds().
   void WakeWaiters(SwitchId switch_id);
+  std::set<SwitchId> TakeBacklogSwitchIds() { return std::exchange(backlog_switch_ids_, {}); }
   std::optional<AllocationId> TakeWokenId();
 
  private:
@@ -194,9 +211,11 @@ class LedgerState {
   RecordPointer AddRevision(Record record, Mutation& mutation, bool announces = true);
   void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation& mutation,
                          bool announces = true);
-  // Wakes the allocations of a failed switch in an order that gives each tenant an equal share of
-  // the transactions, so that no tenant's loss notice waits for all the records of another.
-  void WakeLostAllocations(const AllocationIdSet& ids);
+  // The switch must not accept placements now, or the caller updates its admission.
+  void AddFailedSwitch(SwitchId switch_id);
+  // Whether every leader derives the same revision for the unrecorded loss of `record`.
+  bool IsLossDerived(const Record& record) const;
+  Record DeriveLoss(const Record& record) const;
   void RecordChange(const Record& record);
   // Return the number of blocks released or granted.
   size_t ReleaseBlocks(const Record& record);
@@ -219,7 +238,7 @@ class LedgerState {
   uint64_t switch_change_count_ = 0;
   std::map<uint32_t, size_t> switch_counts_by_cell_;
   std::multiset<std::string> switch_addresses_;
-  AllocationIndex allocations_;
+  AllocationIndex allocations_{context_.work};
   // The blocks of exactly the live residencies.
   placement::FleetMemory memory_;
   // One element for each uncommitted mutation.
@@ -233,8 +252,9 @@ class LedgerState {
   uint64_t release_count_ = 0;
   uint64_t admission_count_ = 0;
   AllocationIdSet woken_ids_;
-  // Taken first, in the order of their index among their tenant's.
-  std::set<std::pair<uint32_t, AllocationId>> woken_lost_ids_;
+  std::set<SwitchId> backlog_switch_ids_;
+  std::set<SwitchId> failed_switch_ids_;
+  std::set<SwitchId> new_failed_switch_ids_;
   std::vector<uint32_t> changed_tenant_ids_;
   std::set<uint32_t> interrupted_tenant_ids_;
   PolicyTable policies_{context_, ledger_};

@@ -42,13 +42,12 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
         if (!notices) return;
         for (const RecordPointer& lost : notices.mapped()) publisher_.Announce(*lost);
       });
-      for (const auto& [id, resident] : memory->residents) {
-        interrupted_tenant_ids_.insert(allocations_.Find(id)->tenant().id());
-      }
+      for (const auto& [id, resident] : memory->residents)
+        interrupted_tenant_ids_.insert(resident.tenant_id);
     }
     memory_.ClearSwitch(switch_id);
     switch_traffic_.erase(switch_id);
-    WakeLostAllocations(allocations_.GetSwitchUsage(switch_id).ids);
+    if (!allocations_.GetSwitchUsage(switch_id).ids.empty()) AddFailedSwitch(switch_id);
   }
   WakeWaiters(switch_id);
   // Its lost allocations no longer keep their rack from the creates of their groups.

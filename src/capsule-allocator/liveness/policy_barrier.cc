@@ -1,74 +1,82 @@
 #include "liveness/policy_barrier.h"
 
-#include <functional>
-#include <utility>
-
 #include "allocator_limits/limits.h"
 #include "base/forwarding_lease.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 
-void PolicyBarrier::RespondAfterConfirmations(RequestHandle handle, uint32_t tenant_id) {
-  const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(tenant_id);
-  Waiter waiter;
-  waiter.handle = handle;
-  for (const AllocationId id : usage.ids) {
-    const RecordPointer record = state_.allocations().Find(id);
-    const bool has_endpoints = !record->spec().endpoints().empty();
-    if (has_endpoints && !record->has_primary())
-      waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
-    for (const proto::Residency* residency : ListResidencies(*record)) {
-      Confirmation& confirmation = waiter.missing_confirmations.emplace_back();
-      confirmation.allocation_id = id;
-      confirmation.has_endpoints = has_endpoints;
-      confirmation.residency.mutable_host()->set_switch_id(residency->host().switch_id());
-      confirmation.residency.set_generation(residency->generation());
-    }
+void PolicyBarrier::ApplyPolicy(RequestHandle handle, uint32_t tenant_id,
+                                bool awaits_confirmations) {
+  jobs_.Start(
+      [this, waiter = std::make_shared<Waiter>(Waiter{handle, tenant_id, awaits_confirmations})] {
+        if (RewriteNextRecord(*waiter)) return JobQueue::Step::kContinue;
+        ledger_.RunAfterCommit([this, waiter] { StartConfirmations(waiter); });
+        return JobQueue::Step::kDone;
+      });
+}
+
+bool PolicyBarrier::RewriteNextRecord(Waiter& waiter) {
+  const AllocationIndex& index = state_.allocations();
+  if (!AdvanceCursor(index.GetTenantUsage(waiter.tenant_id).ids, waiter.cursor)) return false;
+  const RecordPointer record = index.Find(waiter.cursor);
+  // The record of a loss gets the policy too.
+  if (state_.policies().IsOutdated(*record) && !state_.HasUnrecordedLoss(*record))
+    state_.StoreAllocation(*record);
+  if (!waiter.awaits_confirmations) return true;
+  const bool has_endpoints = !record->spec().endpoints().empty();
+  if (has_endpoints && !record->has_primary())
+    waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
+  for (const proto::Residency* residency : ListResidencies(*record)) {
+    const SwitchId switch_id = residency->host().switch_id();
+    waiter.missing_confirmations.push_back(
+        {record->id(), switch_id, residency->generation(), has_endpoints});
+    waiter.sequences.try_emplace(switch_id);
   }
-  ledger_.RunAfterCommit([this, waiter = std::move(waiter)]() mutable {
-    waiter.deadline = context_.now + kPolicyConfirmationTimeout;
-    for (Confirmation& confirmation : waiter.missing_confirmations) {
-      if (const auto* session = publisher_.FindSession(confirmation.residency.host().switch_id())) {
-        confirmation.sequence = session->last_change_sequence();
-      }
-    }
-    if (!RespondIfDue(waiter)) waiters_.push_back(std::move(waiter));
-  });
+  return true;
 }
 
-void PolicyBarrier::Tick() {
-  waiters_.remove_if(std::bind_front(&PolicyBarrier::RespondIfDue, this));
+void PolicyBarrier::StartConfirmations(const std::shared_ptr<Waiter>& waiter) {
+  waiter->deadline = context_.now + kPolicyConfirmationTimeout;
+  for (auto& [switch_id, sequence] : waiter->sequences) {
+    if (const SwitchSession* session = publisher_.FindSession(switch_id))
+      sequence = session->last_change_sequence();
+  }
+  jobs_.StartWithoutWrites([this, waiter] { return CheckNextConfirmation(*waiter); });
 }
 
-bool PolicyBarrier::IsConfirmed(const Confirmation& confirmation) const {
-  const auto& [id, residency, sequence, has_endpoints] = confirmation;
-  if (!state_.IsLive(residency)) return state_.IsFenced(residency);
-  const SwitchSession* session = publisher_.FindSession(residency.host().switch_id());
-  return session != nullptr && !session->IsAccessPending(id) &&
-         (session->FindStatus(id) != nullptr || session->confirmed_sequence() >= sequence);
-}
-
-bool PolicyBarrier::RespondIfDue(Waiter& waiter) {
-  std::erase_if(waiter.missing_confirmations, [&](const Confirmation& confirmation) {
-    if (!IsConfirmed(confirmation)) return false;
-    if (confirmation.has_endpoints && !state_.IsLive(confirmation.residency))
-      waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
-    return true;
-  });
+JobQueue::Step PolicyBarrier::CheckNextConfirmation(Waiter& waiter) {
   if (waiter.missing_confirmations.empty()) {
-    if (context_.now < waiter.forwarding_deadline) return false;
+    if (context_.now < waiter.forwarding_deadline) return JobQueue::Step::kWait;
     context_.Respond(waiter.handle, {});
-    return true;
+    return JobQueue::Step::kDone;
   }
-  if (context_.now < waiter.deadline) return false;
+  context_.work.AddLookups(1);
+  const auto [id, switch_id, generation, has_endpoints] = waiter.missing_confirmations.front();
+  proto::Residency residency;
+  residency.mutable_host()->set_switch_id(switch_id);
+  residency.set_generation(generation);
+  const bool is_live = state_.IsLive(residency);
+  const SwitchSession* session = publisher_.FindSession(switch_id);
+  const bool is_confirmed =
+      is_live ? session != nullptr && !session->IsAccessPending(id) &&
+                    (session->FindStatus(id) != nullptr ||
+                     session->confirmed_sequence() >= waiter.sequences.at(switch_id))
+              : state_.IsFenced(residency);
+  if (is_confirmed) {
+    if (has_endpoints && !is_live)
+      waiter.forwarding_deadline = context_.now + kForwardingFenceDelay;
+    waiter.missing_confirmations.pop_front();
+    return JobQueue::Step::kContinue;
+  }
+  if (context_.now < waiter.deadline) return JobQueue::Step::kWait;
   context_.Respond(
       waiter.handle,
       MakeResponse(MakeError(absl::StatusCode::kUnavailable,
                              "the change is stored, but switch {} has not confirmed it and may "
                              "still follow the tenant's earlier policy",
-                             waiter.missing_confirmations.front().residency.host().switch_id())));
-  return true;
+                             switch_id)));
+  return JobQueue::Step::kDone;
 }
 
 }  // namespace capsule::allocator

@@ -28,6 +28,7 @@ allocator::LedgerOptions MakeLedgerOptions(const Fleet& fleet, uint32_t own_id,
     options.initial_switches.push_back(MakeSwitchSpec(config));
   }
   options.generate_random = GenerateRandomUint64;
+  options.get_work_time = Clock::now;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
   return options;
 }

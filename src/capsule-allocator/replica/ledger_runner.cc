@@ -222,6 +222,7 @@ void LedgerRunner::PerformEffects() {
     spdlog::info("{}: {}", event.kind(), event.description());
   }
   if (!effects.events.empty()) output_.PublishEvents(effects.events);
+  if (effects.needs_turn) ScheduleEffects();
 }
 
 void LedgerRunner::PublishState() {

@@ -69,6 +69,7 @@ absl::StatusOr<RecordPointer> FindAllocation(const LedgerState& state,
 }
 
 proto::LedgerResponse GetAllocation(LedgerState& state, const proto::LedgerRequest& request) {
+  state.RecordLoss(request.get().allocation_id());
   const auto found = FindAllocation(state, request, request.get().allocation_id());
   if (!found.ok()) return MakeResponse(found.status());
   const Record& record = **found;
@@ -147,6 +148,8 @@ proto::LedgerResponse ListAllocations(LedgerState& state, const proto::LedgerReq
       list.set_next_after_id(*std::prev(id));
       break;
     }
+    // A loss keeps the record's tenant and switches, so `ids` stays valid.
+    state.RecordLoss(*id);
     const RecordPointer record = index.Find(*id);
     if (IsVisible(*record)) {
       proto::Allocation& allocation = *list.add_allocations();

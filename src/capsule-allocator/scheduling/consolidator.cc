@@ -68,7 +68,8 @@ std::optional<placement::Move> Consolidator::PlanMoveForShortage(const Shortage&
 }
 
 bool Consolidator::HasCompetingWork() const {
-  return state_.fleet().recovering() || relocator_.HasUnblockedWork() ||
+  return state_.fleet().recovering() || state_.HasUnrecordedLosses() ||
+         relocator_.HasUnblockedWork() ||
          std::ranges::any_of(state_.switches(), [&](const auto& entry) {
            return entry.second.filling() && AcceptsPlacements(state_, entry.first);
          });

@@ -44,7 +44,8 @@ void ElasticSizer::Resume(AllocationId id) {
   const auto pending = pending_word_counts_.extract(id);
   if (!pending) return;
   const RecordPointer record = state_.allocations().Find(id);
-  if (record && record->has_primary()) StartElasticShrink(state_, *record, pending.mapped());
+  if (record && state_.IsLive(record->primary()))
+    StartElasticShrink(state_, *record, pending.mapped());
 }
 
 ElasticSizer::Inputs ElasticSizer::ReadInputs(SwitchId switch_id) const {

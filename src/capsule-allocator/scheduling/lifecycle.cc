@@ -17,19 +17,6 @@ bool IsCommittedMove(const proto::Operation& operation) {
   return operation.result().moved() && operation.row_counts().empty();
 }
 
-void MarkLost(Record& record, std::string reason, int64_t unix_time_ms) {
-  if (record.has_primary()) record.set_former_switch_id(record.primary().host().switch_id());
-  RevokePrimary(record, true);
-  RevokeDestination(record, true);
-  record.clear_move();
-  record.set_state(proto::ALLOCATION_STATE_LOST);
-  record.set_skipped_epoch_count(CountSkippedEpochs(record));
-  record.set_epoch(record.epoch() + 1);
-  record.set_loss_reason(std::move(reason));
-  record.set_loss_unix_ms(unix_time_ms);
-  record.set_revision(LedgerState::GetNextRevision(record));
-}
-
 }  // namespace
 
 void FinishInLedger(const Context& context, LedgerState& state, RequestLog& requests,
@@ -124,28 +111,10 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
   state_.StoreRevision(std::move(record), std::move(mutation));
 }
 
-std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const {
-  const SwitchId switch_id = residency.host().switch_id();
-  const proto::SwitchRecord* host = state_.FindSwitch(switch_id);
-  if (host != nullptr && !host->loss_reason().empty()) return host->loss_reason();
-  return fmt::format("switch {} stopped answering", switch_id);
-}
-
-void Lifecycle::DeclarePrimaryLost(const Record& record) {
-  const proto::Residency& primary = record.primary();
-  const proto::SwitchRecord* host = state_.FindSwitch(primary.host().switch_id());
-  if (host == nullptr || host->loss_reason().empty() || IsBusy(record) ||
-      !state_.IsCommitted(record.id())) {
-    return DeclareLost(record, DescribeFailure(primary));
-  }
-  Record lost = record;
-  MarkLost(lost, host->loss_reason(), host->loss_unix_ms());
-  state_.StoreLoss(std::move(lost), primary);
-}
-
 void Lifecycle::AdvancePrimary(const Record& record) {
   const proto::Residency& primary = record.primary();
-  if (!state_.IsLive(primary)) return DeclarePrimaryLost(record);
+  if (state_.HasUnrecordedLoss(record)) return state_.RecordLoss(record.id());
+  if (!state_.IsLive(primary)) return DeclareLost(record, state_.DescribeFailure(primary));
   const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
   if (!IsBusy(record) || status == nullptr) return;
   if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {

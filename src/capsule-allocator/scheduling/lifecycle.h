@@ -32,15 +32,11 @@ class Lifecycle {
   // Declares the loss once the primary has stopped serving. Requires Residency.rejection.
   void AdvanceRejection(const Record& record);
 
-  // Why the contents of `residency`, which is not live, are gone.
-  std::string DescribeFailure(const proto::Residency& residency) const;
   void Tick();
 
  private:
   // Returns true until kForwardingFenceDelay after the first call for `id`. Tick then wakes it.
   bool WaitForForwardingLeases(AllocationId id);
-  // The primary is not live.
-  void DeclarePrimaryLost(const Record& record);
   void AdvancePrimary(const Record& record);
   void HandleRejection(Record record, const std::string& error);
   void Complete(Record record, const proto::PlacementStatus& status);

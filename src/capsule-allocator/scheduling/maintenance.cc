@@ -1,5 +1,6 @@
 #include "scheduling/maintenance.h"
 
+#include <deque>
 #include <utility>
 
 #include "allocator_limits/limits.h"
@@ -12,9 +13,15 @@ namespace {
 
 using std::chrono::seconds;
 
+// A deletion that has had to wait longer needs a new report, as a capsule may have arrived.
+constexpr Duration kMaxIdleReportAge = std::chrono::milliseconds(500);
+
 }  // namespace
 
-void Maintenance::Tick() { ExpireTokens(); }
+void Maintenance::Tick() {
+  if (HasExpiredToken() && !std::exchange(is_expiring_tokens_, true))
+    jobs_.Start([this] { return ExpireNextToken(); });
+}
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
   DeleteExpiredAllocations(switch_id);
@@ -36,20 +43,41 @@ bool Maintenance::AreShardsIdleFor(const Record& record, Duration duration) cons
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
-  const AllocationIdSet ids = state_.allocations().GetSwitchUsage(switch_id).expiring_ids;
-  for (const AllocationId id : ids) {
-    const RecordPointer record = state_.allocations().Find(id);
+  std::deque<RecordPointer> records;
+  for (const AllocationId id : state_.allocations().GetSwitchUsage(switch_id).expiring_ids) {
+    RecordPointer record = state_.allocations().Find(id);
     const seconds ttl(record->spec().ttl_s());
     if (scheduler_.HasWaitingChange(id)) state_.RecordActivity(id);
     if (IsBusy(*record) || record->tenant().suspended()) continue;
     const Traffic& traffic = state_.GetAllocationTraffic(id);
-    if (!record->awaits_first_use()) {
-      if (IsIdleFor(id, ttl) && AreShardsIdleFor(*record, ttl)) DeleteIdleAllocation(*record);
-    } else if (traffic.sample_time == context_.now && traffic.was_used) {
-      Record used_record = *record;
-      used_record.clear_awaits_first_use();
-      state_.StoreAllocation(std::move(used_record));
+    if (record->awaits_first_use() ? traffic.sample_time == context_.now && traffic.was_used
+                                   : IsIdleFor(id, ttl) && AreShardsIdleFor(*record, ttl)) {
+      records.push_back(std::move(record));
     }
+  }
+  if (records.empty() || !expiring_switch_ids_.insert(switch_id).second) return;
+  const TimePoint deadline = context_.now + kMaxIdleReportAge;
+  jobs_.Start([this, switch_id, deadline, records = std::move(records)]() mutable {
+    if (records.empty() || context_.now > deadline || state_.IsHalted()) {
+      expiring_switch_ids_.erase(switch_id);
+      return JobQueue::Step::kDone;
+    }
+    ApplyIdleReport(records.front());
+    records.pop_front();
+    return JobQueue::Step::kContinue;
+  });
+}
+
+void Maintenance::ApplyIdleReport(const RecordPointer& record) {
+  if (state_.allocations().Find(record->id()) != record || state_.HasUnrecordedLoss(*record)) {
+    return;
+  }
+  if (record->awaits_first_use()) {
+    Record used_record = *record;
+    used_record.clear_awaits_first_use();
+    state_.StoreAllocation(std::move(used_record));
+  } else if (!scheduler_.HasWaitingChange(record->id())) {
+    DeleteIdleAllocation(*record);
   }
 }
 
@@ -59,14 +87,6 @@ void Maintenance::DeleteIdleAllocation(Record record) {
   BeginDeletion(record);
   state_.StoreAllocation(record);
   AdvanceShardSet(state_, record);
-}
-
-void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {
-  const AllocationIdSet ids = state_.allocations().GetTenantUsage(tenant_id).ids;
-  for (const AllocationId id : ids) {
-    const RecordPointer record = state_.allocations().Find(id);
-    if (state_.policies().IsOutdated(*record)) state_.StoreAllocation(*record);
-  }
 }
 
 void Maintenance::RebalanceSwitch(SwitchId switch_id) {
@@ -91,14 +111,20 @@ void Maintenance::MoveLoadAway(SwitchId switch_id, double min_load, placement::L
   }
 }
 
-void Maintenance::ExpireTokens() {
+bool Maintenance::HasExpiredToken() const {
   const auto& expiries = state_.allocations().token_expiries();
-  const int64_t unix_time_ms = context_.GetSteadyTimeMs();
-  while (!expiries.empty() && expiries.begin()->first <= unix_time_ms) {
-    Record record = *state_.allocations().Find(expiries.begin()->second);
-    DropExpiredTokens(record, unix_time_ms);
-    state_.StoreAllocation(std::move(record));
-  }
+  return !expiries.empty() && expiries.begin()->first <= context_.GetSteadyTimeMs();
+}
+
+JobQueue::Step Maintenance::ExpireNextToken() {
+  is_expiring_tokens_ = HasExpiredToken() && !state_.IsHalted();
+  if (!is_expiring_tokens_) return JobQueue::Step::kDone;
+  const AllocationId id = state_.allocations().token_expiries().begin()->second;
+  state_.RecordLoss(id);
+  Record record = *state_.allocations().Find(id);
+  DropExpiredTokens(record, context_.GetSteadyTimeMs());
+  state_.StoreAllocation(std::move(record));
+  return JobQueue::Step::kContinue;
 }
 
 }  // namespace capsule::allocator

@@ -152,7 +152,7 @@ void MoveCoordinator::AdvanceMove(const Record& record) {
       state_.StoreAllocations(std::move(records));
     }
   } else if (!is_source_live) {
-    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
+    lifecycle_.DeclareLost(record, state_.DescribeFailure(record.primary()));
   } else if (destination == DestinationState::kCancelled) {
     Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
   } else {

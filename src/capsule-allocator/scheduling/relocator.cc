@@ -65,6 +65,10 @@ void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   step_budget_ = kMaxRelocationStepsPerTick;
   group_mover_.Tick();
+  if (state_.HasUnrecordedLosses()) {
+    tick_work_.placed_count = 0;
+    return;
+  }
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
        count > 0 && !unplaced_ids.empty(); --count) {
@@ -218,7 +222,8 @@ void Relocator::DrainSwitch(SwitchId switch_id) {
 
 void Relocator::Relocate(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
-  if (!record || !NeedsRelocation(*record) ||
+  // A plan needs every lost allocation and its reservation, and may move the members of a group.
+  if (!record || !NeedsRelocation(*record) || state_.HasUnrecordedLosses() ||
       (record->has_primary() ? IsBusy(*record)
                              : !AwaitsPlacement(*record) || state_.fleet().recovering())) {
     return;

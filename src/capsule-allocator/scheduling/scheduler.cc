@@ -77,6 +77,18 @@ proto::LedgerResponse Scheduler::Cancel(const proto::LedgerRequest& request) {
 void Scheduler::Resume(AllocationId id) {
   state_.RemoveReservation(id);
   if (!state_.allocations().Find(id)) FlushChanges(id);
+  ResumeWaiters(id);
+}
+
+void Scheduler::ContinueResumes() {
+  while (!interrupted_ids_.empty()) {
+    if (slice_.IsOver()) return context_.work.RequestTurn();
+    ResumeWaiters(TakeNextIds(interrupted_ids_, interrupted_cursor_, 1).front());
+  }
+}
+
+void Scheduler::ResumeWaiters(AllocationId id) {
+  interrupted_ids_.erase(id);
   auto node = waiting_keys_.extract(id);
   if (!node) return;
   for (const Priority priority : {kOtherAllocation, kOperator, kOwner}) {
@@ -93,9 +105,17 @@ void Scheduler::FlushChanges(AllocationId id) {
 
 void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys) {
   for (auto next = keys.begin(); next != keys.end(); ++next) {
+    state_.RecordLoss(id);
     const RecordPointer record = state_.allocations().Find(id);
-    if (priority != kOtherAllocation &&
-        ((record && IsBusy(*record)) || blocked_keys_.contains(id) || held_ids_.contains(id))) {
+    const bool is_blocked =
+        priority != kOtherAllocation &&
+        ((record && IsBusy(*record)) || blocked_keys_.contains(id) || held_ids_.contains(id));
+    // The first is never left, because the room that the allocation has vacated may be for it.
+    if (!is_blocked && next != keys.begin() && slice_.IsOver()) {
+      interrupted_ids_.insert(id);
+      context_.work.RequestTurn();
+    }
+    if (is_blocked || interrupted_ids_.contains(id)) {
       std::vector<std::string>& waiting = waiting_keys_[id][priority];
       waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
       return;
@@ -123,7 +143,7 @@ void Scheduler::ServeQueue() {
   if (std::exchange(served_release_count_, state_.release_count()) != state_.release_count()) {
     queue_.StartRound();
   }
-  while (attempts_since_tick_ < kMaxQueueAttemptsPerTick) {
+  while (attempts_since_tick_ < kMaxQueueAttemptsPerTick && queue_.size() > 0 && !slice_.IsOver()) {
     const std::optional<std::string> key = queue_.TakeTurn();
     if (!key) return;
     ++attempts_since_tick_;
@@ -133,7 +153,7 @@ void Scheduler::ServeQueue() {
 
 void Scheduler::Tick() {
   attempts_since_tick_ = 0;
-  while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now) {
+  while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now && !slice_.IsOver()) {
     const std::string key = retry_times_.extract(retry_times_.begin()).value().second;
     const auto entry = entries_.find(key);
     if (entry != entries_.end() && entry->second.has_retry_time) Attempt(key);
@@ -172,9 +192,12 @@ void Scheduler::Attempt(const std::string& key) {
   RemoveWaiter(key, entry);
   const AllocationId id = entry.change.identity.allocation_id;
   if (const auto blocked = blocked_keys_.find(id);
-      (blocked != blocked_keys_.end() && blocked->second != key) || held_ids_.contains(id)) {
+      (blocked != blocked_keys_.end() && blocked->second != key) || held_ids_.contains(id) ||
+      (interrupted_ids_.contains(id) && state_.allocations().Find(id))) {
     return AddWaiter(key, entry, id);
   }
+  context_.work.AddAttempt();
+  state_.RecordLoss(id);
   const AttemptResult result = handler_.Attempt(entry.change);
   if (result.retry_time) {
     entry.has_retry_time = true;

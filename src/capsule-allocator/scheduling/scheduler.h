@@ -38,6 +38,9 @@ class Scheduler {
   // ends its queued changes too.
   void Resume(AllocationId id);
 
+  // Continues the calls of Resume that the end of a slice has interrupted.
+  void ContinueResumes();
+
   // Attempts a bounded number of queued requests, if memory has been freed since their last try.
   void ServeQueue();
 
@@ -86,8 +89,9 @@ class Scheduler {
     std::string shortage;
   };
 
-  // Attempts `keys`, which waited for the allocation, until it is busy or blocked. The rest wait
-  // again.
+  void ResumeWaiters(AllocationId id);
+  // Attempts `keys`, which waited for the allocation, until it is busy or blocked, or the slice is
+  // over. The rest wait again.
   void ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys);
   // `keys` waited for the allocation. Returns how many of the first were merged into the next.
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
@@ -121,6 +125,10 @@ class Scheduler {
   // later changes wait behind it, so that they run in the order of arrival.
   absl::flat_hash_map<AllocationId, std::string> blocked_keys_;
   absl::flat_hash_set<AllocationId> held_ids_;
+  // The allocations whose waiters were left for a later slice. New changes wait behind those.
+  AllocationIdSet interrupted_ids_;
+  AllocationId interrupted_cursor_ = 0;
+  WorkSlice slice_{context_.options, context_.work};
   // May hold the keys of entries that no longer wait.
   std::set<std::pair<TimePoint, std::string>> retry_times_;
   AdmissionQueue queue_;

@@ -164,7 +164,11 @@ void AdvanceShardSet(LedgerState& state, const Record& record) {
   if (IsCompleteSet(record, shards)) return;
   for (const RecordPointer& shard : shards) {
     const bool is_installing = IsCreate(shard->operation());
-    // The end of any other change calls this again.
+    if (state.HasUnrecordedLoss(*shard)) {
+      state.Wake(shard->id());
+      continue;
+    }
+    // That wake and the end of any other change call this again.
     if (!IsVisible(*shard) || (IsBusy(*shard) && !is_installing)) continue;
     Record deleted = *shard;
     if (is_installing) FailOperation(deleted, DescribeIncompleteSet(shards));

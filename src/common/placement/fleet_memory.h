@@ -46,6 +46,7 @@ struct Resident {
   StageCounts stage_counts{};
   // For an elastic allocation: the blocks of each array at its minimum. Otherwise empty.
   std::vector<uint32_t> min_block_counts = {};
+  uint32_t tenant_id = 0;
 
   // No change of the allocation is in progress.
   bool IsSettled() const { return movable && !is_leaving && retired_blocks.empty(); }
