@@ -52,6 +52,13 @@ class SimulatedPath {
     return result;
   }
 
+  // The capsules in flight time out.
+  void RecordOverdueCapsule() {
+    const uint32_t count = send_times_.size();
+    credits_.RecordOverdueCapsule({count, count, 1s, path_delay}, now_);
+    send_times_.clear();
+  }
+
   static constexpr Duration kStep = 100us;
   Duration delay = 200us;
   client::PathDelay path_delay;
@@ -154,17 +161,33 @@ TEST(CreditsTest, OverloadOfAJitteryPathKeepsTheRateAndBoundsTheWait) {
   EXPECT_LT(RunWithJitter(path, 1s, 1).max_round_trip, 60ms);
 }
 
+TEST(CreditsTest, StarvedLinkIsNotFloodedAndRegainsItsRate) {
+  SimulatedPath path;
+  path.path_delay = {.timeout_us = 500'000};
+  path.delay = 10ms;
+  path.Run(1s, 5, 10);
+  EXPECT_EQ(path.Run(500ms, 5, 0).refused_count, 0);
+  path.RecordOverdueCapsule();
+  EXPECT_GT(path.Run(2s, 5, 0).refused_count, 99'000);
+  path.Run(500ms, 5, 10);
+  EXPECT_EQ(path.Run(1s, 5, 10).refused_count, 0);
+}
+
 TEST(CreditsTest, HeldCapsulesAreLimitedToWhatThePathDeliversInAnEighthOfTheTimeout) {
   TimePoint now{1h};
   Credits credits(now);
   for (int interval = 0; interval < 20; ++interval) {
-    EXPECT_TRUE(interval > 12 || credits.max_held_count() == UINT32_MAX);
+    EXPECT_TRUE(interval > 12 || credits.TryHold(10'000, now));
     for (int count = 0; count < 40; ++count) credits.RecordReply(Credits::Source::kDelayed, {}, {});
     credits.Update({10'000, 64, 1s}, now += client::kCreditInterval);
   }
-  EXPECT_EQ(credits.max_held_count(), 500);
-  credits.Update({64, 64, 1s}, now + client::kCreditInterval);
-  EXPECT_EQ(credits.max_held_count(), UINT32_MAX);
+  EXPECT_TRUE(credits.TryHold(499, now));
+  EXPECT_FALSE(credits.TryHold(500, now));
+  // The sender still has its backlog when the held capsules have left.
+  credits.Update({64, 64, 1s}, now += client::kCreditInterval);
+  EXPECT_FALSE(credits.TryHold(500, now));
+  credits.Update({64, 64, 1s}, now += 1s);
+  EXPECT_TRUE(credits.TryHold(10'000, now));
 }
 
 // B671

@@ -117,6 +117,19 @@ TEST_F(SlowPathTest, BypassAndRepetitionWaitForThePathsTimeout) {
   EXPECT_GT(Clock::now() - start, 390ms);
 }
 
+TEST_F(SlowPathTest, LaneThatStaysUnreadRefusesNewWork) {
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  SetPathDelay(100ms, {});
+  for (uint32_t count = 0; count <= kMaxUncongestedCount; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  RunChannel(200ms, [] {});
+  EXPECT_TRUE(WaitUntil([&] {
+    channel_->Poll(20ms);
+    return !channel_->Submit(allocation_, program_, {});
+  }));
+  EXPECT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
+}
+
 TEST_F(SlowPathTest, QueueDelayMergesDatagramsButFlushSendsAtOnce) {
   node_.Connect(*channel_);
   SetPathDelay(500ms, 50ms);

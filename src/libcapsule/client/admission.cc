@@ -20,10 +20,10 @@ constexpr uint32_t kReservedSlotDivisor = 16;
       (!flow.credits.is_congested() && !may_flood_endpoint)) {
     return Verdict::kSend;
   }
-  RecordShortage(flow, ReadPollingClock());
+  const TimePoint now = ReadPollingClock();
+  RecordShortage(flow, now);
   if (flow.pending_count < flow.credits.limit()) return Verdict::kSend;
-  if (flow.credits.is_congested() || flow.held_count >= flow.credits.max_held_count())
-    return Verdict::kRefuse;
+  if (!flow.credits.TryHold(flow.held_count, now)) return Verdict::kRefuse;
   return may_flood_endpoint && flow.route.IsSwitchAvailable() ? Verdict::kHold : Verdict::kSend;
 }
 
@@ -47,7 +47,7 @@ bool Admission::HasFreeSlot(Flow& flow, bool is_follow_up) const {
 void Admission::RecordShortage(Flow& flow, TimePoint now) const {
   // Replies that have arrived since the last poll belong to the interval.
   if (capsules_.last_poll_time() >= flow.credits.GetIntervalEnd())
-    flow.UpdateCredits(capsules_.options().timeout, now);
+    flow.credits.Update(flow.GetUsage(capsules_.options().timeout), now);
   flow.credits.RecordShortage(now);
 }
 

@@ -35,6 +35,22 @@ void Credits::RecordShortage(TimePoint now) {
   if (!std::exchange(has_shortage_, true) && !had_shortage_) endpoint_reply_time_ = now;
 }
 
+bool Credits::TryHold(uint32_t held_count, TimePoint now) {
+  if (!is_congested_ && held_count < max_held_count_) return true;
+  held_limit_deadline_ = now + kRecurrenceDuration;
+  // The backlog would have grown.
+  is_congested_ |= has_queue_;
+  return false;
+}
+
+void Credits::RecordOverdueCapsule(const Usage& usage, TimePoint now) {
+  // Replies show the queue by themselves, or show that only an endpoint is dead.
+  if (CountReplies() > 0 || now - reply_time_ < target_queue_delay_) return;
+  if (now >= recurrence_deadline_ && usage.pending_count <= kMaxUncongestedCount) return;
+  is_congested_ = has_queue_ = true;
+  limit_ = kMinCredits;
+}
+
 bool Credits::IsSilent(TimePoint last_poll_time, TimePoint now) {
   if (!std::exchange(has_checked_silence_, true)) reply_time_ = std::max(reply_time_, now);
   return last_poll_time >= reply_time_ + kMinSilenceDuration;
@@ -67,9 +83,10 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   if (CountReplies() > 0) {
     reply_time_ = now;
     has_queue_ = ShrinkToQueue(usage, interval, now);
-  } else if (now - reply_time_ >=
-             usage.path_delay.ExtendTimeout(kMinSilenceDuration, usage.timeout)) {
-    // An outage is no overload: refusing capsules would not shorten it.
+  } else if (now - reply_time_ >= kMinSilenceDuration &&
+             !(usage.path_delay.IsRemote() && usage.is_switch_available)) {
+    // An outage is no overload: refusing capsules would not shorten it. But a network can starve
+    // one link while its switch still answers probes.
     is_congested_ = has_queue_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
     queue_start_time_.reset();
@@ -92,7 +109,8 @@ void Credits::Update(const Usage& usage, TimePoint now) {
 }
 
 void Credits::LimitHeldCapsules(const Usage& usage, TimePoint now) {
-  if (usage.pending_count == usage.in_flight_count) {
+  const bool is_limiting = now < held_limit_deadline_;
+  if (usage.pending_count == usage.in_flight_count && !is_limiting) {
     hold_start_time_.reset();
     max_held_count_ = UINT32_MAX;
     return;
@@ -104,7 +122,7 @@ void Credits::LimitHeldCapsules(const Usage& usage, TimePoint now) {
     if (duration < max_wait) return;
     // Without any reply the credits double, which releases the held capsules.
     const double count = 1.0 * hold_reply_count_ * max_wait.count() / duration.count();
-    max_held_count_ = hold_reply_count_ == 0
+    max_held_count_ = hold_reply_count_ == 0 && !is_limiting
                           ? UINT32_MAX
                           : std::clamp<double>(count, kMaxUncongestedCount, kMaxCredits);
   }
@@ -168,6 +186,10 @@ void Credits::Grow(const Usage& usage, TimePoint now) {
     const uint32_t interval_count =
         1 + std::max(base_round_trip_, target_queue_delay_) / kCreditInterval;
     increase = std::min(CountReplies(), 1 + limit_ / kCongestedGrowthDivisor / interval_count);
+    // A round trip far below the target leaves room for more, as after a stall.
+    const double deliverable_count = CountDeliveries(target_queue_delay_);
+    if (deliverable_count > limit_ + increase)
+      increase = std::min<double>(deliverable_count - limit_, CountReplies());
   } else if (now - endpoint_reply_time_ >= max_silence) {
     // The endpoints are dead or defer their replies, and must not hold up other capsules.
     increase = limit_;

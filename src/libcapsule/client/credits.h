@@ -33,6 +33,7 @@ class Credits {
     // ChannelOptions::timeout.
     Duration timeout;
     PathDelay path_delay{};
+    bool is_switch_available = true;
   };
 
   explicit Credits(TimePoint now)
@@ -42,8 +43,6 @@ class Credits {
 
   uint32_t limit() const { return limit_; }
   bool is_congested() const { return is_congested_; }
-  // Of the capsules that wait for a credit: what the path delivers in a short time.
-  uint32_t max_held_count() const { return max_held_count_; }
   // When Update is due.
   TimePoint GetIntervalEnd() const { return interval_end_time_; }
 
@@ -69,6 +68,12 @@ class Credits {
   void ShortenInterval();
   // A capsule found no credit.
   void RecordShortage(TimePoint now);
+  // Whether that capsule may wait, behind `held_count` others. They are limited to what the path
+  // delivers in a short time. Follows RecordShortage.
+  bool TryHold(uint32_t held_count, TimePoint now);
+  // A switch that answers probes has left a capsule unread for the path's timeout, or unanswered
+  // for the capsule's. Behind such a queue no reply may come in time to show it.
+  void RecordOverdueCapsule(const Usage& usage, TimePoint now);
   // No capsule is pending, so none is in a queue. In overload that happens whenever one poll reads
   // the replies of all credits, so a congestion with a recent shortage lasts.
   void RecordEmptyPath() {
@@ -140,6 +145,8 @@ class Credits {
   TimePoint shortage_time_;
   // Until then a queue is a congestion at once, because the sender has had one.
   TimePoint recurrence_deadline_;
+  // Until then `max_held_count_` stays, because the sender has reached it.
+  TimePoint held_limit_deadline_;
   // The end of the last interval with replies, or the first IsSilent.
   TimePoint reply_time_;
 };

@@ -137,8 +137,14 @@ TimePoint Dispatcher::GetBypassTime(const CapsuleSlot& slot, const Attempt* atte
 
 Dispatcher::Verdict Dispatcher::CheckUnansweredAttempt(const CapsuleSlot& slot,
                                                        const Attempt& attempt, TimePoint now) {
-  if (GetBypassTime(slot, &attempt, now) <= now) return Verdict::kBypass;
   const ChannelOptions& options = capsules_.options();
+  const Credits::Usage usage = slot.flow->GetUsage(options.timeout);
+  const bool is_slow_path = usage.path_delay.IsRemote() && usage.is_switch_available;
+  const Duration overdue_age =
+      attempt.is_in_flight ? capsules_.ExtendTimeout(*slot.flow, kBypassDelay) : options.timeout;
+  if (is_slow_path && now >= attempt.send_time + overdue_age)
+    slot.flow->credits.RecordOverdueCapsule(usage, now);
+  if (GetBypassTime(slot, &attempt, now) <= now) return Verdict::kBypass;
   const uint32_t unanswered_count = slot.progress.unanswered_count;
   const TimePoint start_time =
       unanswered_count > 0 ? slot.start_time.Expand(now) : attempt.send_time;
@@ -148,10 +154,10 @@ Dispatcher::Verdict Dispatcher::CheckUnansweredAttempt(const CapsuleSlot& slot,
   if (!attempt.may_execute) return has_moved ? Verdict::kResend : Verdict::kWait;
   const Duration retry_interval = capsules_.ExtendTimeout(
       *slot.flow, options.retry_interval * (1 << std::min(unanswered_count, 2U)));
-  const bool needs_new_attempt = slot.options.idempotent &&
-                                 now >= attempt.send_time + retry_interval &&
-                                 (!attempt.is_in_flight || (has_moved && !slot.WritesMemory())) &&
-                                 !IsQueuedAtEndpoint(attempt, now);
+  const bool needs_new_attempt =
+      slot.options.idempotent && now >= attempt.send_time + retry_interval &&
+      (!attempt.is_in_flight || (has_moved && !slot.WritesMemory())) &&
+      !IsQueuedAtEndpoint(attempt, now) && !(is_slow_path && slot.flow->credits.is_congested());
   return needs_new_attempt ? Verdict::kResend : Verdict::kWait;
 }
 

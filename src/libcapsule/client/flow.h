@@ -26,9 +26,9 @@ struct alignas(64) Flow : HotObject {
   bool IsCurrent() const { return route.IsCurrent(generation, epoch()); }
   uint32_t CountInFlight() const { return pending_count - held_count; }
 
-  // Requires now >= credits.GetIntervalEnd().
-  void UpdateCredits(Duration timeout, TimePoint now) {
-    credits.Update({pending_count, CountInFlight(), timeout, route.GetPathDelay()}, now);
+  Credits::Usage GetUsage(Duration timeout) const {
+    return {pending_count, CountInFlight(), timeout, route.GetPathDelay(),
+            route.IsSwitchAvailable()};
   }
 
   void ForgetLane() {

@@ -33,6 +33,7 @@ struct alignas(8) PathDelay {
     return kQueueDelayCount * GetQueueDelay();
   }
 
+  bool IsRemote() const { return timeout_us > 0; }
   Duration GetTimeout() const { return std::chrono::microseconds(timeout_us); }
   Duration GetQueueDelay() const { return std::chrono::microseconds(queue_delay_us); }
   bool operator==(const PathDelay&) const = default;

@@ -220,14 +220,15 @@ inline void PendingCapsules::CompleteWithReply(uint32_t slot_index, const wire::
   const CapsuleSlot& slot = slots_[slot_index];
   const bool is_from_endpoint = (header.flags & wire::kEndpointFlag) != 0;
   const bool is_delayed = (header.flags & (wire::kDeferredFlag | wire::kResentFlag)) != 0 ||
-                          slot.progress.attempt_count > 1;
+                          (slot.progress.attempt_count > 1 &&
+                           (MaskRequestId(header.request_id) & kAttemptMask) != 1 << kAttemptShift);
   Flow& flow = *slot.flow;
   flow.credits.RecordReply(is_delayed         ? Credits::Source::kDelayed
                            : is_from_endpoint ? Credits::Source::kEndpoint
                                               : Credits::Source::kSwitch,
                            now - slot.start_time.Expand(now), now - last_poll_time_);
   if (now >= flow.credits.GetIntervalEnd()) [[unlikely]] {
-    flow.UpdateCredits(options_.timeout, now);
+    flow.credits.Update(flow.GetUsage(options_.timeout), now);
   }
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
