@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -95,15 +96,31 @@ func (spec Spec) toHandle() (*C.capsule_spec, error) {
 }
 
 // Allocation is a handle that follows resizes and moves. After a loss, its capsules fail with
-// ErrDataLoss until AdoptEpoch is called.
+// ErrDataLoss until its own AdoptEpoch is called. Its Client reports its notices until it is closed
+// or deleted.
 type Allocation struct {
 	handle *C.capsule_allocation
+	// Nil until its Client has returned it.
+	subscription *subscription
+	closeOnce    sync.Once
 }
 
 func newAllocation(handle *C.capsule_allocation) *Allocation {
-	allocation := &Allocation{handle}
+	allocation := &Allocation{handle: handle}
 	runtime.SetFinalizer(allocation, func(a *Allocation) { C.capsule_allocation_destroy(a.handle) })
 	return allocation
+}
+
+// Close lets the garbage collector release the handle. The probes and notices of the allocation end
+// once every handle of it, and every service that was opened from one, has been released.
+func (a *Allocation) Close() error {
+	a.closeOnce.Do(a.subscription.removeHandle)
+	return nil
+}
+
+func (a *Allocation) isDeleted() bool {
+	defer runtime.KeepAlive(a)
+	return bool(C.capsule_allocation_is_deleted(a.handle))
 }
 
 // ID identifies the allocation in notices and forwards.

@@ -291,18 +291,97 @@ func TestCrashGivesANoticeAndANewEpoch(t *testing.T) {
 	client, channel := connect(t)
 	allocation, program := createCounters(client, ""), requireValue(capsule.Assemble(counterSource))
 	requireValue(channel.Call(background, allocation, program, makeRequest(0, 9)))
-	requireValue(exec.Command("capsule", "fault", "kill", fmt.Sprint("switch:", allocation.SwitchID())).Output())
+	notice := crashSwitch(client, allocation.ID(), allocation.SwitchID())
 	ctx, cancel := context.WithTimeout(background, time.Minute)
 	defer cancel()
-	notice := requireValue(client.WaitForNotice(ctx))
-	for notice.Kind != capsule.NoticeLost {
-		notice = requireValue(client.WaitForNotice(ctx))
-	}
 	expectEqual(t, []any{notice.AllocationID, notice.Epoch, allocation.IsLost()}, []any{allocation.ID(), uint32(2), true})
 	_, err := channel.Call(ctx, allocation, program, makeRequest(0, 1))
 	expectError(t, err, capsule.ErrDataLoss, "lost")
 	allocation.AdoptEpoch(notice.Epoch)
 	expectEqual(t, requireValue(channel.Call(ctx, allocation, program, makeRequest(0, 1))).Results, []uint64{1})
+}
+
+// crashSwitch returns the NoticeLost of the allocation.
+func crashSwitch(client *capsule.Client, allocationID uint64, switchID uint32) capsule.Notice {
+	requireValue(exec.Command("capsule", "fault", "kill", fmt.Sprint("switch:", switchID)).Output())
+	ctx, cancel := context.WithTimeout(background, time.Minute)
+	defer cancel()
+	for {
+		notice := requireValue(client.WaitForNotice(ctx))
+		if notice.Kind == capsule.NoticeLost && notice.AllocationID == allocationID {
+			requireValue(exec.Command("capsule", "fault", "recover").Output())
+			return notice
+		}
+	}
+}
+
+// blockingContext stops the channel's thread before it submits the operation.
+type blockingContext struct {
+	context.Context
+	once              sync.Once
+	reached, released chan struct{}
+}
+
+func (c *blockingContext) Err() error {
+	c.once.Do(func() { close(c.reached) })
+	<-c.released
+	return nil
+}
+
+func TestOperationStaysInTheEpochOfItsCallAndHandle(t *testing.T) {
+	client, channel := connect(t)
+	first, program := createCounters(client, "adopted"), requireValue(capsule.Assemble(counterSource))
+	second := requireValue(client.FindAllocation(background, "adopted"))
+	ctx := &blockingContext{Context: background, reached: make(chan struct{}), released: make(chan struct{})}
+	result := make(chan error)
+	go func() {
+		_, err := channel.Call(ctx, first, program, makeRequest(0, 100))
+		result <- err
+	}()
+	<-ctx.reached
+	first.AdoptEpoch(crashSwitch(client, first.ID(), first.SwitchID()).Epoch)
+	close(ctx.released)
+	expectError(t, <-result, capsule.ErrDataLoss, "lost")
+	_, err := channel.Call(background, second, program, makeRequest(0, 10))
+	expectError(t, err, capsule.ErrDataLoss, "lost")
+	expectEqual(t, requireValue(channel.Call(background, first, program, makeRequest(0, 1))).Results, []uint64{1})
+}
+
+func collectGarbage() {
+	for round := 0; round < 5; round++ {
+		runtime.GC()
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestNoticesOutlastTheLastUseOfAHandle(t *testing.T) {
+	client, _ := connect(t)
+	allocation := createCounters(client, "monitored")
+	id, switchID := allocation.ID(), allocation.SwitchID()
+	// Neither a repeated Close nor that of another handle ends them.
+	other := requireValue(client.FindAllocation(background, "monitored"))
+	other.Close()
+	other.Close()
+	collectGarbage()
+	expectEqual(t, crashSwitch(client, id, switchID).Epoch, uint32(2))
+}
+
+func TestCloseEndsNotices(t *testing.T) {
+	client, _ := connect(t)
+	owner, _ := connect(t)
+	closed, open := createCounters(owner, "closed"), createCounters(owner, "open")
+	requireValue(client.FindAllocation(background, "closed")).Close()
+	requireValue(client.FindAllocation(background, "open"))
+	collectGarbage()
+	requireSuccess(owner.DeleteAllocation(background, closed))
+	requireSuccess(owner.DeleteAllocation(background, open))
+	ctx, cancel := context.WithTimeout(background, time.Minute)
+	defer cancel()
+	notice := requireValue(client.WaitForNotice(ctx))
+	for notice.Kind != capsule.NoticeDeleted {
+		notice = requireValue(client.WaitForNotice(ctx))
+	}
+	expectEqual(t, notice.AllocationID, open.ID())
 }
 
 func runBenchmarks(b *testing.B, call func(index int)) {

@@ -42,7 +42,9 @@ type submitFunction func(tag C.uint64_t) *C.capsule_error
 type operation struct {
 	ctx        context.Context
 	allocation *Allocation
-	submit     submitFunction
+	// The adopted one when the operation was called.
+	epoch  uint32
+	submit submitFunction
 	// The rest is set before done is closed.
 	reply Reply
 	err   error
@@ -62,6 +64,8 @@ type Channel struct {
 	handle  *C.capsule_channel
 	pending map[C.uint64_t]*operation
 	lastTag C.uint64_t
+	// The last argument of capsule_channel_set_epoch_limit.
+	epochLimit uint32
 }
 
 // OpenChannel opens a channel, which the caller must close.
@@ -90,7 +94,8 @@ func (c *Channel) Close() error {
 	return nil
 }
 
-// Call executes program on allocation, at most once unless the request is idempotent.
+// Call executes program on allocation, at most once unless the request is idempotent. Like every
+// operation, it runs in the epoch that allocation has when it is called, or fails with ErrDataLoss.
 func (c *Channel) Call(ctx context.Context, allocation *Allocation, program *Program,
 	request Request) (Reply, error) {
 	arguments, argumentCount := getWords(cloneSlice(request.Arguments))
@@ -112,7 +117,8 @@ func (c *Channel) Call(ctx context.Context, allocation *Allocation, program *Pro
 // runOperation calls submit on the polling thread, possibly after this method has returned.
 func (c *Channel) runOperation(ctx context.Context, allocation *Allocation,
 	submit submitFunction) (Reply, error) {
-	entry := &operation{ctx: ctx, allocation: allocation, submit: submit, done: make(chan struct{})}
+	entry := &operation{ctx: ctx, allocation: allocation, epoch: allocation.Epoch(), submit: submit,
+		done: make(chan struct{})}
 	if err := c.mailbox.postItem(entry); err != nil {
 		return Reply{}, err
 	}
@@ -164,6 +170,10 @@ func (c *Channel) submitOperations(operations []*operation) (refused []*operatio
 			continue
 		}
 		c.lastTag++
+		if entry.epoch != c.epochLimit {
+			c.epochLimit = entry.epoch
+			C.capsule_channel_set_epoch_limit(c.handle, C.uint32_t(entry.epoch))
+		}
 		if err == nil {
 			err = takeError(entry.submit(c.lastTag))
 		}

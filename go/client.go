@@ -41,8 +41,9 @@ func WithQueueTimeout(timeout time.Duration) CallOption {
 
 // Client calls the allocators.
 type Client struct {
-	handle *C.capsule_client
-	guard  closeGuard
+	handle        *C.capsule_client
+	guard         closeGuard
+	subscriptions subscriptions
 }
 
 // Connect reads the profile. Connections are made on demand.
@@ -64,6 +65,7 @@ func Connect(options ClientOptions) (*Client, error) {
 // usable but receive no more updates.
 func (c *Client) Close() error {
 	c.guard.closeOnce(func() { C.capsule_client_destroy(c.handle) })
+	c.subscriptions.removeAll()
 	return nil
 }
 
@@ -115,6 +117,7 @@ func (c *Client) openAllocation(ctx context.Context, options []CallOption,
 	}); err != nil {
 		return nil, err
 	}
+	c.subscriptions.addHandle(allocation)
 	return allocation, nil
 }
 

@@ -29,6 +29,7 @@ func getShardIndex(key []byte, shardCount int) C.uint32_t {
 }
 
 // OpenShards opens every shard of the set of allocation. One that is not sharded is its only shard.
+// The handle of its own shard adopts epochs together with allocation.
 func (c *Client) OpenShards(ctx context.Context, allocation *Allocation) (Sharded[*Allocation], error) {
 	var shards Sharded[*Allocation]
 	if err := c.call(ctx, allocation, nil, func(*C.capsule_call_options) error {
@@ -41,6 +42,9 @@ func (c *Client) OpenShards(ctx context.Context, allocation *Allocation) (Sharde
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	for _, shard := range shards {
+		c.subscriptions.addHandle(shard)
 	}
 	return shards, nil
 }

@@ -160,6 +160,7 @@ std::string FormatAllocationId(AllocationId id);
 
 namespace client {
 class AllocationTracker;
+class HandleState;
 class Route;
 }  // namespace client
 
@@ -169,14 +170,16 @@ using StatusCallback = std::function<void(absl::Status)>;
 // A shared handle. Copies refer to the same state, and every method is thread-safe.
 //
 // A handle from a Client follows resizes, moves and token rotations. It never follows a new epoch:
-// after a loss every capsule completes with Outcome::kLost until AdoptEpoch is called.
+// after a loss every capsule completes with Outcome::kLost until AdoptEpoch is called on the handle
+// or a copy. Handles that were opened separately adopt separately.
 class Allocation {
  public:
   // A null handle. Only assignment and the conversion to bool are valid.
   Allocation() = default;
   // A handle without a Client. It follows redirects from switches and calls to Update only.
   explicit Allocation(const AllocationInfo& info);
-  explicit Allocation(std::shared_ptr<client::AllocationTracker> tracker);
+  // A new handle in the latest epoch of `tracker`.
+  explicit Allocation(const std::shared_ptr<client::AllocationTracker>& tracker);
 
   explicit operator bool() const { return tracker_ != nullptr; }
 
@@ -215,10 +218,15 @@ class Allocation {
  private:
   friend class Channel;
   friend class Endpoint;
+  friend class client::HandleState;
 
+  // Owns state_, which owns the tracker.
   std::shared_ptr<client::AllocationTracker> tracker_;
+  client::HandleState* state_ = nullptr;
   // Owned by tracker_. Saves one dependent load for each capsule.
   client::Route* route_ = nullptr;
+  // A lower bound of the adopted epoch. While the route has this epoch, state_ need not be read.
+  uint32_t min_epoch_ = 0;
 };
 
 }  // namespace capsule

@@ -98,7 +98,9 @@ uint64_t capsule_allocation_get_id(const capsule_allocation* allocation);
 // The adopted epoch, which capsules carry.
 uint32_t capsule_allocation_get_epoch(const capsule_allocation* allocation);
 bool capsule_allocation_is_lost(const capsule_allocation* allocation);
-// Accepts the empty contents of `epoch`, from a CAPSULE_NOTICE_LOST.
+bool capsule_allocation_is_deleted(const capsule_allocation* allocation);
+// Accepts the empty contents of `epoch`, from a CAPSULE_NOTICE_LOST, for this handle and the
+// services that were opened from it. Handles that were opened separately adopt separately.
 void capsule_allocation_adopt_epoch(const capsule_allocation* allocation, uint32_t epoch);
 // 0 while the allocation has no switch.
 uint32_t capsule_allocation_get_switch_id(const capsule_allocation* allocation);
@@ -187,7 +189,8 @@ bool capsule_client_wait_for_notice(capsule_client* client, uint32_t timeout_ms,
 // Sharded allocations. See docs/shards.md.
 enum { CAPSULE_MAX_SHARD_COUNT = 64 };
 void capsule_spec_set_shard_count(capsule_spec* spec, uint32_t shard_count);
-// Writes a new handle for each shard of the set of `allocation`, in index order.
+// Writes a new handle for each shard of the set of `allocation`, in index order. That of its own
+// shard adopts epochs together with `allocation`.
 capsule_error* capsule_client_open_shards(capsule_client* client,
                                           const capsule_allocation* allocation,
                                           capsule_allocation* shards[CAPSULE_MAX_SHARD_COUNT],
@@ -236,6 +239,10 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
                                       const capsule_program* program, const uint64_t* arguments,
                                       size_t argument_count, const char* payload,
                                       size_t payload_size, uint32_t flags, uint64_t tag);
+// For a caller that queues operations before it submits them. Those that are submitted from now on
+// run in no epoch after `epoch`: they are lost if their handle has adopted one. UINT32_MAX: no
+// limit.
+void capsule_channel_set_epoch_limit(capsule_channel* channel, uint32_t epoch);
 // Sends what is due, and waits up to `timeout_ns` for the first completion. A negative timeout
 // waits as long as an operation is pending. Returns the number of `completions`, which are valid
 // until the next poll.

@@ -157,6 +157,10 @@ struct ChannelCounters {
   uint64_t recovered_datagrams = 0;
 };
 
+namespace client {
+class EpochLimit;
+}  // namespace client
+
 // One UDP socket for any number of allocations and switches. Not thread-safe: use one channel for
 // each thread. No method allocates or locks in the steady state.
 //
@@ -213,6 +217,7 @@ class Channel {
 
  private:
   friend class Poller;
+  friend class client::EpochLimit;
   class Impl;
   explicit Channel(std::unique_ptr<Impl> impl);
 

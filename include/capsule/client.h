@@ -61,7 +61,8 @@ struct CallOptions {
 // The result of a change that is committed and that the switch serves.
 struct AllocationChange {
   // The handle of the allocation, already updated. Always set by a create call; otherwise null
-  // unless this client has the allocation open.
+  // unless this client has the allocation open. If it was opened several times, a new handle in the
+  // earliest of their epochs.
   Allocation allocation{};
   AllocationInfo info{};
   // Rows that a shrink of a keyed table dropped.
@@ -140,7 +141,8 @@ class Client {
 
   absl::StatusOr<Allocation> CreateAllocation(const AllocationSpec& spec,
                                               const CallOptions& options = {});
-  // Returns the handle of an existing allocation. A new handle adopts the current epoch.
+  // Returns a new handle of an existing allocation. It adopts the current epoch, and no other
+  // handle does so with it.
   absl::StatusOr<Allocation> OpenAllocation(AllocationId id);
   // The same without a call, for a record from ListAllocations.
   Allocation OpenAllocation(const AllocationInfo& info);

@@ -4,13 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import weakref
-from collections.abc import Callable
-from typing import Concatenate, ParamSpec, TypeVar
+from collections.abc import Callable, Sequence
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from capsule import _native
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
+_StartFunction = Callable[Concatenate[_native._AsyncChannel, asyncio.Future[_T], int, _P], None]
+
+# Of one batch, so that its last capsules do not spend their timeout in a queue.
+_MAX_PENDING_COUNT = 256
 
 
 class _Poller:
@@ -56,15 +60,46 @@ _pollers: weakref.WeakValueDictionary[tuple[int, float], _Poller] = weakref.Weak
 
 
 class ChannelUser:
-    """All objects with one timeout share a channel in each event loop."""
+    """All objects with one timeout share a channel in each event loop.
+
+    A coroutine starts later than its function is called, so the public methods are plain functions
+    that read the epoch and pass it on.
+    """
 
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
         self._poller: _Poller | None = None
 
+    async def _run(
+        self,
+        start_operation: _StartFunction[_T, _P],
+        epoch: int,
+        *arguments: _P.args,
+        **options: _P.kwargs,
+    ) -> _T:
+        return await self._start(start_operation, epoch, *arguments, **options)
+
+    async def _run_batch(
+        self,
+        start_operation: Callable[..., None],
+        epoch: int,
+        argument_lists: Sequence[tuple[Any, ...]],
+    ) -> list[Any]:
+        """Returns the results in order. Raises the first error once no operation is in progress."""
+        results = []
+        for index in range(0, len(argument_lists), _MAX_PENDING_COUNT):
+            futures: list[asyncio.Future[Any]] = [
+                self._start(start_operation, epoch, *arguments)
+                for arguments in argument_lists[index : index + _MAX_PENDING_COUNT]
+            ]
+            await asyncio.gather(*futures, return_exceptions=True)
+            results += [future.result() for future in futures]
+        return results
+
     def _start(
         self,
-        start_operation: Callable[Concatenate[_native._AsyncChannel, asyncio.Future[_T], _P], None],
+        start_operation: _StartFunction[_T, _P],
+        epoch: int,
         *arguments: _P.args,
         **options: _P.kwargs,
     ) -> asyncio.Future[_T]:
@@ -74,6 +109,6 @@ class ChannelUser:
             poller = _pollers.get(key) or _Poller(loop, self._timeout)
             self._poller = _pollers[key] = poller
         future: asyncio.Future[_T] = loop.create_future()
-        start_operation(poller.channel, future, *arguments, **options)
+        start_operation(poller.channel, future, epoch, *arguments, **options)
         poller.schedule_poll()
         return future

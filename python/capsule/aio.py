@@ -1,7 +1,7 @@
 """The client, channels, endpoints and services for asyncio. See docs/python.md.
 
 Each method has the arguments, result and errors of its namesake in `capsule`. A cancelled call may
-still take effect.
+still take effect. An operation runs in the epoch that its allocation has when the method is called.
 """
 
 from __future__ import annotations
@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import functools
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from capsule import _lifecycle, _native
@@ -23,18 +23,17 @@ __all__ = ["Cache", "Channel", "Client", "Endpoint", "HeavyHitters", "LoadBalanc
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
+_Coroutine = Coroutine[Any, Any, _T]
 
 # The longest that the end of a loop waits for a thread that waits for a notice.
 _NOTICE_WAIT_S = 0.2
 # An endpoint repeats lost replies only while it is polled.
 _ENDPOINT_POLL_INTERVAL_S = 0.05
-# Of one batch, so that its last capsules do not spend their timeout in a queue.
-_MAX_PENDING_COUNT = 256
 
 
 def _run_in_thread(
     method: Callable[Concatenate[Any, _P], _T],
-) -> Callable[Concatenate[Any, _P], Coroutine[Any, Any, _T]]:
+) -> Callable[Concatenate[Any, _P], _Coroutine[_T]]:
     """Turns a method of `self.blocking` into one of `self`, on the loop's default executor."""
 
     async def call(self: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _T:
@@ -44,12 +43,21 @@ def _run_in_thread(
     return call
 
 
-async def _run_batch(start: Callable[[Any], Awaitable[_T]], items: Iterable[Any]) -> list[_T]:
-    """Returns the results in the order of `items`, or raises the first error."""
-    item_list, results = list(items), []
-    for index in range(0, len(item_list), _MAX_PENDING_COUNT):
-        results += await asyncio.gather(*map(start, item_list[index : index + _MAX_PENDING_COUNT]))
-    return results
+def _access_memory_in_thread(
+    method: Callable[Concatenate[Any, _P], _T],
+) -> Callable[Concatenate[Any, _P], _Coroutine[_T]]:
+    """`_run_in_thread` in the epoch that the allocation has at the call."""
+    run: Callable[..., _Coroutine[_T]] = _run_in_thread(method)
+
+    def detach_allocation(value: object) -> object:
+        return value._detach() if isinstance(value, Allocation) else value
+
+    def call(self: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _Coroutine[_T]:
+        detached_options = {name: detach_allocation(value) for name, value in options.items()}
+        return run(self, *map(detach_allocation, arguments), **detached_options)
+
+    functools.update_wrapper(call, method)
+    return call
 
 
 class Client:
@@ -73,9 +81,9 @@ class Client:
     set_desired_word_count = _run_in_thread(_native.Client.set_desired_word_count)
     rotate_token = _run_in_thread(_native.Client.rotate_token)
     delete_allocation = _run_in_thread(_native.Client.delete_allocation)
-    take_snapshot = _run_in_thread(_native.Client.take_snapshot)
-    load_memory = _run_in_thread(_native.Client.load_memory)
-    clear_memory = _run_in_thread(_native.Client.clear_memory)
+    take_snapshot = _access_memory_in_thread(_native.Client.take_snapshot)
+    load_memory = _access_memory_in_thread(_native.Client.load_memory)
+    clear_memory = _access_memory_in_thread(_native.Client.clear_memory)
     fetch_request_id = _run_in_thread(_native.Client.fetch_request_id)
     create_tenant = _run_in_thread(_native.Client.create_tenant)
     update_tenant = _run_in_thread(_native.Client.update_tenant)
@@ -119,7 +127,7 @@ class Channel(ChannelUser):
     def __init__(self, *, timeout: float = 1.0) -> None:
         super().__init__(timeout)
 
-    async def call(
+    def call(
         self,
         allocation: Allocation,
         program: Program,
@@ -128,9 +136,16 @@ class Channel(ChannelUser):
         payload: bytes | str = b"",
         idempotent: bool = False,
         trace: bool = False,
-    ) -> Reply:
-        return await self._start(
-            _native._start_call, allocation, program, arguments, payload, idempotent, trace
+    ) -> _Coroutine[Reply]:
+        return self._run(
+            _native._start_call,
+            allocation.epoch,
+            allocation,
+            program,
+            arguments,
+            payload,
+            idempotent,
+            trace,
         )
 
 
@@ -162,6 +177,7 @@ class Cache(ChannelUser):
         timeout: float = 1.0,
     ) -> None:
         super().__init__(timeout)
+        self._allocation = allocation
         self._cache = _native.Cache(
             allocation,
             admission_probability=admission_probability,
@@ -177,46 +193,69 @@ class Cache(ChannelUser):
     def miss_count(self) -> int:
         return self._cache.miss_count
 
-    async def get(self, key: bytes | str) -> bytes | None:
-        return await self._start(self._cache._start_read, key)
+    def get(self, key: bytes | str) -> _Coroutine[bytes | None]:
+        return self._run(self._cache._start_read, self._allocation.epoch, key)
 
-    async def put(self, key: bytes | str, value: bytes | str, *, ttl: float | None = None) -> None:
+    def put(
+        self, key: bytes | str, value: bytes | str, *, ttl: float | None = None
+    ) -> _Coroutine[None]:
         if value is None:
             raise TypeError("value must be bytes or str")
-        await self._start(self._cache._start_write, key, value, ttl)
+        return self._run(self._cache._start_write, self._allocation.epoch, key, value, ttl)
 
-    async def delete(self, key: bytes | str) -> None:
-        await self._start(self._cache._start_write, key, None, None)
+    def delete(self, key: bytes | str) -> _Coroutine[None]:
+        return self._run(self._cache._start_write, self._allocation.epoch, key, None, None)
 
-    async def invalidate(self, key: bytes | str) -> None:
-        await self._start(self._cache._start_invalidation, key)
+    def invalidate(self, key: bytes | str) -> _Coroutine[None]:
+        return self._run(self._cache._start_invalidation, self._allocation.epoch, key)
 
-    async def get_many(self, keys: Iterable[bytes | str]) -> list[bytes | None]:
-        return await _run_batch(lambda key: self._start(self._cache._start_read, key), keys)
+    def get_many(self, keys: Iterable[bytes | str]) -> _Coroutine[list[bytes | None]]:
+        return self._get_many(self._allocation.epoch, keys)
 
-    async def put_many(
+    def put_many(
         self,
         items: Mapping[bytes, bytes | str] | Mapping[str, bytes | str],
         *,
         ttl: float | None = None,
-    ) -> None:
-        await _run_batch(lambda item: self.put(*item, ttl=ttl), items.items())
+    ) -> _Coroutine[None]:
+        return self._put_many(self._allocation.epoch, items, ttl)
 
-    async def invalidate_many(self, keys: Iterable[bytes | str]) -> None:
-        await _run_batch(self.invalidate, keys)
+    def invalidate_many(self, keys: Iterable[bytes | str]) -> _Coroutine[None]:
+        return self._invalidate_many(self._allocation.epoch, keys)
+
+    async def _get_many(self, epoch: int, keys: Iterable[bytes | str]) -> list[bytes | None]:
+        return await self._run_batch(
+            self._cache._start_read, epoch, self._cache._convert_keys(keys)
+        )
+
+    async def _put_many(
+        self,
+        epoch: int,
+        items: Mapping[bytes, bytes | str] | Mapping[str, bytes | str],
+        ttl: float | None,
+    ) -> None:
+        writes = self._cache._convert_items(items, ttl)
+        await self._run_batch(self._cache._start_write, epoch, writes)
+
+    async def _invalidate_many(self, epoch: int, keys: Iterable[bytes | str]) -> None:
+        invalidations = self._cache._convert_keys(keys)
+        await self._run_batch(self._cache._start_invalidation, epoch, invalidations)
 
 
 class HeavyHitters(ChannelUser):
     def __init__(self, allocation: Allocation, *, timeout: float = 1.0) -> None:
         super().__init__(timeout)
+        self._allocation = allocation
         self._counter = _native.HeavyHitters(allocation, timeout=timeout)
 
-    async def add(self, key: int | bytes | str, weight: int = 1) -> int:
-        return await self._start(self._counter._start_add, key, weight)
+    def add(self, key: int | bytes | str, weight: int = 1) -> _Coroutine[int]:
+        return self._run(self._counter._start_add, self._allocation.epoch, key, weight)
 
-    async def read(self, client: Client, *, reset: bool = False) -> HeavyHitterReport:
+    def read(self, client: Client, *, reset: bool = False) -> _Coroutine[HeavyHitterReport]:
         """With `reset`, a cancelled call loses its report."""
-        return await asyncio.to_thread(self._counter.read, client.blocking, reset=reset)
+        return asyncio.to_thread(
+            self._counter._read, client.blocking, reset, self._allocation.epoch
+        )
 
 
 class LoadBalancer(ChannelUser):
@@ -242,5 +281,5 @@ class LoadBalancer(ChannelUser):
     def list_backends(self) -> dict[str, int]:
         return self.blocking.list_backends()
 
-    async def route(self, flow: int, payload: bytes | str = b"") -> RoutedPacket:
-        return await self._start(self.blocking._start_route, flow, payload)
+    def route(self, flow: int, payload: bytes | str = b"") -> _Coroutine[RoutedPacket]:
+        return self._run(self.blocking._start_route, self.blocking._get_epoch(), flow, payload)

@@ -16,7 +16,7 @@ AsyncChannel::AsyncChannel(double timeout_s)
     : channel_(
           GetOrThrow(Channel::Open({.timeout = ConvertToMilliseconds(timeout_s, "timeout")}))) {}
 
-void AsyncChannel::Start(py::object future, py::object owner,
+void AsyncChannel::Start(py::object future, uint32_t epoch, py::object owner,
                          std::unique_ptr<AsyncOperation> operation) {
   if (owner_.IsInherited()) throw StatusError{MakeInheritedError("object")};
   if (free_indexes_.empty()) {
@@ -25,7 +25,7 @@ void AsyncChannel::Start(py::object future, py::object owner,
   }
   const uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
-  tasks_[index] = {std::move(future), std::move(owner), std::move(operation)};
+  tasks_[index] = {std::move(future), epoch, std::move(owner), std::move(operation)};
   QueueStep(index);
 }
 
@@ -41,7 +41,13 @@ void AsyncChannel::QueueStep(uint32_t task_index) {
 void AsyncChannel::SubmitCapsules(TimePoint now) {
   while (!unsent_capsules_.empty() && now >= resume_time_) {
     const CapsuleId id = unsent_capsules_.front();
-    const Task& task = tasks_[id.task_index];
+    Task& task = tasks_[id.task_index];
+    if (IsDone(task.future)) {
+      unsent_capsules_.pop_front();
+      if (--task.remaining_count == 0) FinishTask(id.task_index, nullptr, {});
+      continue;
+    }
+    const client::EpochLimit limit(*channel_, task.epoch);
     const auto tag = std::bit_cast<uint64_t>(id);
     const absl::Status status = task.operation->SubmitCapsule(*channel_, id.capsule_index, tag);
     const bool is_full = absl::IsResourceExhausted(status);

@@ -45,8 +45,10 @@ class AsyncChannel {
  public:
   explicit AsyncChannel(double timeout_s);
 
-  // The next Poll submits it. `owner` keeps alive what the operation refers to.
-  void Start(py::object future, py::object owner, std::unique_ptr<AsyncOperation> operation);
+  // The next Poll submits it, in `epoch`. `owner` keeps alive what the operation refers to. Once
+  // `future` is cancelled, no further capsule of it is submitted.
+  void Start(py::object future, uint32_t epoch, py::object owner,
+             std::unique_ptr<AsyncOperation> operation);
   // Returns the seconds until it is due again without input.
   std::optional<double> Poll();
   int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
@@ -54,6 +56,7 @@ class AsyncChannel {
  private:
   struct Task {
     py::object future;
+    uint32_t epoch = 0;
     py::object owner;
     std::unique_ptr<AsyncOperation> operation;
     // A throttled capsule is sent again until then, and none waits for the channel any longer.

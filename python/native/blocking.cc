@@ -54,13 +54,14 @@ BlockingChannel::Lock BlockingChannel::AcquireChannel() {
   return lock;
 }
 
-void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
+void BlockingChannel::RunBatch(uint32_t epoch, size_t count, const SubmitFunction& submit,
                                const CompleteFunction& complete) {
   // One call may consist of many batches that are each shorter than kSignalCheckInterval.
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   const GilRelease release;
   const Lock lock = AcquireChannel();
   std::unique_ptr<Channel> channel = std::move(channel_);
+  const client::EpochLimit limit(*channel, epoch);
   absl::Status status;
   std::vector<size_t> throttled_indexes;
   // Since the last other completion. A pause of this process does not count.

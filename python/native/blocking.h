@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/channel.h"
+#include "client/epoch_limit.h"
 #include "native/conversion.h"
 
 namespace capsule::python {
@@ -153,10 +154,11 @@ class BlockingChannel {
     return function(*channel_);
   }
 
-  // Runs `count` capsules with a bounded number in flight, and resends throttled ones. Both
-  // functions run without the GIL. After an error it waits for the capsules in flight, and throws.
-  // When a signal handler raises, it abandons them.
-  void RunBatch(size_t count, const SubmitFunction& submit, const CompleteFunction& complete);
+  // Runs `count` capsules of `epoch` with a bounded number in flight, and resends throttled ones.
+  // Both functions run without the GIL. After an error it waits for the capsules in flight, and
+  // throws. When a signal handler raises, it abandons them.
+  void RunBatch(uint32_t epoch, size_t count, const SubmitFunction& submit,
+                const CompleteFunction& complete);
 
  private:
   using Lock = std::unique_lock<std::recursive_timed_mutex>;

@@ -13,7 +13,8 @@ namespace {
 
 using namespace pybind11::literals;
 using services::Cache;
-using OptionalValue = std::optional<std::string>;
+using Keys = std::vector<std::string>;
+using Writes = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
 // Bounds the memory of the operations of a batch.
 constexpr size_t kMaxGroupSize = 4096;
@@ -26,6 +27,14 @@ std::chrono::milliseconds ConvertTtl(std::optional<double> ttl_s) {
                             services::kMaxCacheTtl.count())};
   }
   return std::chrono::ceil<std::chrono::milliseconds>(ttl);
+}
+
+std::string ConvertText(py::handle text) {
+  try {
+    return text.cast<std::string>();
+  } catch (const py::cast_error&) {
+    throw py::type_error("keys and values must be bytes or str");
+  }
 }
 
 class PythonCache {
@@ -44,28 +53,49 @@ class PythonCache {
     return hit_ratios;
   }
 
-  py::list GetMany(const std::vector<std::string>& keys) {
+  uint32_t GetEpoch() const { return cache_.GetAllocation().GetEpoch(); }
+
+  // These two throw for any invalid item, so that a batch is refused before it sends anything.
+  Keys ConvertKeys(const py::iterable& key_objects) const {
+    RefuseSingleKey(key_objects);
+    Keys keys;
+    for (const py::handle key : key_objects) {
+      ThrowIfError(cache_.CheckKey(keys.emplace_back(ConvertText(key))));
+    }
+    return keys;
+  }
+
+  Writes ConvertItems(const py::object& items, std::chrono::milliseconds ttl) const {
+    Writes writes;
+    for (const auto& [key_object, value_object] : py::dict(items)) {
+      const auto& [key, value] =
+          writes.emplace_back(ConvertText(key_object), ConvertText(value_object));
+      ThrowIfError(cache_.CheckWrite(key, value, ttl));
+    }
+    return writes;
+  }
+
+  py::list GetMany(uint32_t epoch, const Keys& keys) {
     py::list values(keys.size());
     RunOperations(
-        keys.size(), [&](size_t index) { return cache_.PrepareRead(keys[index]); },
+        epoch, keys.size(), [&](size_t index) { return cache_.PrepareRead(keys[index]); },
         [&](size_t index, const services::CacheRead& read) { values[index] = FinishRead(read); });
     return values;
   }
 
   // An absent value deletes its key.
-  void WriteMany(const std::vector<std::pair<std::string, OptionalValue>>& items,
-                 std::chrono::milliseconds ttl = {}) {
+  void WriteMany(uint32_t epoch, const Writes& items, std::chrono::milliseconds ttl = {}) {
     RunOperations(
-        items.size(),
+        epoch, items.size(),
         [&](size_t index) {
           return cache_.PrepareWrite(items[index].first, items[index].second, ttl);
         },
         [](size_t, const services::CacheRead&) {});
   }
 
-  void InvalidateMany(const std::vector<std::string>& keys) {
+  void InvalidateMany(uint32_t epoch, const Keys& keys) {
     channel_.RunBatch(
-        keys.size(),
+        epoch, keys.size(),
         [&](Channel& channel, size_t index) {
           return cache_.SubmitInvalidation(channel, keys[index], index);
         },
@@ -73,19 +103,20 @@ class PythonCache {
   }
 
   // An object that uses these three makes no blocking calls.
-  void StartRead(AsyncChannel& channel, py::object future, std::string_view key) {
-    channel.Start(std::move(future), FindObject(*this),
+  void StartRead(AsyncChannel& channel, py::object future, uint32_t epoch, std::string_view key) {
+    channel.Start(std::move(future), epoch, FindObject(*this),
                   std::make_unique<Operation>(GetOrThrow(cache_.PrepareRead(key)), this));
   }
 
-  void StartWrite(AsyncChannel& channel, py::object future, std::string_view key,
+  void StartWrite(AsyncChannel& channel, py::object future, uint32_t epoch, std::string_view key,
                   std::optional<std::string_view> value, std::optional<double> ttl_s) {
-    channel.Start(std::move(future), FindObject(*this),
+    channel.Start(std::move(future), epoch, FindObject(*this),
                   std::make_unique<Operation>(
                       GetOrThrow(cache_.PrepareWrite(key, value, ConvertTtl(ttl_s))), nullptr));
   }
 
-  void StartInvalidation(AsyncChannel& async_channel, py::object future, const std::string& key) {
+  void StartInvalidation(AsyncChannel& async_channel, py::object future, uint32_t epoch,
+                         const std::string& key) {
     const auto submit = [this, key](Channel& channel, uint64_t tag) {
       return cache_.SubmitInvalidation(channel, key, tag);
     };
@@ -93,7 +124,8 @@ class PythonCache {
       ThrowIfError(ToStatus(completion));
       return py::none();
     };
-    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+    async_channel.Start(std::move(future), epoch, FindObject(*this),
+                        MakeAsyncOperation(submit, parse));
   }
 
   uint64_t GetHitCount() const { return hit_count_; }
@@ -127,7 +159,7 @@ class PythonCache {
   }
 
   // `prepare` runs without the GIL.
-  void RunOperations(size_t count,
+  void RunOperations(uint32_t epoch, size_t count,
                      absl::FunctionRef<absl::StatusOr<services::CacheOperation>(size_t)> prepare,
                      absl::FunctionRef<void(size_t, const services::CacheRead&)> handle_result) {
     for (size_t index = 0; index < count;) {
@@ -139,7 +171,7 @@ class PythonCache {
         }
         return absl::OkStatus();
       }));
-      while (RunStep(operations)) {
+      while (RunStep(epoch, operations)) {
       }
       for (const services::CacheOperation& operation : operations) {
         handle_result(index++, GetOrThrow(operation.GetResult()));
@@ -148,7 +180,7 @@ class PythonCache {
   }
 
   // Runs the current step of every operation. Returns false when all have ended.
-  bool RunStep(std::vector<services::CacheOperation>& operations) {
+  bool RunStep(uint32_t epoch, std::vector<services::CacheOperation>& operations) {
     std::vector<std::pair<services::CacheOperation*, uint32_t>> capsules;
     for (services::CacheOperation& operation : operations) {
       for (uint32_t index = 0; index < operation.GetCapsuleCount(); ++index) {
@@ -157,7 +189,7 @@ class PythonCache {
     }
     if (capsules.empty()) return false;
     channel_.RunBatch(
-        capsules.size(),
+        epoch, capsules.size(),
         [&](Channel& channel, size_t tag) {
           return capsules[tag].first->SubmitCapsule(channel, capsules[tag].second, tag);
         },
@@ -177,16 +209,35 @@ class PythonCache {
   std::atomic<uint64_t> miss_count_ = 0;
 };
 
+py::list GetMany(PythonCache& self, const py::iterable& keys) {
+  const uint32_t epoch = self.GetEpoch();
+  return self.GetMany(epoch, self.ConvertKeys(keys));
+}
+
 void PutMany(PythonCache& self, const py::object& items, std::optional<double> ttl_s) {
-  std::vector<std::pair<std::string, OptionalValue>> writes;
-  for (const auto& [key, value] : py::dict(items)) {
-    try {
-      writes.emplace_back(key.cast<std::string>(), value.cast<std::string>());
-    } catch (const py::cast_error&) {
-      throw py::type_error("keys and values must be bytes or str");
-    }
+  const uint32_t epoch = self.GetEpoch();
+  const std::chrono::milliseconds ttl = ConvertTtl(ttl_s);
+  self.WriteMany(epoch, self.ConvertItems(items, ttl), ttl);
+}
+
+void InvalidateMany(PythonCache& self, const py::iterable& keys) {
+  const uint32_t epoch = self.GetEpoch();
+  self.InvalidateMany(epoch, self.ConvertKeys(keys));
+}
+
+// These two return the arguments of each operation of an asyncio batch.
+py::list ListKeys(const PythonCache& self, const py::iterable& keys) {
+  py::list list;
+  for (const std::string& key : self.ConvertKeys(keys)) list.append(py::make_tuple(py::bytes(key)));
+  return list;
+}
+
+py::list ListItems(const PythonCache& self, const py::object& items, std::optional<double> ttl_s) {
+  py::list list;
+  for (const auto& [key, value] : self.ConvertItems(items, ConvertTtl(ttl_s))) {
+    list.append(py::make_tuple(py::bytes(key), py::bytes(value.value_or("")), ttl_s));
   }
-  self.WriteMany(writes, ConvertTtl(ttl_s));
+  return list;
 }
 
 }  // namespace
@@ -208,30 +259,41 @@ void BindCache(py::module_& module) {
           "value_bytes"_a = services::kMaxCacheValueBytes)
       .def(
           "get",
-          [](Self& self, const std::string& key) { return py::object(self.GetMany({key})[0]); },
+          [](Self& self, const std::string& key) {
+            return py::object(self.GetMany(self.GetEpoch(), {key})[0]);
+          },
           "key"_a, "Returns None when the key does not exist.")
       .def(
           "put",
           [](Self& self, const std::string& key, const std::string& value,
-             std::optional<double> ttl_s) { self.WriteMany({{key, value}}, ConvertTtl(ttl_s)); },
+             std::optional<double> ttl_s) {
+            self.WriteMany(self.GetEpoch(), {{key, value}}, ConvertTtl(ttl_s));
+          },
           "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
           "The key expires after `ttl` seconds.")
       .def(
           "delete",
-          [](Self& self, const std::string& key) { self.WriteMany({{key, std::nullopt}}); },
+          [](Self& self, const std::string& key) {
+            self.WriteMany(self.GetEpoch(), {{key, std::nullopt}});
+          },
           "key"_a)
-      .def("get_many", &Self::GetMany, "keys"_a, "Returns the values in the order of `keys`.")
+      .def("get_many", GetMany, "keys"_a, "Returns the values in the order of `keys`.")
       .def("put_many", PutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),
            "After an error, some of the items may be written.")
       .def(
-          "invalidate", [](Self& self, const std::string& key) { self.InvalidateMany({key}); },
+          "invalidate",
+          [](Self& self, const std::string& key) { self.InvalidateMany(self.GetEpoch(), {key}); },
           "key"_a, "Call after changing `key` directly in the origin's store.")
-      .def("invalidate_many", &Self::InvalidateMany, "keys"_a)
+      .def("invalidate_many", InvalidateMany, "keys"_a)
+      .def("_convert_keys", ListKeys, "keys"_a)
+      .def("_convert_items", ListItems, "items"_a, "ttl"_a)
       .def("estimate_hit_ratios", &Self::EstimateHitRatios,
            "The origin's estimates by word count, from the reads of clients with `sample_reads`.")
-      .def("_start_read", &Self::StartRead, "channel"_a, "future"_a, "key"_a)
-      .def("_start_write", &Self::StartWrite, "channel"_a, "future"_a, "key"_a, "value"_a, "ttl"_a)
-      .def("_start_invalidation", &Self::StartInvalidation, "channel"_a, "future"_a, "key"_a)
+      .def("_start_read", &Self::StartRead, "channel"_a, "future"_a, "epoch"_a, "key"_a)
+      .def("_start_write", &Self::StartWrite, "channel"_a, "future"_a, "epoch"_a, "key"_a,
+           "value"_a, "ttl"_a)
+      .def("_start_invalidation", &Self::StartInvalidation, "channel"_a, "future"_a, "epoch"_a,
+           "key"_a)
       .def_property_readonly("hit_count", &Self::GetHitCount, "Reads that the switch answered.")
       .def_property_readonly("miss_count", &Self::GetMissCount, "Reads that the origin answered.");
 }

@@ -64,10 +64,12 @@ class PythonChannel {
 
   py::object Call(const Allocation& allocation, const Program& program, const py::object& arguments,
                   const std::string& payload, bool idempotent, bool trace) {
+    const uint32_t epoch = allocation.GetEpoch();
     std::vector<Word> words;
     AppendArguments(program, arguments, words);
     StoredCompletions stored(1);
     blocking_.Run([&](Channel& channel) {
+      const client::EpochLimit limit(channel, epoch);
       stored.Store(channel.Call(
           allocation, program,
           {.arguments = words, .payload = payload, .idempotent = idempotent, .trace = trace}));
@@ -78,6 +80,7 @@ class PythonChannel {
 
   py::list CallMany(const Allocation& allocation, const Program& program,
                     const py::iterable& argument_lists, bool idempotent) {
+    const uint32_t epoch = allocation.GetEpoch();
     std::vector<Word> words;
     size_t count = 0;
     for (const py::handle arguments : argument_lists) {
@@ -87,7 +90,7 @@ class PythonChannel {
     const size_t width = program.argument_count();
     StoredCompletions stored(count);
     blocking_.RunBatch(
-        count,
+        epoch, count,
         [&](Channel& channel, size_t index) {
           const Request request{.arguments = std::span(words).subspan(index * width, width),
                                 .tag = index,
@@ -105,6 +108,7 @@ class PythonChannel {
 
   void Submit(const Allocation& allocation, const Program& program, const py::object& arguments,
               uint64_t tag, std::string_view payload, bool idempotent, bool expect_reply) {
+    const uint32_t epoch = allocation.GetEpoch();
     std::vector<Word> words;
     AppendArguments(program, arguments, words);
     const auto lock = LockMutex(mutex_);
@@ -113,6 +117,7 @@ class PythonChannel {
       pending_.emplace_back();
     }
     const size_t index = free_indexes_.back();
+    const client::EpochLimit limit(*channel_, epoch);
     ThrowIfError(CheckAccepted(
         channel_->Submit(allocation, program, {words, payload, index, idempotent, expect_reply})));
     free_indexes_.pop_back();
@@ -191,9 +196,9 @@ class PythonChannel {
   std::vector<size_t> free_indexes_;
 };
 
-void StartCall(AsyncChannel& async_channel, py::object future, const Allocation& allocation,
-               const Program& program, const py::object& arguments, std::string payload,
-               bool idempotent, bool trace) {
+void StartCall(AsyncChannel& async_channel, py::object future, uint32_t epoch,
+               const Allocation& allocation, const Program& program, const py::object& arguments,
+               std::string payload, bool idempotent, bool trace) {
   std::vector<Word> words;
   AppendArguments(program, arguments, words);
   auto submit = [&allocation, &program, words = std::move(words), payload = std::move(payload),
@@ -206,7 +211,7 @@ void StartCall(AsyncChannel& async_channel, py::object future, const Allocation&
     completion.tag = 0;
     return MakeReply(completion);
   };
-  async_channel.Start(std::move(future),
+  async_channel.Start(std::move(future), epoch,
                       py::make_tuple(FindObject(allocation), FindObject(program)),
                       MakeAsyncOperation(std::move(submit), parse));
 }
@@ -214,8 +219,8 @@ void StartCall(AsyncChannel& async_channel, py::object future, const Allocation&
 }  // namespace
 
 void BindChannel(py::module_& module) {
-  module.def("_start_call", StartCall, "channel"_a, "future"_a, "allocation"_a, "program"_a,
-             "arguments"_a, "payload"_a, "idempotent"_a, "trace"_a);
+  module.def("_start_call", StartCall, "channel"_a, "future"_a, "epoch"_a, "allocation"_a,
+             "program"_a, "arguments"_a, "payload"_a, "idempotent"_a, "trace"_a);
   py::class_<PythonChannel>(module, "Channel", "Sends capsules. Calls from threads take turns.")
       .def(py::init<double, uint32_t, double>(), py::kw_only(), "timeout"_a = 1.0,
            "max_batch"_a = ChannelOptions().max_batch, "max_fill_delay"_a = 0.0)

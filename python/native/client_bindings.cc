@@ -2,6 +2,7 @@
 #include "capsule/services/shards.h"
 #include "capsule/services/sizing.h"
 #include "client/allocation_lookup.h"
+#include "client/handle_state.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -208,6 +209,7 @@ void BindAllocation(py::module_& module) {
           "The deleted, lost or unreachable notice that applies now, or None.")
       .def("adopt_epoch", &Allocation::AdoptEpoch, "epoch"_a,
            "Continues after a loss with the empty contents of `Notice.epoch`.")
+      .def("_detach", &client::HandleState::DetachHandle)
       .def("__repr__", [](const Allocation& self) {
         return fmt::format("<Allocation {} epoch {}>", FormatAllocationId(self.GetId()),
                            self.GetEpoch());

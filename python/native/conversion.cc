@@ -120,6 +120,13 @@ void AppendArguments(const Program& program, py::handle source, std::vector<Word
   }
 }
 
+void RefuseSingleKey(py::handle keys) {
+  if (py::isinstance<py::str>(keys) || py::isinstance<py::bytes>(keys) ||
+      py::isinstance<py::bytearray>(keys)) {
+    throw py::type_error("keys is one string; pass a list of keys");
+  }
+}
+
 std::vector<TableSpec> ConvertTables(const py::iterable& tables) {
   const py::module_ records = py::module_::import("capsule.records");
   const py::object table_type = records.attr("Table");

@@ -92,6 +92,8 @@ void AppendWords(py::handle source, std::vector<Word>& words);
 std::vector<Word> ConvertWords(py::handle source);
 // Appends program.argument_count() words, from an iterable or from a mapping by argument name.
 void AppendArguments(const Program& program, py::handle source, std::vector<Word>& words);
+// Throws if the `keys` of a batch are one str or bytes-like key, which is iterable too.
+void RefuseSingleKey(py::handle keys);
 std::vector<TableSpec> ConvertTables(const py::iterable& tables);
 
 py::tuple MakeTuple(std::span<const Word> words);

@@ -16,8 +16,10 @@ class PythonHeavyHitters {
   PythonHeavyHitters(const Allocation& allocation, double timeout)
       : counter_(GetOrThrow(HeavyHitters::Open(allocation))), channel_(timeout) {}
 
+  uint32_t GetEpoch() const { return counter_.GetAllocation().GetEpoch(); }
+
   // Returns the estimate in the last reply.
-  uint64_t Add(const std::vector<Key>& keys, const std::vector<Word>& weights) {
+  uint64_t Add(uint32_t epoch, const std::vector<Key>& keys, const std::vector<Word>& weights) {
     if (weights.size() != keys.size()) {
       throw StatusError{
           MakeInvalidArgument("there are {} keys but {} weights", keys.size(), weights.size())};
@@ -32,7 +34,7 @@ class PythonHeavyHitters {
     }
     uint64_t estimate = 0;
     channel_.RunBatch(
-        keys.size(),
+        epoch, keys.size(),
         [&](Channel& channel, size_t index) {
           return SubmitAdd(channel, keys[index], weights[index], index);
         },
@@ -44,18 +46,21 @@ class PythonHeavyHitters {
     return estimate;
   }
 
-  void StartAdd(AsyncChannel& async_channel, py::object future, const Key& key, uint32_t weight) {
+  void StartAdd(AsyncChannel& async_channel, py::object future, uint32_t epoch, const Key& key,
+                uint32_t weight) {
     const auto submit = [this, key, weight](Channel& channel, uint64_t tag) {
       return SubmitAdd(channel, key, weight, tag);
     };
     const auto parse = [](const Completion& completion) {
       return py::int_(GetOrThrow(HeavyHitters::ParseReply(completion)).estimate);
     };
-    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+    async_channel.Start(std::move(future), epoch, FindObject(*this),
+                        MakeAsyncOperation(submit, parse));
   }
 
-  HeavyHitterReport Read(ClosableClient& closable, bool reset) const {
-    return GetOrThrow(closable.Run([&](Client& client) { return counter_.Read(client, reset); }));
+  HeavyHitterReport Read(ClosableClient& closable, bool reset, uint32_t epoch) const {
+    return GetOrThrow(
+        closable.Run([&](Client& client) { return counter_.Read(client, reset, epoch); }));
   }
 
  private:
@@ -86,13 +91,14 @@ Key ConvertKey(py::handle key) {
 }
 
 void AddMany(PythonHeavyHitters& self, const py::iterable& key_objects, const py::object& weight) {
-  if (py::isinstance<py::str>(key_objects))
-    throw py::type_error("keys is one string; pass a list of keys");
+  const uint32_t epoch = self.GetEpoch();
+  RefuseSingleKey(key_objects);
   std::vector<Key> keys;
   for (const py::handle key : key_objects) keys.push_back(ConvertKey(key));
-  self.Add(keys, py::isinstance<py::iterable>(weight)
-                     ? ConvertWords(weight)
-                     : std::vector<Word>(keys.size(), ConvertWords(py::make_tuple(weight))[0]));
+  self.Add(epoch, keys,
+           py::isinstance<py::iterable>(weight)
+               ? ConvertWords(weight)
+               : std::vector<Word>(keys.size(), ConvertWords(py::make_tuple(weight))[0]));
 }
 
 }  // namespace
@@ -134,20 +140,26 @@ void BindHeavyHitters(py::module_& module) {
       .def(
           "add",
           [](Self& self, py::handle key, uint32_t weight) {
-            return self.Add({ConvertKey(key)}, {weight});
+            return self.Add(self.GetEpoch(), {ConvertKey(key)}, {weight});
           },
           "key"_a, "weight"_a = 1, "Returns the new estimate of `key`. Weight 0 only reads it.")
       .def(
           "_start_add",
-          [](Self& self, AsyncChannel& channel, py::object future, py::handle key,
+          [](Self& self, AsyncChannel& channel, py::object future, uint32_t epoch, py::handle key,
              uint32_t weight) {
-            self.StartAdd(channel, std::move(future), ConvertKey(key), weight);
+            self.StartAdd(channel, std::move(future), epoch, ConvertKey(key), weight);
           },
-          "channel"_a, "future"_a, "key"_a, "weight"_a)
+          "channel"_a, "future"_a, "epoch"_a, "key"_a, "weight"_a)
       .def("add_many", AddMany, "keys"_a, "weight"_a = 1,
            "`weight` is one number, or one for each key. After a timeout some keys may be counted.")
-      .def("read", &Self::Read, "client"_a, py::kw_only(), "reset"_a = false,
-           "With `reset`, also zeroes the counts in the same atomic step.");
+      .def("_read", &Self::Read, "client"_a, "reset"_a, "epoch"_a)
+      .def(
+          "read",
+          [](const Self& self, ClosableClient& client, bool reset) {
+            return self.Read(client, reset, self.GetEpoch());
+          },
+          "client"_a, py::kw_only(), "reset"_a = false,
+          "With `reset`, also zeroes the counts in the same atomic step.");
 }
 
 }  // namespace capsule::python

@@ -47,6 +47,8 @@ class PythonLoadBalancer {
     ThrowIfError(RunWithoutGil([&] { return balancer_.RemoveBackend(address); }));
   }
 
+  uint32_t GetEpoch() const { return balancer_.GetAllocation().GetEpoch(); }
+
   py::dict ListBackends() const {
     py::dict weights;
     for (const services::Backend& backend : balancer_.ListBackends()) {
@@ -58,7 +60,7 @@ class PythonLoadBalancer {
   py::list RouteMany(const std::vector<std::pair<uint64_t, std::string>>& packets) {
     std::vector<std::pair<RoutedPacket, std::string>> replies(packets.size());
     channel_.RunBatch(
-        packets.size(),
+        GetEpoch(), packets.size(),
         [&](Channel& channel, size_t index) {
           const auto& [flow, payload] = packets[index];
           return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, index));
@@ -73,7 +75,7 @@ class PythonLoadBalancer {
     return list;
   }
 
-  void StartRoute(AsyncChannel& async_channel, py::object future, uint64_t flow,
+  void StartRoute(AsyncChannel& async_channel, py::object future, uint32_t epoch, uint64_t flow,
                   const std::string& payload) {
     const auto submit = [this, flow, payload](Channel& channel, uint64_t tag) {
       return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, tag));
@@ -82,7 +84,8 @@ class PythonLoadBalancer {
       const RoutedPacket packet = GetOrThrow(LoadBalancer::ParseReply(completion));
       return MakePacket(packet, packet.payload);
     };
-    async_channel.Start(std::move(future), FindObject(*this), MakeAsyncOperation(submit, parse));
+    async_channel.Start(std::move(future), epoch, FindObject(*this),
+                        MakeAsyncOperation(submit, parse));
   }
 
  private:
@@ -122,7 +125,9 @@ void BindLoadBalancer(py::module_& module) {
             return py::object(self.RouteMany({{flow, payload}})[0]);
           },
           "flow"_a, "payload"_a = py::bytes(), "Returns the reply of the backend.")
-      .def("_start_route", &Self::StartRoute, "channel"_a, "future"_a, "flow"_a, "payload"_a)
+      .def("_get_epoch", &Self::GetEpoch)
+      .def("_start_route", &Self::StartRoute, "channel"_a, "future"_a, "epoch"_a, "flow"_a,
+           "payload"_a)
       .def("route_many", &Self::RouteMany, "packets"_a, "Takes (flow, payload) pairs.")
       .def_static(
           "parse_forward",

@@ -62,10 +62,10 @@ TenantDriver::TenantDriver(Recording& recording, const TenantCredential& tenant)
   // The origin of a cache uses this client's handle.
   options.on_notice = [this](const Notice& notice) {
     if (notice.kind != NoticeKind::kLost) return;
-    const auto allocations = recording_.GetAllocations();
-    const auto live = allocations.find(notice.allocation_id);
-    if (live == allocations.end() || !live->second.is_cache) return;
-    client_->OpenAllocation(live->second.info).AdoptEpoch(notice.epoch);
+    const std::scoped_lock lock(cache_mutex_);
+    for (const Allocation& cache : caches_) {
+      if (cache.GetId() == notice.allocation_id) cache.AdoptEpoch(notice.epoch);
+    }
   };
   client_ = ConnectClient(options);
 }
@@ -197,6 +197,8 @@ void TenantDriver::CreateCache(services::CacheServer& server) {
     return recording_.AddProblem("cannot create a cache");
   }
   recording_.AddAllocation({last_change_.info, true});
+  const std::scoped_lock lock(cache_mutex_);
+  caches_.push_back(owned->handle);
 }
 
 uint32_t TenantDriver::DrawRowCount() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <stop_token>
 #include <thread>
 
@@ -61,6 +62,9 @@ class TenantDriver {
   // Is zero until Run starts.
   Micros queue_timeout_ = 0;
   std::mt19937_64 random_;
+  std::mutex cache_mutex_;
+  // The handles that origins use. The thread of the notices adopts their epochs.
+  std::vector<Allocation> caches_;
   std::unique_ptr<Client> client_;
   std::vector<Owned> allocations_;
   // From the latest call.

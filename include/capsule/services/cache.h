@@ -105,6 +105,8 @@ class CacheOperation {
   CacheOperation(Allocation allocation, std::unique_ptr<CacheSteps> steps);
 
   Allocation allocation_;
+  // Of every step: the adopted one when the operation was prepared.
+  uint32_t epoch_;
   std::unique_ptr<CacheSteps> steps_;
 };
 using CacheReadOperation = CacheOperation;
@@ -152,6 +154,11 @@ class Cache {
   // ToStatus gives the result of its completion.
   absl::Status SubmitInvalidation(Channel& channel, std::string_view key, uint64_t tag) const;
 
+  // The errors with which the other methods refuse their arguments. Thread-safe.
+  absl::Status CheckKey(std::string_view key) const;
+  absl::Status CheckWrite(std::string_view key, std::optional<std::string_view> value,
+                          std::chrono::milliseconds ttl) const;
+
   // Optional, and thread-safe. Hides the CPU cache miss of a SubmitRead that follows shortly.
   void PrefetchRead(std::string_view key) const;
 
@@ -165,7 +172,6 @@ class Cache {
  private:
   Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options);
 
-  absl::Status CheckKey(std::string_view key) const;
   // Also returns the hash of the previous key, if the origin admits keys.
   std::pair<Admission, Word> ChooseAdmission(Word key_hash);
   absl::Status SubmitCheckedRead(Channel& channel, std::string_view key, uint64_t tag);

@@ -99,8 +99,9 @@ class HeavyHitters {
 
   // With `reset`, every capsule is counted either in this report or after it, never in both. The
   // next such call on this object or a copy repeats one that ended with kUnavailable, and returns
-  // its report. The switch keeps that for at least 60 s.
-  absl::StatusOr<HeavyHitterReport> Read(Client& client, bool reset = false) const;
+  // its report. The switch keeps that for at least 60 s. `epoch` defaults to the adopted one.
+  absl::StatusOr<HeavyHitterReport> Read(Client& client, bool reset = false,
+                                         std::optional<uint32_t> epoch = {}) const;
 
   const Allocation& GetAllocation() const { return allocation_; }
 
@@ -109,7 +110,7 @@ class HeavyHitters {
 
   HeavyHitters(Allocation allocation, const SketchShape& shape);
 
-  absl::StatusOr<MemorySnapshot> TakeSnapshotAndClear(Client& client) const;
+  absl::StatusOr<MemorySnapshot> TakeSnapshotAndClear(Client& client, uint32_t epoch) const;
   const Program& GetProgram(uint32_t weight) const {
     return weight == 0 ? *read_program_ : *add_program_;
   }

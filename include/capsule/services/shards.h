@@ -50,7 +50,8 @@ class Sharded {
 };
 
 // Opens every shard of the set of `allocation`, lost ones too, with one list call. An allocation
-// that is not sharded is its own only shard.
+// that is not sharded is its own only shard. If `client` has opened `allocation`, its shard is a
+// copy of it, so that both adopt epochs together.
 absl::StatusOr<Sharded<Allocation>> OpenShards(Client& client, const Allocation& allocation);
 
 // CacheServer::Serve for all `shards` at once. Returns the first error. The other shards are served

@@ -46,6 +46,10 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
       });
 }
 
+void capsule_channel_set_epoch_limit(capsule_channel* channel, uint32_t epoch) {
+  channel->table.set_epoch_limit(epoch);
+}
+
 size_t capsule_channel_poll(capsule_channel* channel, int64_t timeout_ns,
                             const capsule_completion** completions) {
   const auto result = channel->table.Poll(std::chrono::nanoseconds(timeout_ns));

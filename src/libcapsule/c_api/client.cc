@@ -44,6 +44,11 @@ bool capsule_allocation_is_lost(const capsule_allocation* allocation) {
   return allocation->allocation.IsLost();
 }
 
+bool capsule_allocation_is_deleted(const capsule_allocation* allocation) {
+  const std::optional<Notice> notice = allocation->allocation.GetNotice();
+  return notice && notice->kind == NoticeKind::kDeleted;
+}
+
 void capsule_allocation_adopt_epoch(const capsule_allocation* allocation, uint32_t epoch) {
   allocation->allocation.AdoptEpoch(epoch);
 }

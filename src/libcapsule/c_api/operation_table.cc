@@ -74,6 +74,7 @@ uint32_t OperationTable::TakeIndex() {
 void OperationTable::SubmitWaitingCapsules() {
   std::erase_if(waiting_indexes_, [&](uint32_t index) {
     Operation& operation = operations_[index];
+    const client::EpochLimit limit(*channel_, operation.epoch_limit);
     while (operation.submitted_count < operation.steps->GetCapsuleCount()) {
       if (!operation.steps->SubmitCapsule(*channel_, operation.submitted_count, index).ok()) {
         return false;

@@ -8,6 +8,7 @@
 
 #include "c_api/handles.h"
 #include "capsule/channel.h"
+#include "client/epoch_limit.h"
 
 namespace capsule::c_api {
 
@@ -46,11 +47,13 @@ class OperationTable {
   capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner, ResultParser parse_result,
                        Submit submit) {
     const uint32_t index = TakeIndex();
+    const client::EpochLimit limit(*channel_, epoch_limit_);
     if (const absl::Status status = submit(*channel_, index); !status.ok()) {
       free_indexes_.push_back(index);
       return ToError(status);
     }
     operations_[index].tag = tag;
+    operations_[index].epoch_limit = epoch_limit_;
     operations_[index].owner = std::move(owner);
     operations_[index].parse_result = parse_result;
     return nullptr;
@@ -59,6 +62,8 @@ class OperationTable {
   capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner,
                        std::unique_ptr<SteppedOperation> steps);
 
+  // As capsule_channel_set_epoch_limit.
+  void set_epoch_limit(uint32_t epoch) { epoch_limit_ = epoch; }
   // As capsule_channel_poll.
   std::span<const capsule_completion> Poll(std::chrono::nanoseconds timeout);
   std::optional<Channel::TimePoint> GetNextDeadline() const;
@@ -67,6 +72,7 @@ class OperationTable {
  private:
   struct Operation {
     uint64_t tag = 0;
+    uint32_t epoch_limit = client::kNoEpochLimit;
     std::shared_ptr<const void> owner;
     ResultParser parse_result = nullptr;
     std::unique_ptr<SteppedOperation> steps;
@@ -80,6 +86,7 @@ class OperationTable {
   void SubmitWaitingCapsules();
   void HandleCompletion(const Completion& completion);
 
+  uint32_t epoch_limit_ = client::kNoEpochLimit;
   // Indexed by the tags of their capsules. Completions point into them.
   std::deque<Operation> operations_;
   std::vector<uint32_t> free_indexes_;

@@ -42,8 +42,8 @@ std::string FormatAllocationId(AllocationId id) { return fmt::format("{:016x}", 
 Allocation::Allocation(const AllocationInfo& info)
     : Allocation(client::AllocationTracker::Create(info, nullptr)) {}
 
-Allocation::Allocation(std::shared_ptr<client::AllocationTracker> tracker)
-    : tracker_(std::move(tracker)), route_(tracker_ ? tracker_->GetRoute() : nullptr) {}
+Allocation::Allocation(const std::shared_ptr<client::AllocationTracker>& tracker)
+    : Allocation(client::HandleState::MakeHandle(tracker->AddHandle())) {}
 
 AllocationId Allocation::GetId() const { return tracker_->GetId(); }
 
@@ -51,24 +51,28 @@ AllocationInfo Allocation::GetInfo() const { return tracker_->GetInfo(); }
 
 uint64_t Allocation::GetRevision() const { return tracker_->GetRevision(); }
 
-uint32_t Allocation::GetEpoch() const { return route_->GetAdoptedEpoch(); }
+uint32_t Allocation::GetEpoch() const {
+  return route_->GetAdoptedEpoch() == min_epoch_ ? min_epoch_ : state_->adopted_epoch();
+}
 
 bool Allocation::IsLost() const {
-  const client::RouteState state = route_->Load();
-  return state.adopted_epoch < state.latest_epoch;
+  const uint32_t latest_epoch = route_->Load().latest_epoch;
+  return GetEpoch() < latest_epoch;
 }
 
 bool Allocation::IsInherited() const { return route_->owner().IsInherited(); }
 
-bool Allocation::IsSwitchAvailable() const { return route_->IsSwitchAvailable(); }
+bool Allocation::IsSwitchAvailable() const {
+  return route_->IsSwitchAvailable() && GetEpoch() == route_->GetAdoptedEpoch();
+}
 
 std::optional<Address> Allocation::GetRedirectAddress() const {
   return tracker_->GetRedirectAddress();
 }
 
-std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(); }
+std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(*state_); }
 
-void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch); }
+void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(*state_, epoch); }
 
 void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
 

@@ -78,18 +78,44 @@ void AllocationTracker::MarkConfirmed(TimePoint read_start_time) {
   confirmed_time_ = std::max(confirmed_time_, read_start_time);
 }
 
-std::optional<Notice> AllocationTracker::GetNotice() const {
+std::shared_ptr<HandleState> AllocationTracker::AddHandle(std::optional<uint32_t> epoch) {
+  const std::scoped_lock lock(mutex_);
+  auto handle =
+      std::make_shared<HandleState>(shared_from_this(), epoch.value_or(state_.latest_epoch));
+  RaiseAdoptedEpoch(handle->adopted_epoch());
+  handles_.insert(handle.get());
+  return handle;
+}
+
+void AllocationTracker::RemoveHandle(HandleState& handle) {
+  const std::scoped_lock lock(mutex_);
+  handles_.erase(&handle);
+}
+
+std::shared_ptr<HandleState> AllocationTracker::FindHandle() {
+  std::unique_lock lock(mutex_);
+  if (handles_.empty()) return nullptr;
+  if (handles_.size() == 1) return (*handles_.begin())->weak_from_this().lock();
+  uint32_t epoch = state_.latest_epoch;
+  for (const HandleState* handle : handles_) epoch = std::min(epoch, handle->adopted_epoch());
+  lock.unlock();
+  return AddHandle(epoch);
+}
+
+std::optional<Notice> AllocationTracker::GetNotice(const HandleState& handle) const {
   const std::scoped_lock lock(mutex_);
   if (state_.deleted) return MakeNotice(NoticeKind::kDeleted);
-  if (state_.adopted_epoch < state_.latest_epoch) return MakeNotice(NoticeKind::kLost);
+  if (handle.adopted_epoch() < state_.latest_epoch) return MakeNotice(NoticeKind::kLost);
   if (!unreachable_reason_.empty()) return MakeNotice(NoticeKind::kUnreachable);
   return std::nullopt;
 }
 
-void AllocationTracker::AdoptEpoch(uint32_t epoch) {
+void AllocationTracker::AdoptEpoch(HandleState& handle, uint32_t epoch) {
   const std::scoped_lock lock(mutex_);
-  state_.adopted_epoch = std::clamp(epoch, state_.adopted_epoch, state_.latest_epoch);
-  route_->Store(state_);
+  epoch = std::clamp(epoch, handle.adopted_epoch(), state_.latest_epoch);
+  // The route first, so that no channel sees a handle that is ahead of it.
+  RaiseAdoptedEpoch(epoch);
+  handle.adopted_epoch_ = epoch;
 }
 
 void AllocationTracker::Update(const AllocationInfo& info) {
@@ -173,6 +199,12 @@ void AllocationTracker::MarkReachable() {
   if (unreachable_reason_.empty()) return;
   unreachable_reason_.clear();
   EmitNotice(NoticeKind::kReachable);
+}
+
+void AllocationTracker::RaiseAdoptedEpoch(uint32_t epoch) {
+  if (epoch <= state_.adopted_epoch) return;
+  state_.adopted_epoch = epoch;
+  route_->Store(state_);
 }
 
 void AllocationTracker::RaiseEpoch(uint32_t epoch, std::string reason) {

@@ -1,6 +1,8 @@
 // The shared state behind the handles of one allocation.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -11,6 +13,7 @@
 #include "base/fork.h"
 #include "base/timing.h"
 #include "capsule/allocation.h"
+#include "client/handle_state.h"
 #include "client/route.h"
 
 namespace capsule::client {
@@ -30,8 +33,8 @@ struct ConfirmedRecord {
 
 // Merges what the allocator and the switches report, and publishes the result in a Route.
 // Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
-// of an epoch that has been reported lost.
-class AllocationTracker {
+// of an epoch that has been reported lost. Its adopted epoch is the highest of any handle.
+class AllocationTracker : public std::enable_shared_from_this<AllocationTracker> {
  public:
   // Adopts info.epoch. `sink` may be null.
   static std::shared_ptr<AllocationTracker> Create(const AllocationInfo& info, NoticeSink sink);
@@ -41,9 +44,7 @@ class AllocationTracker {
   AllocationId GetId() const { return id_; }
   Route* GetRoute() const { return route_; }
   AllocationInfo GetInfo() const;
-  std::optional<Notice> GetNotice() const;
   std::optional<Address> GetRedirectAddress() const;
-  void AdoptEpoch(uint32_t epoch);
   uint64_t GetRevision() const { return revision_; }
   std::optional<Address> FindEndpoint(size_t index) const;
   // Null for a handle without a Client.
@@ -52,6 +53,14 @@ class AllocationTracker {
   void SetReadFunction(ReadFunction function);
   // See Allocation::ConfirmRecord.
   std::optional<ConfirmedRecord> ConfirmRecord(TimePoint time);
+
+  // The state of a new handle, which adopts `epoch` or else the latest one.
+  std::shared_ptr<HandleState> AddHandle(std::optional<uint32_t> epoch = {});
+  void RemoveHandle(HandleState& handle);
+  // That of the only handle. Of several, a new one in their earliest epoch. Null if there is none.
+  std::shared_ptr<HandleState> FindHandle();
+  std::optional<Notice> GetNotice(const HandleState& handle) const;
+  void AdoptEpoch(HandleState& handle, uint32_t epoch);
 
   // From the allocator.
   void Update(const AllocationInfo& info);
@@ -75,6 +84,7 @@ class AllocationTracker {
 
  private:
   // These need mutex_.
+  void RaiseAdoptedEpoch(uint32_t epoch);
   void RaiseEpoch(uint32_t epoch, std::string reason);
   void SetDeleted();
   Notice MakeNotice(NoticeKind kind) const;
@@ -86,6 +96,7 @@ class AllocationTracker {
 
   mutable ForkSafeMutex mutex_;
   AllocationInfo info_;
+  absl::flat_hash_set<HandleState*> handles_;
   UpdateFunction update_function_;
   ReadFunction read_function_;
   TimePoint confirmed_time_;

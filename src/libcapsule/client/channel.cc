@@ -47,6 +47,11 @@ Channel::~Channel() {
   if (impl_->IsInherited()) LeakObject(std::move(impl_));
 }
 
+client::EpochLimit::EpochLimit(Channel& channel, uint32_t epoch)
+    : limit_(channel.impl_->epoch_limit()), outer_limit_(limit_) {
+  limit_ = std::min(limit_, epoch);
+}
+
 [[gnu::flatten]] void Channel::PrefetchSubmit(std::span<const Channel* const> channels) {
   for (const Channel* channel : channels) channel->impl_->PrefetchSubmitFields();
   for (const Channel* channel : channels) {
@@ -74,7 +79,7 @@ Completion Channel::Call(const Allocation& allocation, const Program& program,
                          const Request& request) {
   CAPSULE_CHECK(allocation, "the allocation handle is null");
   if (impl_->IsInherited()) return {.tag = request.tag, .outcome = Outcome::kInherited};
-  return impl_->Call(*allocation.route_, program, request);
+  return impl_->Call(allocation, program, request);
 }
 
 int Channel::GetFileDescriptor() const {

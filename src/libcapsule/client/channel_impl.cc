@@ -20,9 +20,24 @@ constexpr size_t kMinOverdueCapsulesPerPoll = 48;
 
 // ---- New capsules ----
 
-bool Channel::Impl::Submit(client::Route& route, const Program& program, const Request& request) {
+inline client::Flow& Channel::Impl::GetFlow(const Allocation& allocation) {
+  client::Flow& flow = flows_.GetFlow(*allocation.route_);
+  if (flow.epoch() <= std::min(allocation.min_epoch_, epoch_limit_)) [[likely]] {
+    return flow;
+  }
+  return SelectFlow(allocation, flow);
+}
+
+[[gnu::noinline]] client::Flow& Channel::Impl::SelectFlow(const Allocation& allocation,
+                                                          client::Flow& latest_flow) {
+  const uint32_t epoch = std::min(allocation.GetEpoch(), epoch_limit_);
+  return epoch < latest_flow.epoch() ? lost_flows_.GetFlow(latest_flow.route, epoch) : latest_flow;
+}
+
+bool Channel::Impl::Submit(const Allocation& allocation, const Program& program,
+                           const Request& request) {
   using Verdict = client::Admission::Verdict;
-  client::Flow& flow = flows_.GetFlow(route);
+  client::Flow& flow = GetFlow(allocation);
   const Verdict verdict = admission_.CheckCapsule(flow, program, request);
   if (verdict == Verdict::kRefuse ||
       (flow.lane == nullptr && datagrams_.IsBatchFull(flow) && !request.is_follow_up))
@@ -37,7 +52,7 @@ bool Channel::Impl::Submit(client::Route& route, const Program& program, const R
   if (impl_->IsInherited()) [[unlikely]] {
     return impl_->SubmitInChild(request);
   }
-  return impl_->Submit(*allocation.route_, program, request);
+  return impl_->Submit(allocation, program, request);
 }
 
 [[gnu::noinline]] bool Channel::Impl::SubmitInChild(const Request& request) {
@@ -91,7 +106,7 @@ bool Channel::Impl::RouteBypassCapsule(uint32_t slot_index, const Request& reque
     capsules_.CompleteWithoutReply(slot_index, Outcome::kInvalid);
   } else if (request.bypass == Bypass::kIfLost || request.bypass_revision) {
     bypass_gate_.Add(slot_index, request.bypass);
-  } else if (request.bypass == Bypass::kAlways ||
+  } else if (request.bypass == Bypass::kAlways || !capsules_[slot_index].flow->IsCurrent() ||
              !capsules_[slot_index].flow->route.IsSwitchAvailable()) {
     bypass_.StartBypass(slot_index);
   } else {
@@ -242,12 +257,11 @@ inline std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   return completions;
 }
 
-Completion Channel::Impl::Call(client::Route& route, const Program& program,
+Completion Channel::Impl::Call(const Allocation& allocation, const Program& program,
                                const Request& request) {
   const size_t earlier_count = capsules_.completed_count();
   // The caller waits, so it cannot add to a queue and needs no credit.
-  const uint32_t slot_index =
-      AddCapsule(flows_.GetFlow(route), program, request, /*is_held=*/false);
+  const uint32_t slot_index = AddCapsule(GetFlow(allocation), program, request, /*is_held=*/false);
   capsules_.FreeDeliveredReplies();
   TimePoint now = Clock::now();
   lanes_.Flush(now);

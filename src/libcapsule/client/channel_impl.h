@@ -18,7 +18,9 @@
 #include "client/admission.h"
 #include "client/bypass_gate.h"
 #include "client/datagram_transport.h"
+#include "client/epoch_limit.h"
 #include "client/lane_transport.h"
+#include "client/lost_flows.h"
 #include "client/member_scanner.h"
 #include "wire/reassembler.h"
 
@@ -29,10 +31,10 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket)
       : PollerMember(Kind::kChannel, std::move(socket)), capsules_(options) {}
 
-  bool Submit(client::Route& route, const Program& program, const Request& request);
+  bool Submit(const Allocation& allocation, const Program& program, const Request& request);
   void Flush();
   std::span<const Completion> Poll(Duration timeout);
-  Completion Call(client::Route& route, const Program& program, const Request& request);
+  Completion Call(const Allocation& allocation, const Program& program, const Request& request);
   // May be early. TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const {
     return capsules_.completed_count() > 0 || lanes_.NeedsFlush() ? TimePoint() : GetWorkTime();
@@ -57,12 +59,16 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   bool SubmitInChild(const Request& request);
 
   const client::PendingCapsules& capsules() const { return capsules_; }
+  uint32_t& epoch_limit() { return epoch_limit_; }
 
  private:
   using CapsuleSlot = client::CapsuleSlot;
 
   TimePoint FlushForPoller(TimePoint now) override;
 
+  // Of the epoch that a new capsule of `allocation` has.
+  client::Flow& GetFlow(const Allocation& allocation);
+  client::Flow& SelectFlow(const Allocation& allocation, client::Flow& latest_flow);
   // Returns the index of the slot.
   uint32_t AddCapsule(client::Flow& flow, const Program& program, const Request& request,
                       bool is_held);
@@ -116,6 +122,8 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   bool AcceptEarlierReply(CapsuleSlot& slot, const wire::ReplyHeader& header, TimePoint now);
 
   client::PendingCapsules capsules_;
+  // See client::EpochLimit.
+  uint32_t epoch_limit_ = client::kNoEpochLimit;
   client::FlowTable flows_;
   client::LaneTransport lanes_{capsules_, flows_, dispatcher_, *socket_};
   client::Dispatcher dispatcher_{capsules_, flows_, lanes_, datagrams_, bypass_};
@@ -123,6 +131,7 @@ class alignas(64) Channel::Impl final : public client::PollerMember {
   client::BypassTransport bypass_{capsules_, dispatcher_, *socket_};
   client::BypassGate bypass_gate_{capsules_, dispatcher_, bypass_};
   client::DatagramTransport datagrams_{capsules_, dispatcher_, *socket_};
+  client::LostFlowTable lost_flows_;
   TimePoint one_way_check_time_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;

@@ -118,9 +118,9 @@ void Client::Impl::CallChange(rpc::Method<RequestProto, proto::ChangeResult> met
       method, request, std::chrono::milliseconds(ClampMilliseconds(options.queue_timeout)),
       [this, callback = std::move(callback)](const absl::StatusOr<proto::ChangeResult>& result) {
         absl::StatusOr<AllocationChange> change = ConvertResponse(result);
-        if (change.ok()) {
-          change->allocation = Allocation(registry.Find(change->info.id));
-          if (change->allocation) change->allocation.Update(change->info);
+        if (const auto tracker = change.ok() ? registry.Find(change->info.id) : nullptr) {
+          change->allocation = client::HandleState::MakeHandle(tracker->FindHandle());
+          tracker->Update(change->info);
         }
         callback(std::move(change));
       });

@@ -27,7 +27,7 @@ struct RouteState {
   uint32_t tenant_id = 0;
   // Set by the route. Changes with allocation_id.
   uint32_t generation = 0;
-  // Capsules carry this epoch. It is lost when it is below latest_epoch.
+  // The highest that a handle has adopted. It is lost when it is below latest_epoch.
   uint32_t adopted_epoch = 0;
   uint32_t latest_epoch = 0;
   uint32_t switch_ip = 0;

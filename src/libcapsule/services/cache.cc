@@ -102,6 +102,13 @@ absl::Status Cache::CheckKey(std::string_view key) const {
   return MakeKeySizeError(key.size(), programs_->GetShape().key_bytes);
 }
 
+absl::Status Cache::CheckWrite(std::string_view key, std::optional<std::string_view> value,
+                               std::chrono::milliseconds ttl) const {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  CAPSULE_RETURN_IF_ERROR(CheckTtl(ttl));
+  return CheckValueSize(value.value_or(""));
+}
+
 absl::StatusOr<std::optional<std::string>> Cache::Get(Channel& channel, std::string_view key) {
   CAPSULE_ASSIGN_OR_RETURN(CacheOperation operation, PrepareRead(key));
   operation.Run(channel);
@@ -138,9 +145,7 @@ absl::StatusOr<CacheOperation> Cache::PrepareRead(std::string_view key) {
 absl::StatusOr<CacheOperation> Cache::PrepareWrite(std::string_view key,
                                                    std::optional<std::string_view> value,
                                                    std::chrono::milliseconds ttl) const {
-  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
-  CAPSULE_RETURN_IF_ERROR(CheckTtl(ttl));
-  CAPSULE_RETURN_IF_ERROR(CheckValueSize(value.value_or("")));
+  CAPSULE_RETURN_IF_ERROR(CheckWrite(key, value, ttl));
   Word transfer_id = 0;
   // Forked processes would draw equal numbers from absl::BitGen.
   if (value.value_or("").size() > kMaxCapsuleValueBytes) {

@@ -1,13 +1,16 @@
 // Runs CacheSteps on a channel.
 #include "base/check.h"
 #include "capsule/services/cache.h"
+#include "client/epoch_limit.h"
 #include "services/cache_steps.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 
 CacheOperation::CacheOperation(Allocation allocation, std::unique_ptr<CacheSteps> steps)
-    : allocation_(std::move(allocation)), steps_(std::move(steps)) {}
+    : allocation_(std::move(allocation)),
+      epoch_(allocation_.GetEpoch()),
+      steps_(std::move(steps)) {}
 CacheOperation::CacheOperation(CacheOperation&&) noexcept = default;
 CacheOperation& CacheOperation::operator=(CacheOperation&&) noexcept = default;
 CacheOperation::~CacheOperation() = default;
@@ -17,6 +20,7 @@ uint32_t CacheOperation::GetCapsuleCount() const { return steps_->capsule_count(
 absl::Status CacheOperation::SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) const {
   CAPSULE_CHECK(index < GetCapsuleCount(), "index is {}, but the step has {} capsules", index,
                 GetCapsuleCount());
+  const client::EpochLimit limit(channel, epoch_);
   if (steps_->MakeCapsule(index, channel.GetTimeout()).Submit(channel, allocation_, tag))
     return absl::OkStatus();
   return MakeChannelFullError();
@@ -28,6 +32,7 @@ bool CacheOperation::HandleCompletion(const Completion& completion) {
 }
 
 void CacheOperation::Run(Channel& channel) {
+  const client::EpochLimit limit(channel, epoch_);
   while (const uint32_t count = GetCapsuleCount()) {
     // Poll would also return the completions of the caller's own capsules.
     const bool may_poll = count > 1 && channel.GetPendingCount() == 0;

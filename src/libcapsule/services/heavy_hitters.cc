@@ -288,8 +288,8 @@ absl::StatusOr<KeyCount> HeavyHitters::ParseReply(const Completion& completion) 
   return KeyCount{completion.results[0], completion.results[1]};
 }
 
-absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client) const {
-  const uint32_t epoch = allocation_.GetEpoch();
+absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client,
+                                                                  uint32_t epoch) const {
   std::optional<std::string> request_id = unanswered_resets_->TakeRequestId(epoch);
   const bool is_repeat = request_id.has_value();
   if (!request_id) {
@@ -311,11 +311,12 @@ absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client
   return snapshot;
 }
 
-absl::StatusOr<HeavyHitterReport> HeavyHitters::Read(Client& client, bool reset) const {
-  const MemoryAccess access = {.epoch = allocation_.GetEpoch(), .snapshot = true};
-  CAPSULE_ASSIGN_OR_RETURN(
-      MemorySnapshot snapshot,
-      reset ? TakeSnapshotAndClear(client) : client.AccessMemory(allocation_.GetId(), access));
+absl::StatusOr<HeavyHitterReport> HeavyHitters::Read(Client& client, bool reset,
+                                                     std::optional<uint32_t> epoch) const {
+  const MemoryAccess access = {.epoch = epoch.value_or(allocation_.GetEpoch()), .snapshot = true};
+  CAPSULE_ASSIGN_OR_RETURN(MemorySnapshot snapshot,
+                           reset ? TakeSnapshotAndClear(client, access.epoch)
+                                 : client.AccessMemory(allocation_.GetId(), access));
   return HeavyHitterReport::FromSnapshot(std::move(snapshot));
 }
 

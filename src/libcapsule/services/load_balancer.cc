@@ -5,6 +5,7 @@
 
 #include "base/hot_memory.h"
 #include "base/status.h"
+#include "client/epoch_limit.h"
 #include "client_limits/limits.h"
 #include "hashing/key_hash.h"
 #include "services/pool_state.h"
@@ -165,6 +166,7 @@ inline const Program& LoadBalancer::ChoosePacketProgram(uint64_t flow) const {
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
                                                  std::string_view payload) const {
   const Word hash = HashKey(flow);
+  const client::EpochLimit limit(channel, allocation_.GetEpoch());
   Request request = {.arguments = {&hash, 1}, .payload = payload};
   const Completion completion = channel.Call(allocation_, ChoosePacketProgram(flow), request);
   RestorePoolIfMissing();

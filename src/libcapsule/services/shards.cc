@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/status.h"
+#include "client/handle_state.h"
 #include "services/store_pool.h"
 
 namespace capsule::services {
@@ -40,7 +41,9 @@ absl::StatusOr<Sharded<Allocation>> OpenShards(Client& client, const Allocation&
   }
   std::vector<Allocation> shards(infos.size());
   for (const AllocationInfo& info : infos) {
-    shards.at(info.spec.shard_index) = client.OpenAllocation(info);
+    const Allocation shard = client.OpenAllocation(info);
+    const bool is_given = client::HandleState::HaveSameTracker(shard, allocation);
+    shards.at(info.spec.shard_index) = is_given ? allocation : shard;
   }
   return Sharded(std::move(shards));
 }
