@@ -10,12 +10,18 @@ namespace capsule::udp_proxy {
 namespace {
 
 constexpr size_t kMaxPeriodsPerIdleScan = 200;
+constexpr size_t kPeriodsPerFastScan = 20;
 // A lookup is repeated after this fraction of the time that it has waited.
 constexpr int kLookupBackoffDivisor = 8;
 
 size_t CountQueuedBytes(std::string_view payload) { return sizeof(std::string) + payload.size(); }
 
 uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
+
+bool IsTransientFailure(Outcome outcome) {
+  return outcome == Outcome::kThrottled || outcome == Outcome::kTimeout ||
+         outcome == Outcome::kUnavailable;
+}
 
 Word ToLifetimeUs(Duration duration) {
   return std::max(duration, Duration()) / std::chrono::microseconds(1);
@@ -74,8 +80,12 @@ void FlowRouter::RunPeriodicTasks(TimePoint now) {
     return SubmitQuery(lookup) || FinishLookup(lookup, now);
   });
   const Duration idle_timeout = pool_.GetIdleTimeout();
-  const size_t period_count = std::clamp<size_t>(
-      idle_timeout / kRenewalsPerIdleTimeout / kPeriodicTaskInterval, 1, kMaxPeriodsPerIdleScan);
+  const bool is_fast_scan = fast_scan_period_count_ > 0 && last_ready_time_ == now;
+  if (is_fast_scan) --fast_scan_period_count_;
+  const size_t period_count =
+      std::clamp<size_t>(idle_timeout / kRenewalsPerIdleTimeout / kPeriodicTaskInterval, 1,
+                         is_fast_scan ? kPeriodsPerFastScan : kMaxPeriodsPerIdleScan);
+  SubmitQueuedRenewals(now);
   flows_.RemoveIdleFlows(now - idle_timeout, period_count,
                          [&](Flow& flow) { RenewPinIfDue(flow, now); });
 }
@@ -84,7 +94,9 @@ void FlowRouter::CheckForInterruption(TimePoint now) {
   const uint32_t epoch = balancer_.GetAllocation().GetEpoch();
   const bool is_new_epoch = std::exchange(epoch_, epoch) != epoch;
   if (is_new_epoch) switch_generation_ = 0;
-  if (is_new_epoch || now - last_ready_time_ > kMaxUnobservedTime) interruption_time_ = now;
+  if (!is_new_epoch && now - last_ready_time_ <= kMaxUnobservedTime) return;
+  interruption_time_ = now;
+  fast_scan_period_count_ = kPeriodsPerFastScan;
 }
 
 bool FlowRouter::HasServer(const Flow* flow) const {
@@ -126,23 +138,50 @@ bool FlowRouter::SubmitQuery(Query query, Duration extra_lifetime) {
   return true;
 }
 
-void FlowRouter::RenewPinIfDue(Flow& flow, TimePoint now) {
-  if (now < std::max(flow.next_renewal_time, renewal_resume_time_)) return;
-  const bool is_throttled = now < throttling_end_time_;
-  const Duration interval = pool_.GetIdleTimeout() / (is_throttled ? 2 : kRenewalsPerIdleTimeout);
+Duration FlowRouter::GetRenewalInterval(TimePoint now) const {
+  return pool_.GetIdleTimeout() / (now < throttling_end_time_ ? 2 : kRenewalsPerIdleTimeout);
+}
+
+bool FlowRouter::IsRenewalDue(const Flow& flow, TimePoint now) const {
+  const Duration interval = GetRenewalInterval(now);
+  if (flow.renewal_time >= interruption_time_ &&
+      now - flow.renewal_time < std::min<Duration>(interval / 2, kRenewalRetryInterval)) {
+    return false;
+  }
   const bool needs_extension = (flow.last_datagram_time > flow.pin.datagram_time &&
                                 now - flow.pin.datagram_time >= interval) ||
                                flow.pin.send_time < pool_.idle_timeout_change_time();
-  if ((!needs_extension && !IsAnswerOutdated(flow)) || !MayRelay(&flow) ||
-      pending_renewal_count_ >= kMaxPendingRenewalCount) {
-    return;
-  }
+  return (needs_extension || IsAnswerOutdated(flow)) && MayRelay(&flow);
+}
+
+void FlowRouter::RenewPinIfDue(Flow& flow, TimePoint now) {
+  if (IsRenewalDue(flow, now) && !SubmitRenewal(flow, now)) QueueRenewal(flow);
+}
+
+bool FlowRouter::SubmitRenewal(Flow& flow, TimePoint now) {
+  if (now < renewal_resume_time_ || pending_renewal_count_ >= kMaxPendingRenewalCount) return false;
   // A rare renewal also covers the datagrams until the next one.
-  if (!SubmitQuery({flow.client, flow.last_datagram_time}, is_throttled ? interval : Duration())) {
-    return;
-  }
+  const Duration extra_lifetime = now < throttling_end_time_ ? GetRenewalInterval(now) : Duration();
+  if (!SubmitQuery({flow.client, flow.last_datagram_time}, extra_lifetime)) return false;
   ++pending_renewal_count_;
-  flow.next_renewal_time = now + std::min<Duration>(interval / 2, kRenewalRetryInterval);
+  flow.renewal_time = now;
+  return true;
+}
+
+void FlowRouter::QueueRenewal(Flow& flow) {
+  // The entries of flows that have ended count too. A later scan finds what does not fit.
+  if (flow.is_renewal_queued || queued_renewals_.size() >= kMaxFlowCount) return;
+  flow.is_renewal_queued = true;
+  queued_renewals_.push_back(flow.client);
+}
+
+void FlowRouter::SubmitQueuedRenewals(TimePoint now) {
+  for (; !queued_renewals_.empty(); queued_renewals_.pop_front()) {
+    Flow* const flow = flows_.FindFlow(queued_renewals_.front());
+    if (flow == nullptr) continue;
+    if (IsRenewalDue(*flow, now) && !SubmitRenewal(*flow, now)) return;
+    flow->is_renewal_queued = false;
+  }
 }
 
 void FlowRouter::HandleCompletion(Query query, const Completion& completion) {
@@ -156,6 +195,11 @@ void FlowRouter::HandleCompletion(Query query, const Completion& completion) {
   }
   if (!query.is_lookup) {
     --pending_renewal_count_;
+    Flow* const flow = flows_.FindFlow(query.client);
+    if (flow != nullptr && IsTransientFailure(completion.outcome)) {
+      flow->renewal_time = {};
+      QueueRenewal(*flow);
+    }
   } else if (!FinishLookup(query, now)) {
     waiting_lookups_.push_back(query);
   }
@@ -248,6 +292,7 @@ void FlowRouter::PollChannel() {
   for (const Completion& completion : channel_->Poll()) {
     HandleCompletion(pending_queries_.extract(completion.tag).mapped(), completion);
   }
+  SubmitQueuedRenewals(Clock::now());
   channel_timer_.expires_at(TimePoint::max());
   ScheduleChannelPoll();
 }

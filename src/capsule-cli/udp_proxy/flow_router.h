@@ -9,6 +9,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
+#include <deque>
 
 #include "capsule/services/load_balancer.h"
 #include "udp_proxy/flow_table.h"
@@ -52,7 +53,14 @@ class FlowRouter {
 
   // Returns false if the switch cannot be asked.
   bool SubmitQuery(Query query, Duration extra_lifetime = {});
+  Duration GetRenewalInterval(TimePoint now) const;
+  bool IsRenewalDue(const Flow& flow, TimePoint now) const;
+  // Queues the renewal if it cannot be sent now.
   void RenewPinIfDue(Flow& flow, TimePoint now);
+  // Returns false if no renewal can be sent now.
+  bool SubmitRenewal(Flow& flow, TimePoint now);
+  void QueueRenewal(Flow& flow);
+  void SubmitQueuedRenewals(TimePoint now);
   void HandleCompletion(Query query, const Completion& completion);
   void ApplyAnswer(Query& query, std::span<const Word> results);
   void RecordSwitchGeneration(Word generation);
@@ -76,6 +84,8 @@ class FlowRouter {
   uint32_t epoch_ = 0;
   TimePoint last_ready_time_;
   TimePoint interruption_time_;
+  // The periods that remain of the faster scan that follows an interruption.
+  size_t fast_scan_period_count_ = 0;
   // The latest pool that an answer has shown in this epoch, and when it first did.
   Word switch_generation_ = 0;
   TimePoint switch_generation_time_;
@@ -83,6 +93,8 @@ class FlowRouter {
   // By tag.
   absl::flat_hash_map<uint64_t, Query> pending_queries_;
   size_t pending_renewal_count_ = 0;
+  // The clients whose renewals wait for the switch, or for the end of a pending one.
+  std::deque<Path> queued_renewals_;
   uint64_t last_tag_ = 0;
   // Each client with queued payloads has one lookup, which is pending or in this list.
   std::vector<Query> waiting_lookups_;

@@ -46,7 +46,9 @@ struct Flow {
   TimePoint last_datagram_time;
   // The rest is for the owner of the table.
   PinAnswer pin{};
-  TimePoint next_renewal_time{};
+  // When the last renewal of the pin was sent.
+  TimePoint renewal_time{};
+  bool is_renewal_queued = false;
 };
 
 struct FlowHandlers {

@@ -1,6 +1,8 @@
 """The pins and the pool of a balancer after a crash, a clear or a removal."""
 
 import signal
+import socket
+import struct
 import time
 
 import pytest
@@ -17,11 +19,20 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
+    start_fleet,
     wait_until,
 )
-from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
+from harness.udp_proxy import (
+    PROXY_PORT,
+    Balancer,
+    UdpServer,
+    create_balancer,
+    create_clients,
+    query_servers,
+)
 
 THIRD_ADDRESS = ("127.0.0.1", SECOND_PORT + 1)
+IP_PKTINFO = 8
 
 
 def erase_pins(balancer, loss):
@@ -184,3 +195,39 @@ def test_outdated_proxy_does_not_pin_flows_to_the_index_of_a_removed_server():
     proxy.kill()
     time.sleep(8)
     check_new_proxy_agrees(balancer, clients, names, options=[])
+
+
+def query_loopback_flows(sender, flows, port):
+    """Sends one datagram for each flow, from an IP of its own. Returns the names of the servers."""
+    names = []
+    for offset in range(0, len(flows), 100):
+        batch = flows[offset : offset + 100]
+        for flow in batch:
+            packet_info = struct.pack("!III", 0, (127 << 24) + (1 << 16) + flow, 0)
+            control = [(socket.IPPROTO_IP, IP_PKTINFO, packet_info)]
+            sender.sendmsg([b"request"], control, 0, ("127.0.0.1", port))
+        names += [sender.recv(100).split()[0].decode() for _ in batch]
+    return names
+
+
+@pytest.mark.parametrize("loss", ["crash", "clear"])
+def test_many_idle_flows_are_pinned_again_within_2_s(loss):
+    old_server, new_server = UdpServer("old", 7011), UdpServer("new", 7012)
+    balancer = Balancer(start_fleet(2, allocator_count=1))
+    create = ["balancer", "create", "game", old_server.address, "--words", 1_000_000]
+    balancer.fleet.run_cli(*create, profile=balancer.profile)
+    balancer.start_proxy()
+    balancer.start_proxy(port=SECOND_PORT)
+    sender = socket.socket(type=socket.SOCK_DGRAM)
+    sender.bind(("0.0.0.0", 19999))
+    sender.settimeout(10)
+    flows = range(1, 30_001)
+    assert set(query_loopback_flows(sender, flows, PROXY_PORT)) == {"old"}
+    balancer.change_server("add", new_server)
+    balancer.change_server("drain", old_server)
+
+    erase_pins(balancer, loss)
+    time.sleep(2)
+    names = query_loopback_flows(sender, flows[::30], SECOND_PORT)
+    # A few flows have no pin, because their rows are full.
+    check_promise(names.count("new") <= 50, f"{names.count('new')} of 1,000 open flows moved")
