@@ -185,6 +185,9 @@ class Client {
   // Takes the oldest queued notice, or returns nothing after `timeout`.
   std::optional<Notice> WaitForNotice(std::chrono::milliseconds timeout);
 
+  // By the form of ClientOptions::credential, without a call.
+  bool HasOperatorCredential() const;
+
   // These need an operator credential.
   // kAlreadyExists if a tenant has the name.
   absl::StatusOr<TenantCredential> CreateTenant(const std::string& name,

@@ -159,3 +159,25 @@ def test_tenant_calls(client: capsule.Client) -> None:
     client.delete_allocation(allocation)
     client.delete_tenant("metered")
     assert "metered" not in [tenant.name for tenant in client.list_tenants()]
+
+
+@pytest.mark.parametrize("is_operator", [False, True])
+def test_name_that_could_be_an_id(cluster: CliRunner, is_operator) -> None:
+    profile_path = cluster.profile_path
+    if not is_operator:
+        profile_path = cluster.directory / "named.toml"
+        cluster.run(f"tenant create named --output-profile {profile_path}")
+    with capsule.Client(profile_path) as owner:
+        tables = [capsule.Table(16)]
+        traced = owner.create_allocation(tables, name="01f3a9c2d47be805")
+        assert owner.find_allocation("01f3a9c2d47be805").id == traced.id
+
+        id_text = f"{traced.id:016x}"
+        assert owner.find_allocation(id_text).id == traced.id
+        numbered = owner.create_allocation(tables, name=id_text)
+        with pytest.raises(capsule.InvalidArgumentError, match=f"0x{id_text} for the first"):
+            owner.find_allocation(id_text)
+        assert owner.find_allocation(f"0x{id_text}").id == traced.id
+        owner.delete_allocation(traced)
+        assert owner.find_allocation(id_text).id == numbered.id
+        owner.delete_allocation(numbered)

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "fleet/profile.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -27,7 +28,8 @@ bool IsNonceOfTenant(uint64_t nonce, const proto::TenantRecord& record) {
 
 std::string MakeTenantCredential(const AllocatorSecrets& secrets, const std::string& tenant_name,
                                  uint64_t nonce) {
-  const std::string claim = fmt::format("tenant.{}.{:016x}", EncodeHex(tenant_name), nonce);
+  const std::string claim =
+      fmt::format("{}{}.{:016x}", kTenantCredentialPrefix, EncodeHex(tenant_name), nonce);
   return claim + "." + EncodeHex(ComputeMac(secrets.credential_key, claim));
 }
 

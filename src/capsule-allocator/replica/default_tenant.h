@@ -8,11 +8,10 @@
 #include <functional>
 #include <string>
 
+#include "fleet/profile.h"
 #include "replica/caller.h"
 
 namespace capsule::replica {
-
-inline constexpr char kDefaultTenantName[] = "default";
 
 // Sends the create to the cells. If the caller's record has no tenant, it returns the result of an
 // earlier copy, or else NOT_FOUND.

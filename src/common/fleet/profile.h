@@ -13,6 +13,10 @@ namespace capsule {
 
 inline constexpr char kDefaultStateDirectory[] = ".capsule";
 inline constexpr char kProfileFileName[] = "profile.toml";
+// The tenant of what an operator credential creates without naming one.
+inline constexpr char kDefaultTenantName[] = "default";
+// Every credential starts with it, except the operator's.
+inline constexpr char kTenantCredentialPrefix[] = "tenant.";
 
 struct Profile {
   std::vector<std::string> allocator_addresses;

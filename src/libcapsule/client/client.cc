@@ -86,7 +86,8 @@ absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path
 }
 
 Client::Impl::Impl(const ClientOptions& options, const rpc::TlsContext& tls_context)
-    : registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
+    : has_operator_credential(!options.credential.starts_with(kTenantCredentialPrefix)),
+      registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
       loop(options, tls_context),
       watcher(loop, registry) {}
 
@@ -167,6 +168,8 @@ Client::~Client() {
     impl_->Stop();
   }
 }
+
+bool Client::HasOperatorCredential() const { return impl_->has_operator_credential; }
 
 void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions& options,
                                    ChangeCallback callback) {

@@ -56,6 +56,7 @@ struct Client::Impl {
 
   Allocation Open(const AllocationInfo& info);
 
+  const bool has_operator_credential;
   // Shared with the trackers, which may outlive the client.
   const std::shared_ptr<client::NoticeQueue> notices = std::make_shared<client::NoticeQueue>();
   const std::shared_ptr<client::ClientLink> link = std::make_shared<client::ClientLink>();
