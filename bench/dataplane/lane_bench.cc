@@ -65,7 +65,10 @@ struct OpenLane {
         const auto offer = lane::ParseOffer(datagram.bytes);
         if (lane == nullptr && offer && offer->ticket.role == role &&
             offer->ticket.allocation_id == tenant.target.allocation_id) {
-          lane = lane::TenantLane::Connect(*offer);
+          const lane::Key key =
+              role == lane::Role::kChannel ? lane::MakeChannelKey(0) : tenant.target.token;
+          if (const auto verified = VerifyOffer(*offer, datagram.peer, key))
+            lane = lane::TenantLane::Connect(*verified);
         }
       }
     }
@@ -185,6 +188,25 @@ class Worker {
   uint64_t verified_count_ = 0;
 };
 
+// `socket` is the address of every endpoint.
+void AnswerChallenges(wire::UdpSocket& socket, const Traffic& traffic,
+                      wire::ReceiveBuffer& buffer) {
+  for (const wire::Datagram& datagram : socket.Receive(buffer)) {
+    const auto challenge = lane::ParseAddressChallenge(datagram.bytes);
+    for (const Tenant& tenant : traffic.tenants()) {
+      if (!challenge || challenge->allocation_id != tenant.target.allocation_id) continue;
+      wire::Target target = tenant.target;
+      const lane::AddressProof proof = ProveAddress(*challenge, target.token, /*has_lane=*/true);
+      target.token = wire::MakeEndpointToken(target.token, proof.forward_secret);
+      wire::SendBuffer answer(datagram.peer);
+      answer.AppendControlRequest(
+          {.type = wire::RecordType::kClockQuery, .flags = wire::kLaneRequestFlag}, target,
+          std::bit_cast<lane::AddressProof::Words>(proof));
+      socket.Send(answer);
+    }
+  }
+}
+
 void Measure(const Options& options) {
   const auto socket = wire::UdpSocket::Bind(kAnyLoopbackPort).value();
   const Traffic traffic(options.is_cache_only ? Mix::kCacheOnly : Mix::kMixed,
@@ -207,7 +229,12 @@ void Measure(const Options& options) {
   counts.reserve(workers.size());
   for (Worker& worker : workers) counts.push_back(std::async(&Worker::Run, &worker));
   uint64_t count = 0;
-  for (std::future<uint64_t>& future : counts) count += future.get();
+  wire::ReceiveBuffer buffer;
+  for (std::future<uint64_t>& future : counts) {
+    while (future.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready)
+      AnswerChallenges(*socket, traffic, buffer);
+    count += future.get();
+  }
   RunJob(*thread, measure_cpu);
   fmt::print("verified {} capsules, {:.3f} M/s, on {:.2f} cores: {:.0f} ns each\n", count,
              count / options.duration_s / 1e6, cpu_s / options.duration_s, cpu_s / count * 1e9);

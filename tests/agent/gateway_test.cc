@@ -41,8 +41,11 @@ class TestRelay {
     type_.reset();
   }
 
-  RecordType Open(const lane::Ticket& ticket, uint64_t generation) {
-    link_.AddRecord(RecordType::kOpen, 1, relay::LaneRequest{0, ticket, generation});
+  RecordType Open(const lane::VerifiedOffer& offer, uint64_t generation) {
+    link_.AddRecord(
+        RecordType::kOpen, 1,
+        relay::LaneRequest{0, offer.ticket, generation,
+                           SignStatement(offer.key, lane::Statement::kClaim, generation)});
     link_.SendNow();
     return AwaitRecord();
   }
@@ -74,6 +77,7 @@ class TestRelay {
     return std::exchange(type_, std::nullopt).value_or(RecordType{});
   }
 
+  const relay::Acceptance& acceptance() const { return acceptance_; }
   relay::Link& link() { return link_; }
 
  private:
@@ -110,13 +114,15 @@ class GatewayTest : public PacketThreadTest {
     });
   }
 
-  lane::Offer RequestOffer() {
+  lane::VerifiedOffer RequestOffer() {
     wire::SendBuffer probe(thread_->local_address());
     probe.AppendControlRequest({.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag},
                                target_, {});
     client_->Send(probe);
     EXPECT_TRUE(client_->WaitUntilReadable(kTimeout));
-    return lane::ParseOffer(client_->Receive(receive_buffer_).front().bytes).value();
+    const lane::Offer offer =
+        lane::ParseOffer(client_->Receive(receive_buffer_).front().bytes).value();
+    return VerifyOffer(offer, thread_->local_address(), lane::MakeChannelKey(0)).value();
   }
 
   void WriteIncrement() {
@@ -140,9 +146,9 @@ class GatewayTest : public PacketThreadTest {
 };
 
 TEST_F(GatewayTest, NextRelayGetsTheLostReplyAndRepeatsNoCapsule) {
-  const lane::Ticket ticket = RequestOffer().ticket;
+  const lane::VerifiedOffer offer = RequestOffer();
   TestRelay stalled(thread_->local_address());
-  ASSERT_EQ(stalled.Open(ticket, 1), RecordType::kAccept);
+  ASSERT_EQ(stalled.Open(offer, 1), RecordType::kAccept);
   stalled.Start(mirror_, {});
   WriteIncrement();
   stalled.link().SendNow();
@@ -151,7 +157,7 @@ TEST_F(GatewayTest, NextRelayGetsTheLostReplyAndRepeatsNoCapsule) {
   lane::StoreHeader(const_cast<Word*>(reader_.frame()), 0);
 
   TestRelay next(thread_->local_address());
-  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  ASSERT_EQ(next.Open(offer, 2), RecordType::kAccept);
   WriteIncrement();
   stalled.link().SendNow();
   stalled.link().RemoveLane(mirror_);
@@ -160,18 +166,18 @@ TEST_F(GatewayTest, NextRelayGetsTheLostReplyAndRepeatsNoCapsule) {
   EXPECT_EQ(ReadReply(next), 1);
   EXPECT_EQ(ReadReply(next), 2);
   EXPECT_EQ(Increment().results[0], 3);
-  EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 2), RecordType::kEnd);
+  EXPECT_EQ(TestRelay(thread_->local_address()).Open(offer, 2), RecordType::kEnd);
 }
 
 TEST_F(GatewayTest, KeepsALaneWhoseFirstRelayEndsBeforeItsStart) {
-  const lane::Ticket ticket = RequestOffer().ticket;
-  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  const lane::VerifiedOffer offer = RequestOffer();
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(offer, 1), RecordType::kAccept);
   // The tenant writes as soon as it has the grant.
   WriteIncrement();
   std::this_thread::sleep_for(10 * kRemoteLaneCheckInterval);
 
   TestRelay next(thread_->local_address());
-  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  ASSERT_EQ(next.Open(offer, 2), RecordType::kAccept);
   next.Start(mirror_, {});
   EXPECT_EQ(ReadReply(next), 1);
 }
@@ -198,29 +204,30 @@ TEST_F(GatewayTest, AnswersAChallengeBeforeOrAfterTheAgentSendsItsSecret) {
 }
 
 TEST_F(GatewayTest, KeepsALaneWhoseTenantAbandonsALaterRequest) {
-  const lane::Ticket ticket = RequestOffer().ticket;
-  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  const lane::VerifiedOffer offer = RequestOffer();
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(offer, 1), RecordType::kAccept);
   TestRelay abandoned(thread_->local_address());
-  ASSERT_EQ(abandoned.Open(ticket, 2), RecordType::kAccept);
+  ASSERT_EQ(abandoned.Open(offer, 2), RecordType::kAccept);
   abandoned.link().AddRecord(RecordType::kEnd, 1);
   abandoned.link().SendNow();
   ASSERT_EQ(abandoned.AwaitRecord(), RecordType::kEnd);
-  EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 3), RecordType::kAccept);
+  EXPECT_EQ(TestRelay(thread_->local_address()).Open(offer, 3), RecordType::kAccept);
 }
 
 TEST_F(GatewayTest, LaneContinuesThroughATunnel) {
-  const lane::Ticket ticket = RequestOffer().ticket;
-  EXPECT_TRUE(TestRelay(thread_->local_address(), ticket).link().has_failed()) << "without a lane";
+  const lane::VerifiedOffer offer = RequestOffer();
+  EXPECT_TRUE(TestRelay(thread_->local_address(), offer.ticket).link().has_failed())
+      << "without a lane";
   TestRelay blocked(thread_->local_address());
-  ASSERT_EQ(blocked.Open(ticket, 1), RecordType::kAccept);
+  ASSERT_EQ(blocked.Open(offer, 1), RecordType::kAccept);
   blocked.Start(mirror_, {});
   WriteIncrement();
   ASSERT_EQ(ReadReply(blocked), 1);
   for (int count = 0; count < 100; ++count) WriteIncrement();
   blocked.link().SendNow();
 
-  TestRelay next(thread_->local_address(), ticket);
-  ASSERT_EQ(next.Open(ticket, 2), RecordType::kAccept);
+  TestRelay next(thread_->local_address(), offer.ticket);
+  ASSERT_EQ(next.Open(offer, 2), RecordType::kAccept);
   next.Start(mirror_, reader_.GetPosition());
   for (int count = 0; count < 100; ++count) WriteIncrement();
   for (Word value = 2; value <= 201; ++value) ASSERT_EQ(ReadReply(next), value);
@@ -228,12 +235,12 @@ TEST_F(GatewayTest, LaneContinuesThroughATunnel) {
 }
 
 TEST_F(GatewayTest, TunnelNeedsTheSwitchIdAndSendsOneDatagramForEachRequestUntilThen) {
-  const lane::Ticket ticket = RequestOffer().ticket;
-  ASSERT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kAccept);
+  const lane::VerifiedOffer offer = RequestOffer();
+  ASSERT_EQ(TestRelay(thread_->local_address()).Open(offer, 1), RecordType::kAccept);
   struct {
     relay::TunnelHeader header;
     relay::TicketSecret secret;
-  } request{{.type = relay::TunnelHeader::Type::kRequest, .relay_id = 7}, ticket.secret};
+  } request{{.type = relay::TunnelHeader::Type::kRequest, .relay_id = 7}, offer.ticket.secret};
   const wire::Datagram datagram{thread_->local_address(), std::as_bytes(std::span(&request, 1))};
   client_->SendDatagram(datagram);
   request.header.type = relay::TunnelHeader::Type::kSegment;
@@ -247,15 +254,28 @@ TEST_F(GatewayTest, TunnelNeedsTheSwitchIdAndSendsOneDatagramForEachRequestUntil
 
 TEST_F(GatewayTest, RefusesATicketThatItHasNotIssued) {
   for (const bool changes_secret : {false, true}) {
-    lane::Ticket ticket = RequestOffer().ticket;
-    changes_secret ? ++ticket.secret[1] : ++ticket.tenant_id;
-    EXPECT_EQ(TestRelay(thread_->local_address()).Open(ticket, 1), RecordType::kEnd);
+    lane::VerifiedOffer offer = RequestOffer();
+    changes_secret ? ++offer.ticket.secret[1] : ++offer.ticket.tenant_id;
+    EXPECT_EQ(TestRelay(thread_->local_address()).Open(offer, 1), RecordType::kEnd);
+  }
+}
+
+TEST_F(GatewayTest, EveryRequestNeedsTheKeyOfItsLane) {
+  const lane::VerifiedOffer offer = RequestOffer();
+  lane::VerifiedOffer without_key = offer;
+  without_key.key = {};
+  for (const uint64_t generation : {1, 2}) {
+    EXPECT_EQ(TestRelay(thread_->local_address()).Open(without_key, generation), RecordType::kEnd);
+    TestRelay relay(thread_->local_address());
+    ASSERT_EQ(relay.Open(offer, generation), RecordType::kAccept);
+    EXPECT_EQ(relay.acceptance().signature,
+              SignStatement(offer.key, lane::Statement::kGrant, generation));
   }
 }
 
 TEST_F(GatewayTest, ExecutesTheLastFramesOfATenantThatLeavesAndReleasesItsLane) {
   TestRelay relay(thread_->local_address());
-  ASSERT_EQ(relay.Open(RequestOffer().ticket, 1), RecordType::kAccept);
+  ASSERT_EQ(relay.Open(RequestOffer(), 1), RecordType::kAccept);
   relay.Start(mirror_, {});
   WriteIncrement();
   ASSERT_EQ(ReadReply(relay), 1);
@@ -270,7 +290,7 @@ TEST_F(GatewayTest, ExecutesTheLastFramesOfATenantThatLeavesAndReleasesItsLane) 
 
 TEST_F(GatewayTest, StoppingSwitchSendsACloseFrame) {
   TestRelay relay(thread_->local_address());
-  ASSERT_EQ(relay.Open(RequestOffer().ticket, 1), RecordType::kAccept);
+  ASSERT_EQ(relay.Open(RequestOffer(), 1), RecordType::kAccept);
   relay.Start(mirror_, {});
   WriteIncrement();
   ASSERT_EQ(ReadReply(relay), 1);
@@ -285,10 +305,10 @@ TEST_F(GatewayTest, ContainerFindsTheSwitchInTheSocketDirectory) {
   const TemporaryDirectory directory;
   setenv("CAPSULE_SOCKET_DIRECTORY", directory.path().c_str(), /*replace=*/1);
   RestartSwitch();
-  lane::Offer offer = RequestOffer();
+  lane::VerifiedOffer offer = RequestOffer();
   // As in another network namespace, the abstract name does not exist.
   ++offer.socket_name;
-  const auto lane = lane::TenantLane::Connect(offer, thread_->local_address());
+  const auto lane = lane::TenantLane::Connect(offer);
   unsetenv("CAPSULE_SOCKET_DIRECTORY");
   ASSERT_NE(lane, nullptr);
   pollfd request{lane->connection_descriptor(), POLLIN, 0};

@@ -92,7 +92,7 @@ TEST_F(LaneChannelTest, IgnoresAnOfferWithoutTheSecretOrFromAnotherAddress) {
   const auto offer_lane = [&](ScriptedSwitch& source, uint64_t offered_secret) {
     return ScriptedLane().Connect(
         source, {kLoopback.ip, channel_->GetLocalAddress().port}, lane::Role::kChannel,
-        offered_secret, [&] { channel_->Poll(); }, 50ms);
+        lane::MakeChannelKey(offered_secret), [&] { channel_->Poll(); }, 50ms);
   };
   ScriptedSwitch stranger;
   EXPECT_FALSE(offer_lane(stranger, secret));
@@ -110,8 +110,8 @@ TEST_F(LaneChannelTest, LeavesTheLastDescriptorsToTheProgram) {
   const rlimit limit{static_cast<rlim_t>(descriptors.back().get()) + 10, original.rlim_max};
   setrlimit(RLIMIT_NOFILE, &limit);
   EXPECT_FALSE(lane.Connect(
-      node_, {kLoopback.ip, channel_->GetLocalAddress().port}, lane::Role::kChannel, secret,
-      [&] { channel_->Poll(); }, 50ms));
+      node_, {kLoopback.ip, channel_->GetLocalAddress().port}, lane::Role::kChannel,
+      lane::MakeChannelKey(secret), [&] { channel_->Poll(); }, 50ms));
   setrlimit(RLIMIT_NOFILE, &original);
 }
 

@@ -17,13 +17,13 @@ class LaneEndpointTest : public testing::Test {
 
   void SetUp() override {
     ASSERT_TRUE(endpoint_->Accept(allocation_, kTag).ok());
-    ASSERT_TRUE(OfferLane(lane_, wire::DeriveForwardSecret(node_.MakeInfo().token), 15s));
+    ASSERT_TRUE(OfferLane(lane_, node_.MakeInfo().token, 15s));
   }
 
-  bool OfferLane(ScriptedLane& lane, uint64_t secret, Duration timeout) {
+  bool OfferLane(ScriptedLane& lane, const wire::Token& token, Duration timeout) {
     return lane.Connect(
-        node_, endpoint_->GetAddress(), lane::Role::kEndpoint, secret,
-        [this] { endpoint_->Poll(); }, timeout);
+        node_, endpoint_->GetAddress(), lane::Role::kEndpoint, token, [this] { endpoint_->Poll(); },
+        timeout);
   }
 
   lane::EndpointFrame MakeFields(uint64_t request_id) const {
@@ -89,7 +89,24 @@ TEST_F(LaneEndpointTest, RemovalEndsTheLaneAndAnOfferNeedsTheSecret) {
   EXPECT_TRUE(endpoint_->Poll().empty());
   EXPECT_TRUE(lane_.IsDisconnected());
   ScriptedLane forged_lane;
-  EXPECT_FALSE(OfferLane(forged_lane, /*secret=*/1, 50ms));
+  EXPECT_FALSE(OfferLane(forged_lane, /*token=*/{1}, 50ms));
+}
+
+TEST_F(LaneEndpointTest, AnswersAChallengeByUdpIfItsRingIsFull) {
+  const ReplyTarget target = ReceiveForward(1);
+  for (uint32_t count = 0; count < lane::kRingLines; ++count) endpoint_->Reply(target, {});
+  const lane::AddressChallenge challenge{
+      .allocation_id = allocation_.GetId(), .lane_id = ScriptedLane::kLaneId, .nonce = 3};
+  node_.SendBytes(endpoint_->GetAddress(),
+                  {reinterpret_cast<const char*>(&challenge), sizeof(challenge)});
+  ASSERT_TRUE(WaitUntil([&] {
+    endpoint_->Poll();
+    node_.Receive();
+    return node_.address_proof.has_value();
+  }));
+  EXPECT_EQ(
+      node_.address_proof.value_or(lane::AddressProof()).signature,
+      SignStatement(node_.MakeInfo().token, lane::Statement::kAddressWithLane, challenge.nonce));
 }
 
 TEST_F(LaneEndpointTest, ForwardOfALostEpochIsDropped) {

@@ -10,6 +10,7 @@
 #include "lane/doorbell.h"
 #include "lane/frames.h"
 #include "lane/mapping.h"
+#include "lane/proof.h"
 #include "wire/id_generator.h"
 
 namespace capsule {
@@ -31,17 +32,18 @@ struct LaneEndpointReply {
 
 class ScriptedLane {
  public:
-  static constexpr uint64_t kProof = 77;
+  static constexpr uint64_t kLaneId = 77;
 
   // Offers the lane from `node`. `run_tenant` polls the tenant's socket. Returns whether the tenant
   // has attached within `timeout`.
-  bool Connect(ScriptedSwitch& node, Address tenant, lane::Role role, uint64_t secret,
+  bool Connect(ScriptedSwitch& node, Address tenant, lane::Role role, const lane::Key& shared_key,
                const std::function<void()>& run_tenant,
                Duration timeout = std::chrono::seconds(15)) {
-    const lane::Offer offer{.secrets = {secret, secret},
-                            .socket_name = wire::IdGenerator().GenerateId(),
-                            .proof = kProof,
-                            .ticket = {.allocation_id = node.MakeInfo().id, .role = role}};
+    lane::Offer offer{
+        .bound_address = wire::PackAddress(node.MakeInfo().switch_address),
+        .socket_name = wire::IdGenerator().GenerateId(),
+        .ticket = {.allocation_id = node.MakeInfo().id, .role = role, .secret = {kLaneId}}};
+    const lane::Key key = SignOffer(offer, shared_key);
     const FileDescriptor listener = lane::Listen(offer.socket_name);
     node.SendBytes(tenant, {reinterpret_cast<const char*>(&offer), sizeof(offer)});
     const auto accept_connection = [&] {
@@ -50,7 +52,8 @@ class ScriptedLane {
       return connection_.is_open();
     };
     if (!WaitUntil(accept_connection, timeout)) return false;
-    EXPECT_TRUE(lane::SendGrant(connection_, {kProof, 0}, file_, doorbell_));
+    EXPECT_TRUE(lane::SendGrant(connection_, {SignStatement(key, lane::Statement::kGrant)}, file_,
+                                doorbell_));
     return WaitUntil([&] {
       run_tenant();
       return mapping_.memory().to_tenant_control.is_attached != 0;
@@ -163,7 +166,8 @@ inline uint64_t AwaitLaneRequest(ScriptedSwitch& node, Channel& channel,
 inline bool ConnectChannel(ScriptedLane& lane, ScriptedSwitch& node, Channel& channel,
                            const Allocation& allocation) {
   return lane.Connect(node, {kLoopback.ip, channel.GetLocalAddress().port}, lane::Role::kChannel,
-                      AwaitLaneRequest(node, channel, allocation), [&] { channel.Poll(); });
+                      lane::MakeChannelKey(AwaitLaneRequest(node, channel, allocation)),
+                      [&] { channel.Poll(); });
 }
 
 }  // namespace capsule

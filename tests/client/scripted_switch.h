@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "capsule/channel.h"
+#include "lane/proof.h"
 #include "support/test_helpers.h"
 #include "wire/udp_socket.h"
 
@@ -123,6 +124,7 @@ class ScriptedSwitch {
   uint64_t next_sender_id = 1;
   // Of the last request for a lane.
   uint64_t lane_secret = 0;
+  std::optional<lane::AddressProof> address_proof;
 
  private:
   // The clock is constant. With a real one, a late answer to a clock query would make a forward
@@ -133,6 +135,7 @@ class ScriptedSwitch {
     const auto probe = wire::RecordReader(datagram.bytes).ReadRequest();
     if (probe && (probe->header->flags & wire::kLaneRequestFlag) != 0) {
       lane_secret = probe->header->request_id;
+      address_proof = lane::ParseAddressProof(probe->arguments);
       return;
     }
     ++datagram_count_;

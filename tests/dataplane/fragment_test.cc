@@ -30,7 +30,7 @@ TEST_F(FragmentTest, QueuedBacklogDoesNotFillTheReassembler) {
   const auto pipeline = std::make_unique<pipeline::Pipeline>(*socket);
   const std::atomic<TimePoint> lease_deadline = TimePoint::max();
   Notifier notifier;
-  LaneServer lane_server(*socket, notifier);
+  LaneServer lane_server(*socket, /*public_address=*/{}, notifier);
   TrafficServer server(*pipeline, *socket, lane_server, lease_deadline, /*device=*/nullptr);
   pipeline->Publish(bounds_);
   buffer_.numbering().sender_id = pipeline->OpenSender(bounds_.tenant_id);

@@ -28,14 +28,16 @@ bool WaitUntilReadable(int descriptor) {
   return poll(&request, 1, kTimeout / std::chrono::milliseconds(1)) == 1;
 }
 
-FileDescriptor SendTicketWithDescriptor(lane::Offer offer, const FileDescriptor& descriptor) {
+FileDescriptor SendClaimWithDescriptor(const lane::VerifiedOffer& offer,
+                                       const FileDescriptor& descriptor) {
   FileDescriptor connection(socket(AF_UNIX, SOCK_SEQPACKET, 0));
   sockaddr_un name{AF_UNIX, {}};
   const char* end = fmt::format_to(&name.sun_path[1], "capsule-lanes-{:016x}", offer.socket_name);
   EXPECT_EQ(connect(connection.get(), reinterpret_cast<sockaddr*>(&name),
                     end - reinterpret_cast<char*>(&name)),
             0);
-  iovec data{&offer.ticket, sizeof(offer.ticket)};
+  lane::Claim claim = offer.MakeClaim();
+  iovec data{&claim, sizeof(claim)};
   alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))] = {};
   const msghdr header{nullptr, 0, &data, 1, control, sizeof(control), 0};
   cmsghdr* const rights = CMSG_FIRSTHDR(&header);
@@ -44,13 +46,13 @@ FileDescriptor SendTicketWithDescriptor(lane::Offer offer, const FileDescriptor&
   rights->cmsg_type = SCM_RIGHTS;
   const int value = descriptor.get();
   std::memcpy(CMSG_DATA(rights), &value, sizeof(value));
-  EXPECT_EQ(sendmsg(connection.get(), &header, 0), sizeof(offer.ticket));
+  EXPECT_EQ(sendmsg(connection.get(), &header, 0), sizeof(claim));
   return connection;
 }
 
 class RawLane {
  public:
-  explicit RawLane(const lane::Offer& offer) : lane_(lane::TenantLane::Connect(offer)) {
+  explicit RawLane(const lane::VerifiedOffer& offer) : lane_(lane::TenantLane::Connect(offer)) {
     WaitUntilReadable(lane_->connection_descriptor());
     if (lane_->Attach() != lane::TenantLane::AttachResult::kAttached) return;
     writer_ = lane::RingWriter(lane_->to_switch());
@@ -97,7 +99,7 @@ class LanePortTest : public PacketThreadTest {
  protected:
   LanePortTest() { thread_->SetLeaseDeadline(TimePoint::max()); }
 
-  lane::Offer RequestOffer(lane::Role role = lane::Role::kChannel) {
+  lane::VerifiedOffer RequestOffer(lane::Role role = lane::Role::kChannel) {
     wire::SendBuffer buffer(thread_->local_address());
     buffer.AppendControlRequest(
         {.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag | wire::kEndpointFlag},
@@ -106,7 +108,10 @@ class LanePortTest : public PacketThreadTest {
     while (client_->WaitUntilReadable(kTimeout)) {
       for (const wire::Datagram& datagram : client_->Receive(receive_buffer_)) {
         const std::optional<lane::Offer> offer = lane::ParseOffer(datagram.bytes);
-        if (offer && offer->ticket.role == role) return *offer;
+        if (!offer || offer->ticket.role != role) continue;
+        const lane::Key key =
+            role == lane::Role::kChannel ? lane::MakeChannelKey(0) : target_.token;
+        return VerifyOffer(*offer, datagram.peer, key).value();
       }
     }
     return {};
@@ -162,11 +167,21 @@ TEST_F(LanePortTest, LosesNoAnswerWhileTheLeaseEndsAndReturns) {
 }
 
 TEST_F(LanePortTest, ATicketWorksOnce) {
-  lane::Offer offer = RequestOffer();
+  lane::VerifiedOffer offer = RequestOffer();
   EXPECT_TRUE(RawLane(offer).is_attached());
   EXPECT_FALSE(RawLane(offer).is_attached());
   ++offer.ticket.secret[1];
   EXPECT_FALSE(RawLane(offer).is_attached());
+}
+
+TEST_F(LanePortTest, ATicketIsUselessWithoutItsKey) {
+  const lane::VerifiedOffer offer = RequestOffer(lane::Role::kEndpoint);
+  lane::VerifiedOffer without_key = offer;
+  without_key.key = {};
+  const FileDescriptor connection = lane::Connect(offer.socket_name, without_key.MakeClaim());
+  ASSERT_TRUE(WaitUntilReadable(connection.get()));
+  EXPECT_FALSE(lane::ReceiveGrant(connection));
+  EXPECT_TRUE(RawLane(offer).is_attached());
 }
 
 TEST_F(LanePortTest, ADescriptorThatBlocksWhenClosedDelaysNoOtherLane) {
@@ -185,7 +200,7 @@ TEST_F(LanePortTest, ADescriptorThatBlocksWhenClosedDelaysNoOtherLane) {
   const linger option{1, /*l_linger=*/100};
   ASSERT_EQ(setsockopt(sender.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option)), 0);
   {
-    const FileDescriptor connection = SendTicketWithDescriptor(RequestOffer(), sender);
+    const FileDescriptor connection = SendClaimWithDescriptor(RequestOffer(), sender);
     ASSERT_TRUE(WaitForLaneCount(1));
     sender = FileDescriptor();
   }
@@ -314,13 +329,13 @@ TEST_F(LanePortTest, ATenantGetsALimitedNumberOfLanes) {
         .token = target_.token, .replaced_tokens = {}, .endpoints = {}, .allowed_networks = {{}}});
     pipeline.Publish(bounds_);
   });
-  std::vector<lane::Offer> offers;
+  std::vector<lane::VerifiedOffer> offers;
   for (uint32_t count = 0; count <= LaneServer::kMaxLanesPerTenant; ++count) {
     offers.push_back(RequestOffer());
     std::this_thread::sleep_for(Duration(std::chrono::seconds(1)) / Pipeline::kMaxLaneOffersPerS);
   }
   std::deque<RawLane> lanes;
-  for (const lane::Offer& offer : offers) lanes.emplace_back(offer);
+  for (const lane::VerifiedOffer& offer : offers) lanes.emplace_back(offer);
   EXPECT_EQ(std::ranges::count(lanes, true, &RawLane::is_attached), LaneServer::kMaxLanesPerTenant);
 }
 

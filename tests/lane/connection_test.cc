@@ -18,8 +18,12 @@ class LaneConnectionTest : public testing::Test {
     ASSERT_TRUE(connection_.is_open());
   }
 
-  const Offer offer_{
-      .socket_name = wire::IdGenerator().GenerateId(), .proof = 5, .ticket = {.tenant_id = 7}};
+  const VerifiedOffer offer_{{INADDR_LOOPBACK, 1},
+                             INADDR_LOOPBACK,
+                             wire::IdGenerator().GenerateId(),
+                             {.tenant_id = 7},
+                             /*key=*/{5}};
+  const uint64_t signature_ = SignStatement(offer_.key, Statement::kGrant);
   const FileDescriptor listener_ = Listen(offer_.socket_name);
   const std::unique_ptr<TenantLane> lane_ = TenantLane::Connect(offer_);
   const FileDescriptor connection_{accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
@@ -28,9 +32,9 @@ class LaneConnectionTest : public testing::Test {
 };
 
 TEST_F(LaneConnectionTest, SharesTheMemoryOfAGrant) {
-  EXPECT_EQ(PeekTicket(connection_).value_or(Ticket()).tenant_id, 7);
+  EXPECT_EQ(PeekClaim(connection_).value_or(Claim()).ticket.tenant_id, 7);
   EXPECT_EQ(lane_->Attach(), kPending);
-  ASSERT_TRUE(SendGrant(connection_, {offer_.proof, 3}, file_, doorbell_));
+  ASSERT_TRUE(SendGrant(connection_, {signature_, 3}, file_, doorbell_));
   ASSERT_EQ(lane_->Attach(), kAttached);
   const Mapping mapping(file_, 3);
   EXPECT_EQ(mapping.memory().to_tenant_control.is_attached, 1);
@@ -46,20 +50,21 @@ TEST_F(LaneConnectionTest, SharesTheMemoryOfAGrant) {
 }
 
 TEST_F(LaneConnectionTest, RefusesAGrantWithoutTheProof) {
-  ASSERT_TRUE(SendGrant(connection_, {offer_.proof + 1}, file_, doorbell_));
+  ASSERT_TRUE(SendGrant(connection_, {offer_.MakeClaim().signature}, file_, doorbell_));
   EXPECT_EQ(lane_->Attach(), kFailed);
 }
 
 TEST_F(LaneConnectionTest, RefusesAFileThatCanShrink) {
   const FileDescriptor file = *CreateMemoryFile("unsealed", lseek(file_.get(), 0, SEEK_END));
-  ASSERT_TRUE(SendGrant(connection_, {offer_.proof}, file, doorbell_));
+  ASSERT_TRUE(SendGrant(connection_, {signature_}, file, doorbell_));
   EXPECT_EQ(lane_->Attach(), kFailed);
 }
 
 TEST_F(LaneConnectionTest, FailsIfTheSwitchEnds) {
   shutdown(connection_.get(), SHUT_RDWR);
   EXPECT_EQ(lane_->Attach(), kFailed);
-  EXPECT_EQ(TenantLane::Connect({.socket_name = offer_.socket_name + 1}), nullptr);
+  EXPECT_EQ(TenantLane::Connect({offer_.switch_address, offer_.bound_ip, offer_.socket_name + 1}),
+            nullptr);
 }
 
 TEST_F(LaneConnectionTest, OneDoorbellWakesEachSideSeparately) {
@@ -84,11 +89,36 @@ TEST_F(LaneConnectionTest, OneDoorbellWakesEachSideSeparately) {
   EXPECT_EQ(count_events(), std::pair(0, 0));
 }
 
+TEST_F(LaneConnectionTest, SendsNoClaimToTheAbstractNameOutsideTheSwitchsNamespace) {
+  constexpr uint32_t kForeignIp = 0xc0000201;
+  EXPECT_EQ(TenantLane::Connect({{kForeignIp, 1}, offer_.bound_ip, offer_.socket_name}), nullptr);
+  EXPECT_EQ(TenantLane::Connect({offer_.switch_address, kForeignIp, offer_.socket_name}), nullptr);
+  EXPECT_LT(accept(listener_.get(), nullptr, nullptr), 0);
+}
+
+TEST(LaneOfferTest, NeedsTheSharedKeyAndASourceAndFieldsThatTheSwitchHasSigned) {
+  constexpr Address kBound{1, 2};
+  constexpr Address kPublic{3, 4};
+  constexpr Key kToken = {5};
+  Offer offer{.bound_address = wire::PackAddress(kBound),
+              .public_address = wire::PackAddress(kPublic)};
+  const Key key = SignOffer(offer, kToken);
+  for (const Address source : {kBound, kPublic})
+    EXPECT_EQ(VerifyOffer(offer, source, kToken).value_or(VerifiedOffer()).key, key);
+  EXPECT_FALSE(VerifyOffer(offer, {kBound.ip, 7}, kToken));
+  EXPECT_FALSE(VerifyOffer(offer, kBound, Key{6}));
+  for (size_t offset = 0; offset < sizeof(offer); ++offset) {
+    Offer changed = offer;
+    std::as_writable_bytes(std::span(&changed, 1))[offset] ^= std::byte{1};
+    EXPECT_FALSE(VerifyOffer(changed, kBound, kToken)) << offset;
+  }
+}
+
 TEST(LaneOfferTest, IsADatagramWithoutRecords) {
-  Offer offer{.proof = 3};
+  Offer offer{.signature = 3};
   const std::span bytes = std::as_bytes(std::span(&offer, 1));
   EXPECT_TRUE(wire::RecordReader(bytes).IsComplete());
-  EXPECT_EQ(ParseOffer(bytes).value_or(Offer()).proof, 3);
+  EXPECT_EQ(ParseOffer(bytes).value_or(Offer()).signature, 3);
   EXPECT_FALSE(ParseOffer(bytes.first(bytes.size() - 1)));
   ++offer.type;
   EXPECT_FALSE(ParseOffer(bytes));

@@ -49,12 +49,12 @@ class FaultyTenant {
       socket_->Send(request);
       socket_->WaitUntilReadable(std::chrono::milliseconds(10));
       for (const wire::Datagram& datagram : socket_->Receive(buffer_)) {
-        const std::optional<Offer> offer = ParseOffer(datagram.bytes);
+        const std::optional<VerifiedOffer> offer = VerifyOffer(
+            ParseOffer(datagram.bytes).value_or(Offer()), datagram.peer, MakeChannelKey(0));
         if (!offer) continue;
         lane_ = TenantLane::Connect(*offer);
         if (lane_ != nullptr) continue;
-        lane_ = relay::RelayedLane::Connect(wire::PackAddress(switch_address_), offer->ticket,
-                                            no_epoll_);
+        lane_ = relay::RelayedLane::Connect(*offer, no_epoll_);
       }
       if (lane_ == nullptr) continue;
       auto result = TenantLane::AttachResult::kPending;

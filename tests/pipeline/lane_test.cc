@@ -49,9 +49,9 @@ class PipelineLaneTest : public testing::Test {
   const Program forward_ = AssembleOrAbort(
       ".array a\n.argument row\n.result total\nadd_fetch total, a[row], 1\nforward 0");
   TimePoint now_{std::chrono::seconds(100)};
-  std::vector<lane::Offer> offers_;
+  std::vector<lane::OfferRequest> offers_;
   TestSwitch switch_{
-      {.offer_lane = [this](const lane::Offer& offer) { offers_.push_back(offer); }}};
+      {.offer_lane = [this](const lane::OfferRequest& offer) { offers_.push_back(offer); }}};
   Pipeline& pipeline_ = switch_.pipeline();
   Bounds bounds_ = MakeBounds(1, 1, 100);
   const wire::Target target_ = GetTarget(bounds_);
@@ -240,7 +240,7 @@ TEST_F(PipelineLaneTest, RefusesWhatMayForwardUntilEveryEndpointHasALane) {
   EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kNeedsUdp);
   ASSERT_THAT(offers_, SizeIs(1));
   EXPECT_EQ(wire::UnpackAddress(offers_[0].ticket.peer), kSecond);
-  EXPECT_TRUE(offers_[0].HasSecret(wire::DeriveForwardSecret(target_.token)));
+  EXPECT_EQ(offers_[0].shared_key, target_.token);
   {
     TestLane second(pipeline_, bounds_, Role::kEndpoint, kSecond);
     second.memory().to_tenant_control.is_attached = 0;
@@ -388,6 +388,19 @@ TEST_F(PipelineLaneTest, IdleChannelKeepsItsLaneForAReplyAndThenForwardsNothing)
   EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(2));
 }
 
+TEST_F(PipelineLaneTest, ClosesALaneWhoseLinkComesFromOutsideTheAllowedNetworks) {
+  ChangeAccess(
+      [](Access& access) { access.allowed_networks = {{kClient.ip & 0xffffff00, 0xffffff00}}; });
+  TestLane relayed(pipeline_, {{wire::PackAddress(kClient), bounds_.allocation_id,
+                                bounds_.tenant_id, Role::kChannel, /*is_relayed=*/1}});
+  relayed.memory().to_switch_control.link_ip = kClient.ip ^ 1;
+  EXPECT_THAT(relayed.RunCapsule(target_, count_, {0}).results, ElementsAre(1));
+  ChangeAccess([](Access& access) { access.allowed_networks = {{kClient.ip, UINT32_MAX}}; });
+  relayed.WriteCapsule(target_, count_, {0});
+  EXPECT_EQ(relayed.Serve(), FrameResult::kMalformed);
+  EXPECT_EQ(GetCount(), 1);
+}
+
 TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {
   const auto request_lane = [&](const wire::Target& target,
                                 uint8_t flags = wire::kLaneRequestFlag | wire::kEndpointFlag) {
@@ -409,7 +422,7 @@ TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {
   ASSERT_THAT(offers_, SizeIs(2));
   EXPECT_EQ(offers_[0].ticket.role, Role::kEndpoint);
   EXPECT_EQ(wire::UnpackAddress(offers_[1].ticket.peer), kClient);
-  EXPECT_TRUE(offers_[1].HasSecret(77));
+  EXPECT_EQ(offers_[1].shared_key, lane::MakeChannelKey(77));
 }
 
 }  // namespace

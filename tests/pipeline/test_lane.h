@@ -50,11 +50,14 @@ class TestLane {
       : TestLane(pipeline, bounds, role, role == lane::Role::kChannel ? kClient : kEndpoint) {}
   TestLane(Pipeline& pipeline, const Bounds& bounds, lane::Role role, Address peer,
            bool is_relayed = false)
-      : pipeline_(pipeline),
-        lane_({wire::PackAddress(peer), bounds.allocation_id, bounds.tenant_id, role, is_relayed},
-              *memory_) {
+      : TestLane(pipeline, {{wire::PackAddress(peer), bounds.allocation_id, bounds.tenant_id, role,
+                             is_relayed},
+                            bounds.access->token,
+                            pipeline.now()}) {}
+  TestLane(Pipeline& pipeline, const lane::OfferRequest& offer)
+      : pipeline_(pipeline), lane_(offer.ticket, AddressLease(offer, /*nonce_key=*/{1}), *memory_) {
     memory_->to_tenant_control.is_attached = 1;
-    pipeline_.lanes().Add(lane_);
+    pipeline_.lanes().Add(lane_, pipeline_.now());
   }
   ~TestLane() {
     LaneTable& lanes = pipeline_.lanes();

@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "dataplane/lane_server.h"
 #include "relay/reach_proof.h"
 #include "switch_limits/limits.h"
 
@@ -31,7 +30,8 @@ constexpr uint32_t kMaxRemoteLanesPerTenant = 2 * LaneServer::kMaxLanesPerTenant
 }  // namespace
 
 struct Gateway::RelayLink {
-  explicit RelayLink(FileDescriptor socket) : link(relay::Side::kSwitch, std::move(socket)) {}
+  RelayLink(FileDescriptor socket, Address source)
+      : link(relay::Side::kSwitch, std::move(socket)), source(source) {}
 
   void AnswerChallenge(const RelayLink& agent) {
     for (const auto& [challenge, secret] : agent.secrets) {
@@ -42,6 +42,7 @@ struct Gateway::RelayLink {
   }
 
   relay::Link link;
+  const Address source;
   // Of an agent: its last two, which it accepts.
   std::vector<std::pair<relay::Challenge, relay::ReachSecret>> secrets;
   // Of a tenant.
@@ -62,6 +63,8 @@ struct Gateway::RemoteLane {
 
   relay::MirroredLane mirror{relay::Side::kSwitch, /*stream_id=*/0};
   const lane::Ticket ticket;
+  // From the grant.
+  lane::Key key = {};
   // To the LaneServer.
   const FileDescriptor connection;
   // Null while no relay has the lane.
@@ -75,10 +78,12 @@ struct Gateway::RemoteLane {
   std::optional<TimePoint> close_time;
 };
 
-Gateway::Gateway(wire::UdpSocket& data_socket, uint64_t socket_name)
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+Gateway::Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socket,
+                 const LaneServer& lane_server)
+    : pipeline_(pipeline),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
       listener_(relay::OpenLinkSocket()),
-      socket_name_(socket_name),
+      lane_server_(lane_server),
       tunnels_(data_socket, epoll_) {
   const Address data_address = data_socket.local_address();
   const sockaddr_in address = data_address.ToSockaddr();
@@ -117,8 +122,11 @@ void Gateway::ReadEvents(TimePoint now) {
                lane != lanes_by_descriptor_.end()) {
       HandleLaneEvent(*lane->second, now);
     } else if (event.data.fd == listener_.get()) {
-      AddLink(
-          FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+      sockaddr_in source = {};
+      socklen_t size = sizeof(source);
+      FileDescriptor socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&source), &size,
+                                    SOCK_NONBLOCK | SOCK_CLOEXEC));
+      AddLink(std::move(socket), Address::FromSockaddr(source));
     } else {
       tunnels_.HandleEvent(event.data.fd);
     }
@@ -138,7 +146,7 @@ void Gateway::ReceiveTunnelDatagram(const relay::TunnelDatagram& datagram, Addre
     if (may_refuse()) tunnels_.Refuse(header.relay_id, source);
   } else if (tenants_.at(lane->ticket.tenant_id)
                  .tunnel_limiter.TryAcquire(now, kMaxNewTunnelsPerS)) {
-    AddLink(tunnels_.Open(header.relay_id, source, now));
+    AddLink(tunnels_.Open(header.relay_id, source, now), source);
     RemoveFailedLinks(now);
   }
 }
@@ -153,9 +161,9 @@ const Gateway::RemoteLane* Gateway::FindListedLane(std::span<const std::byte> se
   return nullptr;
 }
 
-void Gateway::AddLink(FileDescriptor socket) {
+void Gateway::AddLink(FileDescriptor socket, Address source) {
   if (!Watch(socket)) return;
-  RelayLink& link = *links_.emplace_back(std::make_unique<RelayLink>(std::move(socket)));
+  RelayLink& link = *links_.emplace_back(std::make_unique<RelayLink>(std::move(socket), source));
   links_by_descriptor_[link.link.descriptor()] = &link;
   link.link.AddRecord(RecordType::kGreeting, /*stream_id=*/0, relay::kGreetingWord);
 }
@@ -193,6 +201,7 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
     return false;
   lane->is_started = true;
   lane->mirror.StartOutput(*position);
+  lane->mirror.mapping().memory().to_switch_control.link_ip = link.source.ip;
   lane->mirror.mapping().memory().to_tenant_control.is_attached = 1;
   link.link.AddLane(lane->mirror);
   return true;
@@ -215,15 +224,38 @@ bool Gateway::MatchChallenges(RelayLink& link, RecordType type, std::span<const 
   return true;
 }
 
+// An endpoint proves its address by challenges. The pipeline checks the link of each capsule too,
+// because a channel's lane outlives the allocation of its ticket, and the networks can change.
+bool Gateway::IsAllowedSource(const RelayLink& link, const lane::Ticket& ticket,
+                              bool is_new) const {
+  if (link.source.ip == wire::UnpackAddress(ticket.peer).ip) return true;
+  // The switch does not hold the TCP port of its public address, so any user might be a proxy
+  // there.
+  if (lane_server_.is_behind_nat()) return false;
+  if (ticket.role == lane::Role::kEndpoint) return true;
+  const pipeline::PublishedBounds* bounds = pipeline_.FindBounds(ticket.allocation_id);
+  return bounds == nullptr ? !is_new : bounds->IsAllowedAddress(link.source);
+}
+
 Gateway::RemoteLane* Gateway::FindOrAddLane(RelayLink& link, const relay::LaneRequest& request,
                                             TimePoint now) {
-  if (const auto entry = lanes_.find(request.ticket.secret); entry != lanes_.end())
-    return request.generation > entry->second->generation ? entry->second.get() : nullptr;
-  if (request.generation != 1 || !link.request_limiter.TryAcquire(now, kMaxNewLanesPerS))
+  if (const auto entry = lanes_.find(request.ticket.secret); entry != lanes_.end()) {
+    RemoteLane& lane = *entry->second;
+    const bool is_authentic =
+        lane.is_granted() &&
+        request.signature == SignStatement(lane.key, lane::Statement::kClaim, request.generation);
+    return is_authentic && request.generation > lane.generation &&
+                   IsAllowedSource(link, lane.ticket, /*is_new=*/false)
+               ? &lane
+               : nullptr;
+  }
+  if (request.generation != 1 || !IsAllowedSource(link, request.ticket, /*is_new=*/true) ||
+      !link.request_limiter.TryAcquire(now, kMaxNewLanesPerS))
     return nullptr;
   lane::Ticket ticket = request.ticket;
   ticket.is_relayed = 1;
-  FileDescriptor connection = lane::Connect(socket_name_, ticket);
+  FileDescriptor connection =
+      lane::Connect(lane_server_.socket_name(), {ticket, request.signature});
   if (!Watch(connection)) return nullptr;
   auto& lane = lanes_[ticket.secret] = std::make_unique<RemoteLane>(ticket, std::move(connection));
   return lanes_by_descriptor_[lane->connection.get()] = lane.get();
@@ -246,6 +278,7 @@ void Gateway::HandleLaneEvent(RemoteLane& lane, TimePoint now) {
     mapping = lane::Mapping(received->file, received->grant.offset_index);
   if (!received || !mapping.is_mapped() || lane.link == nullptr) return RemoveLane(lane, now);
   ++tenants_[tenant_id].lane_count;
+  lane.key = received->grant.key;
   lane.mirror.SetMemory(std::move(mapping), std::move(received->doorbell), tenant_id);
   // An endpoint would send its next replies by UDP, which may lose them.
   lane.mirror.set_reports_closing(lane.ticket.role == lane::Role::kChannel);
@@ -254,8 +287,10 @@ void Gateway::HandleLaneEvent(RemoteLane& lane, TimePoint now) {
 
 void Gateway::SendAcceptance(const RemoteLane& lane) {
   lane.link->has_had_lane = true;
-  lane.link->link.AddRecord(RecordType::kAccept, lane.mirror.stream_id(),
-                            relay::Acceptance{lane.mirror.input_position(), lane.ticket.tenant_id});
+  lane.link->link.AddRecord(
+      RecordType::kAccept, lane.mirror.stream_id(),
+      relay::Acceptance{lane.mirror.input_position(), lane.ticket.tenant_id,
+                        SignStatement(lane.key, lane::Statement::kGrant, lane.generation)});
 }
 
 void Gateway::DetachLane(RemoteLane& lane, TimePoint now) {

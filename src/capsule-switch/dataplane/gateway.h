@@ -8,7 +8,9 @@
 #include <memory>
 #include <vector>
 
+#include "dataplane/lane_server.h"
 #include "dataplane/tunnel_server.h"
+#include "pipeline/pipeline.h"
 #include "pipeline/rate_limiter.h"
 #include "relay/link.h"
 
@@ -17,9 +19,10 @@ namespace capsule::dataplane {
 // For the packet thread. No method blocks. Not thread-safe.
 class Gateway {
  public:
-  // Listens on the TCP port with the number of `data_socket`, which must outlive the gateway.
-  // `socket_name` is the LaneServer's.
-  Gateway(wire::UdpSocket& data_socket, uint64_t socket_name);
+  // Listens on the TCP port with the number of `data_socket`. The arguments must outlive the
+  // gateway.
+  Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socket,
+          const LaneServer& lane_server);
   // Sends the lanes' last frames.
   ~Gateway();
 
@@ -53,7 +56,7 @@ class Gateway {
   bool Watch(const FileDescriptor& descriptor) const;
   void ReadEvents(TimePoint now);
   // Ignores a closed socket.
-  void AddLink(FileDescriptor socket);
+  void AddLink(FileDescriptor socket, Address source);
   // Returns the first granted lane among the TicketSecrets in `secrets`, or null.
   const RemoteLane* FindListedLane(std::span<const std::byte> secrets) const;
   bool HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
@@ -61,6 +64,7 @@ class Gateway {
   // Takes kSecret from an agent or kChallenge from a tenant, which may come in either order.
   bool MatchChallenges(RelayLink& link, relay::RecordType type, std::span<const Word> body,
                        TimePoint now);
+  bool IsAllowedSource(const RelayLink& link, const lane::Ticket& ticket, bool is_new) const;
   // Returns null to refuse the request.
   RemoteLane* FindOrAddLane(RelayLink& link, const relay::LaneRequest& request, TimePoint now);
   void HandleLaneEvent(RemoteLane& lane, TimePoint now);
@@ -71,9 +75,10 @@ class Gateway {
   void RemoveExpiredLanes(TimePoint now);
   void RemoveFailedLinks(TimePoint now);
 
+  const pipeline::Pipeline& pipeline_;
   const FileDescriptor epoll_;
   FileDescriptor listener_;
-  const uint64_t socket_name_;
+  const LaneServer& lane_server_;
   // Oldest first.
   std::vector<std::unique_ptr<RelayLink>> links_;
   absl::flat_hash_map<int, RelayLink*> links_by_descriptor_;

@@ -24,8 +24,10 @@ struct Lane : pipeline::SwitchLane {
     kBlocked,
   };
 
-  Lane(const lane::Ticket& ticket, LaneResources lane_resources)
-      : SwitchLane(ticket, lane_resources.mapping.memory()), resources(std::move(lane_resources)) {}
+  Lane(const lane::Ticket& ticket, const pipeline::AddressLease& lease,
+       LaneResources lane_resources)
+      : SwitchLane(ticket, lease, lane_resources.mapping.memory()),
+        resources(std::move(lane_resources)) {}
 
   // Of the tenant.
   FairScheduler::Account* account = nullptr;

@@ -65,7 +65,7 @@ void LanePort::AddLane(std::unique_ptr<Lane> new_lane) {
   }
   cursors_.resize(lanes_.capacity() + 1);
   listed_frames_.resize(lanes_.capacity() + kMinFullBatchSize);
-  table_.Add(lane);
+  table_.Add(lane, scan_time_);
   lane.account = &scheduler_.AcquireAccount(lane.tenant_id);
   lane.activity_time = scan_time_;
   StartPolling(lane);

@@ -39,10 +39,18 @@ bool IsDisconnected(const Lane& lane) {
   return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
+bool IsOwnProcess(const FileDescriptor& connection) {
+  ucred peer = {};
+  socklen_t size = sizeof(peer);
+  return getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.pid == getpid();
+}
+
 }  // namespace
 
-LaneServer::LaneServer(wire::UdpSocket& socket, Notifier& packet_thread)
+LaneServer::LaneServer(wire::UdpSocket& socket, Address public_address, Notifier& packet_thread)
     : socket_(socket),
+      public_address_(public_address),
       packet_thread_(packet_thread),
       max_lane_count_(GetMaxLaneCount()),
       socket_name_(GenerateRandomValue<uint64_t>()),
@@ -50,6 +58,7 @@ LaneServer::LaneServer(wire::UdpSocket& socket, Notifier& packet_thread)
       mountable_path_(lane::GetSwitchSocketPath(socket.local_address())),
       mountable_listener_(lane::ListenAt(mountable_path_)),
       offers_(kOfferQueueSize),
+      challenges_(max_lane_count_),
       new_lanes_(max_lane_count_),
       closed_lanes_(max_lane_count_),
       setup_thread_([this] { RunSetup(); }) {}
@@ -66,8 +75,13 @@ LaneServer::~LaneServer() {
   if (release_thread_.joinable()) release_thread_.join();
 }
 
-void LaneServer::SendOffer(lane::Offer offer) {
-  if (offers_.TryPush(offer)) wakeup_.Notify();
+void LaneServer::SendOffer(lane::OfferRequest request) {
+  if (offers_.TryPush(request)) wakeup_.Notify();
+}
+
+void LaneServer::SendChallenge(Address peer, const lane::AddressChallenge& challenge) {
+  std::pair element(peer, challenge);
+  if (challenges_.TryPush(element)) wakeup_.Notify();
 }
 
 void LaneServer::ReleaseLane(std::unique_ptr<Lane> lane) {
@@ -91,7 +105,7 @@ void LaneServer::RunSetup() {
     const pollfd* request = requests.data() + 3;
     std::erase_if(pending_connections_, [&](FileDescriptor& connection) {
       if (request++->revents == 0) return false;
-      HandleTicket(std::move(connection));
+      HandleClaim(std::move(connection));
       return true;
     });
     std::erase_if(lingering_lanes_, [&](std::unique_ptr<Lane>& lane) {
@@ -99,7 +113,9 @@ void LaneServer::RunSetup() {
       Discard({std::move(lane)});
       return true;
     });
-    while (const std::optional<lane::Offer> offer = offers_.TryPop()) IssueOffer(*offer);
+    while (const auto challenge = challenges_.TryPop())
+      socket_.SendDatagram({challenge->first, std::as_bytes(std::span(&challenge->second, 1))});
+    while (const std::optional<lane::OfferRequest> offer = offers_.TryPop()) IssueOffer(*offer);
     if (requests[1].revents != 0) AcceptConnections(listener_);
     if (requests[2].revents != 0) AcceptConnections(mountable_listener_);
     while (std::unique_ptr<Lane> lane = closed_lanes_.TryPop().value_or(nullptr)) {
@@ -113,25 +129,27 @@ void LaneServer::RunSetup() {
   }
 }
 
-void LaneServer::IssueOffer(lane::Offer offer) {
-  const Address peer = wire::UnpackAddress(offer.ticket.peer);
-  if (!listener_.is_open() || !HasRoom(offer.ticket.tenant_id)) return;
+void LaneServer::IssueOffer(lane::OfferRequest request) {
+  const Address peer = wire::UnpackAddress(request.ticket.peer);
+  if (!listener_.is_open() || !HasRoom(request.ticket.tenant_id)) return;
   const TimePoint now = Clock::now();
   while (!offer_expiries_.empty() &&
          (now >= offer_expiries_.front().first || offer_expiries_.size() >= kMaxIssuedOfferCount)) {
     issued_offers_.erase(offer_expiries_.front().second);
     offer_expiries_.pop_front();
   }
-  offer.socket_name = socket_name_;
-  offer.proof = GenerateRandomValue<uint64_t>();
-  offer.ticket.secret = GenerateRandomValue<std::array<uint64_t, 2>>();
-  issued_offers_[offer.ticket.secret] = {offer.ticket, offer.proof};
+  request.ticket.secret = GenerateRandomValue<std::array<uint64_t, 2>>();
+  lane::Offer offer{.bound_address = wire::PackAddress(socket_.local_address()),
+                    .public_address = wire::PackAddress(public_address_),
+                    .socket_name = socket_name_,
+                    .ticket = request.ticket};
+  issued_offers_[offer.ticket.secret] = {request, SignOffer(offer, request.shared_key)};
   offer_expiries_.emplace_back(now + kLaneOfferLifetime, offer.ticket.secret);
   socket_.SendDatagram({peer, std::as_bytes(std::span(&offer, 1))});
 }
 
 void LaneServer::AcceptConnections(const FileDescriptor& listener) {
-  // Few enough that the next poll sees the ticket of each before a later one displaces it.
+  // Few enough that the next poll sees the claim of each before a later one displaces it.
   for (size_t count = 0; count < kMaxPendingConnectionCount / 4; ++count) {
     std::unique_lock lock(mutex_);
     const bool has_room = garbage_.size() < lane_count_ + kMaxGarbageConnectionCount;
@@ -150,13 +168,25 @@ void LaneServer::AcceptConnections(const FileDescriptor& listener) {
   }
 }
 
-void LaneServer::HandleTicket(FileDescriptor connection) {
-  const std::optional<lane::Ticket> ticket = lane::PeekTicket(connection);
-  const auto offer = issued_offers_.extract(ticket.value_or(lane::Ticket()).secret);
-  if (ticket && !offer.empty()) offer.mapped().ticket.is_relayed = ticket->is_relayed;
+std::optional<LaneServer::IssuedOffer> LaneServer::RedeemClaim(const FileDescriptor& connection) {
+  const std::optional<lane::Claim> claim = lane::PeekClaim(connection);
+  const auto entry = claim ? issued_offers_.find(claim->ticket.secret) : issued_offers_.end();
+  if (!claim || entry == issued_offers_.end()) return std::nullopt;
+  IssuedOffer offer = entry->second;
+  const uint8_t generation = offer.request.ticket.is_relayed =
+      IsOwnProcess(connection) ? claim->ticket.is_relayed : 0;
   // The gateway relies on the other fields of a ticket that brings a grant.
-  const bool is_valid = !offer.empty() && offer.mapped().ticket == ticket;
-  std::unique_ptr<Lane> lane = is_valid ? GrantLane(offer.mapped(), connection) : nullptr;
+  if (claim->ticket != offer.request.ticket ||
+      claim->signature != SignStatement(offer.key, lane::Statement::kClaim, generation)) {
+    return std::nullopt;
+  }
+  issued_offers_.erase(entry);
+  return offer;
+}
+
+void LaneServer::HandleClaim(FileDescriptor connection) {
+  const std::optional<IssuedOffer> offer = RedeemClaim(connection);
+  std::unique_ptr<Lane> lane = offer ? GrantLane(*offer, connection) : nullptr;
   if (lane == nullptr) return Discard({.connection = std::move(connection)});
   {
     const std::scoped_lock lock(mutex_);
@@ -168,8 +198,11 @@ void LaneServer::HandleTicket(FileDescriptor connection) {
 }
 
 std::unique_ptr<Lane> LaneServer::GrantLane(const IssuedOffer& offer, FileDescriptor& connection) {
-  if (!HasRoom(offer.ticket.tenant_id)) return nullptr;
-  const lane::Grant grant{offer.proof, grant_count_++ % lane::Mapping::kOffsetCount};
+  const lane::Ticket& ticket = offer.request.ticket;
+  if (!HasRoom(ticket.tenant_id)) return nullptr;
+  const lane::Grant grant{SignStatement(offer.key, lane::Statement::kGrant),
+                          grant_count_++ % lane::Mapping::kOffsetCount,
+                          ticket.is_relayed != 0 ? offer.key : lane::Key()};
   const FileDescriptor file = lane::CreateLaneFile();
   FileDescriptor doorbell = lane::CreateDoorbell();
   lane::Mapping mapping(file, grant.offset_index);
@@ -177,7 +210,8 @@ std::unique_ptr<Lane> LaneServer::GrantLane(const IssuedOffer& offer, FileDescri
   mapping.Prefault();
   if (!lane::SendGrant(connection, grant, file, doorbell)) return nullptr;
   return std::make_unique<Lane>(
-      offer.ticket, LaneResources{std::move(connection), std::move(doorbell), std::move(mapping)});
+      ticket, pipeline::AddressLease(offer.request, GenerateRandomValue<lane::Key>()),
+      LaneResources{std::move(connection), std::move(doorbell), std::move(mapping)});
 }
 
 bool LaneServer::HasRoom(uint32_t tenant_id) {

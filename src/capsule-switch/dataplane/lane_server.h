@@ -1,8 +1,9 @@
 // Sets up and releases the lanes of a switch, on threads of its own. The packet thread only passes
 // offers and finished lanes in, and takes new lanes out, and none of that can block.
 //
-// The thread `lane-setup` sends offers and grants lanes. The thread `lane-release` closes files,
-// which can wait for a tenant. If that happens, the limits are reached and new peers use UDP.
+// The thread `lane-setup` sends offers and challenges, and grants lanes. The thread `lane-release`
+// closes files, which can wait for a tenant. If that happens, the limits are reached and new peers
+// use UDP.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,15 +26,17 @@ class LaneServer {
   static constexpr uint32_t kMaxLanesPerTenant = 256;
 
   // The arguments must outlive the server. `packet_thread` is notified of each new lane.
-  LaneServer(wire::UdpSocket& socket, Notifier& packet_thread);
+  LaneServer(wire::UdpSocket& socket, Address public_address, Notifier& packet_thread);
   ~LaneServer();
 
   uint64_t socket_name() const { return socket_name_; }
+  bool is_behind_nat() const { return public_address_ != socket_.local_address(); }
 
   // These are for the packet thread.
 
-  // Takes what PipelineOptions::offer_lane does. It drops the offer if the thread is behind.
-  void SendOffer(lane::Offer offer);
+  // These two drop the message if the thread is behind.
+  void SendOffer(lane::OfferRequest request);
+  void SendChallenge(Address peer, const lane::AddressChallenge& challenge);
   // Returns null if there is none.
   std::unique_ptr<Lane> TakeNewLane() { return new_lanes_.TryPop().value_or(nullptr); }
   // Requires State::kClosed.
@@ -41,8 +44,9 @@ class LaneServer {
 
  private:
   struct IssuedOffer {
-    lane::Ticket ticket;
-    uint64_t proof;
+    // With the secret of its ticket.
+    lane::OfferRequest request;
+    lane::Key key;
   };
   // A lane, or the connection of a peer that got none.
   struct Garbage {
@@ -51,9 +55,11 @@ class LaneServer {
   };
 
   void RunSetup();
-  void IssueOffer(lane::Offer offer);
+  void IssueOffer(lane::OfferRequest request);
   void AcceptConnections(const FileDescriptor& listener);
-  void HandleTicket(FileDescriptor connection);
+  void HandleClaim(FileDescriptor connection);
+  // Returns the offer of an authentic claim, once.
+  std::optional<IssuedOffer> RedeemClaim(const FileDescriptor& connection);
   // Leaves `connection` alone on failure.
   std::unique_ptr<Lane> GrantLane(const IssuedOffer& offer, FileDescriptor& connection);
   bool HasRoom(uint32_t tenant_id);
@@ -61,6 +67,7 @@ class LaneServer {
   void RunRelease();
 
   wire::UdpSocket& socket_;
+  const Address public_address_;
   Notifier& packet_thread_;
   // Each lane has two descriptors, which may take half of the process's limit.
   const uint32_t max_lane_count_;
@@ -69,7 +76,8 @@ class LaneServer {
   // For containers. Closed unless the socket directory exists and is writable.
   const std::filesystem::path mountable_path_;
   const FileDescriptor mountable_listener_;
-  SpscQueue<lane::Offer> offers_;
+  SpscQueue<lane::OfferRequest> offers_;
+  SpscQueue<std::pair<Address, lane::AddressChallenge>> challenges_;
   SpscQueue<std::unique_ptr<Lane>> new_lanes_;
   SpscQueue<std::unique_ptr<Lane>> closed_lanes_;
   Notifier wakeup_;

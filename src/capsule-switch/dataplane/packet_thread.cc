@@ -61,6 +61,7 @@ class PacketThread::Loop {
                            shared_queue_, *socket_, lease_deadline_, wakeup_}),
         flood_threads_({"flood", options.flood_thread_count, /*has_low_priority=*/true,
                         flood_queues_, *socket_, lease_deadline_, wakeup_}),
+        lane_server_(*socket_, options.public_address.value_or(socket_->local_address()), wakeup_),
         can_isolate_floods_(options.flood_thread_count > 0),
         polling_policy_(options.busy_poll_duration, ReadCoreConditions) {
     // No earlier process has the address from now on. The refusals of its sender IDs state that
@@ -227,13 +228,14 @@ class PacketThread::Loop {
   FloodQueues flood_queues_{*socket_};
   IoThreads overflow_threads_;
   IoThreads flood_threads_;
-  LaneServer lane_server_{*socket_, wakeup_};
+  LaneServer lane_server_;
 
   // The packet thread's.
   pipeline::Pipeline pipeline_{
-      *socket_, {.nonce_seed = GenerateNonceSeed(), .offer_lane = [this](const lane::Offer& offer) {
-                   lane_server_.SendOffer(offer);
-                 }}};
+      *socket_,
+      {.nonce_seed = GenerateNonceSeed(),
+       .offer_lane = std::bind_front(&LaneServer::SendOffer, &lane_server_),
+       .send_challenge = std::bind_front(&LaneServer::SendChallenge, &lane_server_)}};
   TrafficServer traffic_{pipeline_, *socket_, lane_server_, lease_deadline_, device_};
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;

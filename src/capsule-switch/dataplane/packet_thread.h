@@ -36,6 +36,8 @@ class PacketThread {
     Duration busy_poll_duration = std::chrono::milliseconds(1);
     // If not null, the thread polls it too and never sleeps. It must outlive the thread.
     DevicePort* device = nullptr;
+    // Where tenants reach `address`, if the switch is behind a NAT.
+    std::optional<Address> public_address{};
   };
 
   // Binds the socket and starts the thread, without a lease.

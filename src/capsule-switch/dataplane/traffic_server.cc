@@ -20,7 +20,7 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
     : pipeline_(pipeline),
       socket_(socket),
       device_(device),
-      gateway_(socket, lane_server.socket_name()),
+      gateway_(pipeline, socket, lane_server),
       lanes_(pipeline, lane_server, scheduler_, lease_deadline, residence_histogram_),
       shared_batch_(lease_deadline, sink_),
       slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),

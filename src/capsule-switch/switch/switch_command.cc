@@ -48,7 +48,7 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path, SwitchNode::Opti
   options.liveness_record = &monitor->record();
   options.node_address = config.node_address;
   options.packet_thread.address = config.data_address;
-  options.public_data_address = config.public_data_address;
+  options.packet_thread.public_address = config.public_data_address;
   options.allocator_addresses = ListAllocatorAddresses(fleet);
   std::unique_ptr<dataplane::DevicePort> device;
   if (open_device) {

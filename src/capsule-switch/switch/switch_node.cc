@@ -52,7 +52,8 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
   node->liveness_record_ = options.liveness_record;
   node->core_.SetClockId(ReadClockId());
-  node->core_.liveness().SetDataAddress(options.public_data_address.value_or(node->data_address()));
+  node->core_.liveness().SetDataAddress(
+      options.packet_thread.public_address.value_or(node->data_address()));
   node->core_.SetYieldFunction(YieldPeriodically);
   node->certificate_expiry_unix_s_ = secrets.tls.expiry_unix_s;
   CAPSULE_ASSIGN_OR_RETURN(

@@ -32,8 +32,6 @@ class SwitchNode {
     std::vector<Address> allocator_addresses{};
     // That of the StarvationMonitor, if there is one.
     LivenessRecord* liveness_record = nullptr;
-    // See SwitchConfig.
-    std::optional<Address> public_data_address{};
   };
 
   // Binds both addresses and starts the packet thread, as a new incarnation.

@@ -13,26 +13,35 @@ std::string FormatSocketName(uint64_t name) {
   return '\0' + fmt::format("capsule-lanes-{:016x}", name);
 }
 
+template <typename Message>
+std::optional<Message> ParsePadding(std::span<const std::byte> datagram) {
+  Message message;
+  if (datagram.size() != sizeof(message) ||
+      std::memcmp(datagram.data(), &message, sizeof(message.header) + sizeof(message.type)) != 0) {
+    return std::nullopt;
+  }
+  std::memcpy(&message, datagram.data(), sizeof(message));
+  return message;
+}
+
 }  // namespace
 
 std::optional<Offer> ParseOffer(std::span<const std::byte> datagram) {
-  Offer offer;
-  if (datagram.size() != sizeof(offer) ||
-      std::memcmp(datagram.data(), &offer, offsetof(Offer, secrets)) != 0) {
-    return std::nullopt;
-  }
-  std::memcpy(&offer, datagram.data(), sizeof(offer));
-  return offer;
+  return ParsePadding<Offer>(datagram);
+}
+
+std::optional<AddressChallenge> ParseAddressChallenge(std::span<const std::byte> datagram) {
+  return ParsePadding<AddressChallenge>(datagram);
 }
 
 FileDescriptor Listen(uint64_t socket_name) { return ListenAt(FormatSocketName(socket_name)); }
 
-FileDescriptor Connect(uint64_t socket_name, const Ticket& ticket) {
-  return ConnectAndSend(FormatSocketName(socket_name), ticket);
+FileDescriptor Connect(uint64_t socket_name, const Claim& claim) {
+  return ConnectAndSend(FormatSocketName(socket_name), claim);
 }
 
-std::optional<Ticket> PeekTicket(const FileDescriptor& connection) {
-  return PeekMessage<Ticket>(connection);
+std::optional<Claim> PeekClaim(const FileDescriptor& connection) {
+  return PeekMessage<Claim>(connection);
 }
 
 bool SendGrant(const FileDescriptor& connection, const Grant& grant, const FileDescriptor& file,

@@ -39,6 +39,8 @@ enum class FrameType : uint8_t {
   kReturnedReply = 5,
   // Switch to either: a CloseFrame. No frame follows.
   kClose = 6,
+  // Endpoint to switch: an EndpointFrame of zeros, whose results are an AddressProof.
+  kAddressProof = 7,
 };
 
 // In a kCapsule, besides wire::kTraceFlag: nobody waits for its reply, so its forward may be lost.
@@ -151,6 +153,8 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint32_t> is_attached;
   // Set by the tenant in place of `is_attached` if the switch is on another host.
   std::atomic<uint64_t> relay_start;
+  // Set by the switch's gateway, in the ring to the switch: the source of the lane's present link.
+  std::atomic<uint32_t> link_ip;
 };
 
 struct LaneMemory {

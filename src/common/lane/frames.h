@@ -95,8 +95,8 @@ struct EndpointView {
   std::span<const std::byte> payload;
 };
 
-// For kEndpointReply and kReturnedReply. `fields.header` is ignored. Has the requirements of
-// WriteCapsule.
+// For kEndpointReply, kReturnedReply and kAddressProof. `fields.header` is ignored. Has the
+// requirements of WriteCapsule.
 inline void WriteEndpointReply(RingWriter& writer, FrameType type, uint8_t flags,
                                const EndpointFrame& fields, std::span<const Word> results,
                                std::span<const std::byte> payload) {

@@ -5,23 +5,29 @@
 
 #include <cstring>
 
+#include "base/host_addresses.h"
 #include "lane/socket_directory.h"
 #include "lane/unix_socket.h"
 
 namespace capsule::lane {
 
-std::unique_ptr<TenantLane> TenantLane::Connect(const Offer& offer, Address switch_address) {
-  FileDescriptor connection = lane::Connect(offer.socket_name, offer.ticket);
+std::unique_ptr<TenantLane> TenantLane::Connect(const VerifiedOffer& offer) {
+  // Any user can bind the abstract name outside the switch's network namespace, and would pass the
+  // claim on to the switch. The socket directory is not writable for them.
+  FileDescriptor connection;
+  if (IsLocalIp(offer.switch_address.ip) && IsLocalIp(offer.bound_ip))
+    connection = lane::Connect(offer.socket_name, offer.MakeClaim());
   if (!connection.is_open())
-    connection = ConnectAndSend(GetSwitchSocketPath(switch_address), offer.ticket);
+    connection = ConnectAndSend(GetSwitchSocketPath(offer.switch_address), offer.MakeClaim());
   if (!connection.is_open()) return nullptr;
-  return std::unique_ptr<TenantLane>(new TenantLane(std::move(connection), offer.proof));
+  return std::unique_ptr<TenantLane>(new TenantLane(std::move(connection), offer));
 }
 
 TenantLane::AttachResult TenantLane::Attach() {
   std::optional<ReceivedGrant> received = ReceiveGrant(connection_);
   if (!received) return errno == EAGAIN ? AttachResult::kPending : AttachResult::kFailed;
-  if (received->grant.proof != proof_) return AttachResult::kFailed;
+  if (received->grant.signature != SignStatement(key_, Statement::kGrant))
+    return AttachResult::kFailed;
   mapping_ = Mapping(received->file, received->grant.offset_index);
   if (!mapping_.is_mapped()) return AttachResult::kFailed;
   doorbell_ = std::move(received->doorbell);

@@ -5,18 +5,17 @@
 #include <memory>
 #include <span>
 
-#include "lane/connection.h"
 #include "lane/doorbell.h"
 #include "lane/mapping.h"
+#include "lane/proof.h"
 
 namespace capsule::lane {
 
 // No method blocks. Not thread-safe.
 class TenantLane {
  public:
-  // Requires an offer whose source and secret the caller has checked. Returns null if the switch is
-  // not on this host. In a container it is found by `switch_address`, in the socket directory.
-  static std::unique_ptr<TenantLane> Connect(const Offer& offer, Address switch_address = {});
+  // Returns null if the switch is not on this host.
+  static std::unique_ptr<TenantLane> Connect(const VerifiedOffer& offer);
   virtual ~TenantLane() = default;
 
   enum class AttachResult : uint8_t { kPending, kAttached, kFailed };
@@ -26,6 +25,7 @@ class TenantLane {
   // published frames, and may then zero the memory.
   void Disconnect() const;
 
+  uint64_t lane_id() const { return lane_id_; }
   // Watch it for EPOLLIN. After kAttached that means that the switch has closed the lane or ended.
   int connection_descriptor() const { return connection_.get(); }
 
@@ -60,15 +60,16 @@ class TenantLane {
   const Word* programs() const { return mapping_.memory().programs.data(); }
 
  protected:
-  TenantLane(FileDescriptor connection, uint64_t proof)
-      : connection_(std::move(connection)), proof_(proof) {}
+  TenantLane(FileDescriptor connection, const VerifiedOffer& offer)
+      : connection_(std::move(connection)), key_(offer.key), lane_id_(offer.ticket.GetLaneId()) {}
 
   FileDescriptor connection_;
   FileDescriptor doorbell_;
   Mapping mapping_;
+  const Key key_;
 
  private:
-  const uint64_t proof_;
+  const uint64_t lane_id_;
   uint32_t next_segment_index_ = 0;
 };
 

@@ -23,8 +23,8 @@ struct alignas(64) AllocationEntry {
   TenantLimiter* rate_limiter = nullptr;
   // Of the youngest group that got a capsule of the allocation.
   uint64_t last_group_number = 0;
-  // `endpoint_lanes` is current, and each endpoint has a lane with room.
-  bool are_endpoints_ready = false;
+  // Until then `endpoint_lanes` is current, and each endpoint has a lane with room and a lease.
+  TimePoint endpoint_check_time;
   PublishedBounds bounds;
   // By endpoint index. Set by LaneTable::UpdateEndpointLanes.
   std::array<SwitchLane*, kMaxEndpoints> endpoint_lanes = {};

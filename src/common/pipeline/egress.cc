@@ -120,7 +120,7 @@ bool Pipeline::EmitLaneForward(const AdmittedRequest& request, const Capsules& c
   ++endpoint->outstanding_forward_count;
   ++request.origin.lane->outstanding_forward_count;
   if (!endpoint->writer.HasRoom(LaneTable::kMinForwardRoom)) [[unlikely]] {
-    request.entry->are_endpoints_ready = false;
+    request.entry->endpoint_check_time = {};
   }
   return true;
 }

@@ -181,9 +181,12 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
   const Origin origin{&lane, nullptr, 0, {}};
   origin_ = origin;
   if (AllocationEntry* entry = Authenticate(request, lane.peer())) [[likely]] {
+    if (lane.is_relayed && !entry->bounds.IsAllowedAddress(lane.GetLinkSource())) [[unlikely]] {
+      return FrameResult::kMalformed;
+    }
     ReplyStatus status = CheckServing(*request.target, entry->bounds);
     if (status == ReplyStatus::kOk && known->summary.has_forward &&
-        (!entry->are_endpoints_ready || lane.has_expired)) [[unlikely]] {
+        (now_ >= entry->endpoint_check_time || lane.has_expired)) [[unlikely]] {
       const auto verdict = CheckEndpoints(*entry, lane, (header.flags() & lane::kOneWayFlag) != 0);
       if (!verdict) return FrameResult::kBlocked;
       status = *verdict;

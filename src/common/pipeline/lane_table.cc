@@ -19,7 +19,8 @@ void CountEndpointReply(SwitchLane& lane) {
 
 }  // namespace
 
-SwitchLane::SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory)
+SwitchLane::SwitchLane(const lane::Ticket& ticket, const AddressLease& lease,
+                       lane::LaneMemory& memory)
     : reader({memory.to_switch.data(), &memory.to_switch_control}),
       memory(memory),
       client(ticket.peer),
@@ -27,9 +28,10 @@ SwitchLane::SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory)
       role(ticket.role),
       writer({memory.to_tenant.data(), &memory.to_tenant_control}),
       is_relayed(ticket.is_relayed != 0),
-      allocation_id(ticket.allocation_id) {}
+      allocation_id(ticket.allocation_id),
+      lease(lease) {}
 
-void LaneTable::Add(SwitchLane& lane) {
+void LaneTable::Add(SwitchLane& lane, TimePoint now) {
   const size_t index = std::ranges::find(lanes_, nullptr) - lanes_.begin();
   CAPSULE_CHECK(index < kMaxLaneCount, "the switch has {} lanes", index);
   if (index == lanes_.size()) lanes_.emplace_back();
@@ -42,12 +44,15 @@ void LaneTable::Add(SwitchLane& lane) {
   EndpointLanes& siblings = endpoint_lanes_[lane.allocation_id];
   siblings.push_back(&lane);
   SwitchLane* const first = *std::ranges::find(siblings, lane.peer(), &SwitchLane::peer);
-  if (first != &lane) StartClosing(*first);
+  // A claim can be delayed on a link that its tenant has given up.
+  if (first != &lane)
+    StartClosing(first->lease.proof_time() > lane.lease.proof_time() ? lane : *first);
   // The allocation may have changed since the offer.
   const AllocationEntry* entry = allocations_.Find(lane.allocation_id);
   if (entry == nullptr || std::ranges::count(entry->bounds.endpoints, lane.peer()) == 0) {
-    StartClosing(lane);
+    return StartClosing(lane);
   }
+  lane.lease.UpdateToken(entry->bounds, now);
 }
 
 void LaneTable::StartClosing(SwitchLane& lane) {
@@ -65,11 +70,12 @@ void LaneTable::StartClosing(SwitchLane& lane) {
 
 void LaneTable::CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoint now) {
   const bool is_channel = lane.role == lane::Role::kChannel;
-  const std::optional<TimePoint> start_time = is_channel ? activity_time : lane.retirement_time;
+  const TimePoint start_time =
+      is_channel ? activity_time : lane.retirement_time.value_or(lane.lease.token_expiry());
   const Duration timeout = lane.outstanding_forward_count > 0 ? kOutstandingForwardTimeout
-                           : is_channel                       ? kIdleTimeout
-                                                              : Duration::zero();
-  if (!start_time || now < *start_time + timeout) return;
+                           : lane.retirement_time             ? Duration::zero()
+                                                              : kIdleTimeout;
+  if (now - timeout < start_time) return;
   lane.has_expired = true;
   StartClosing(lane);
 }
@@ -121,7 +127,7 @@ void LaneTable::CloseHeldLanes(uint32_t tenant_id) {
   }
 }
 
-void LaneTable::RetainEndpoints(const Bounds& bounds, std::span<const Address> endpoints,
+void LaneTable::RetainEndpoints(const PublishedBounds& bounds, std::span<const Address> endpoints,
                                 TimePoint now) {
   ForgetEndpointLanes(bounds.allocation_id);
   const auto found = endpoint_lanes_.find(bounds.allocation_id);
@@ -134,6 +140,7 @@ void LaneTable::RetainEndpoints(const Bounds& bounds, std::span<const Address> e
       StartClosing(lane);
     } else if (std::ranges::count(endpoints, lane.peer()) > 0) {
       lane.retirement_time.reset();
+      lane.lease.UpdateToken(bounds, now);
     } else {
       lane.retirement_time = lane.retirement_time.value_or(now);
       CloseIfUnused(lane, now, now);
@@ -142,7 +149,7 @@ void LaneTable::RetainEndpoints(const Bounds& bounds, std::span<const Address> e
 }
 
 void LaneTable::ForgetEndpointLanes(AllocationId allocation_id) {
-  if (AllocationEntry* entry = allocations_.Find(allocation_id)) entry->are_endpoints_ready = false;
+  if (AllocationEntry* entry = allocations_.Find(allocation_id)) entry->endpoint_check_time = {};
 }
 
 LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint now) {
@@ -159,23 +166,69 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint
   return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
 }
 
+std::span<SwitchLane* const> LaneTable::GetEndpointLanes(AllocationId allocation_id) const {
+  const auto found = endpoint_lanes_.find(allocation_id);
+  return found == endpoint_lanes_.end() ? std::span<SwitchLane* const>() : found->second;
+}
+
+SwitchLane* LaneTable::FindEndpointLane(AllocationId allocation_id, Address address) const {
+  const std::span<SwitchLane* const> lanes = GetEndpointLanes(allocation_id);
+  const auto lane = std::ranges::find(lanes, address, &SwitchLane::peer);
+  return lane != lanes.end() && (*lane)->IsAttached() ? *lane : nullptr;
+}
+
 LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, TimePoint now) {
-  const auto found = endpoint_lanes_.find(entry.bounds.allocation_id);
-  const std::span<SwitchLane* const> lanes =
-      found == endpoint_lanes_.end() ? std::span<SwitchLane* const>() : found->second;
   const size_t count = std::min<size_t>(entry.bounds.access->endpoints.size(), kMaxEndpoints);
   EndpointState worst = EndpointState::kReady;
+  TimePoint check_time = now + AddressLease::kUrgentInterval;
   for (size_t index = 0; index < count; ++index) {
     const Address address = entry.bounds.endpoints[index];
-    const auto lane = std::ranges::find(lanes, address, &SwitchLane::peer);
-    const bool is_attached = lane != lanes.end() && (*lane)->IsAttached();
-    entry.endpoint_lanes[index] = is_attached ? *lane : nullptr;
+    SwitchLane* const lane = FindEndpointLane(entry.bounds.allocation_id, address);
+    const bool has_lease = lane != nullptr && now < lane->lease.GetEndTime();
+    entry.endpoint_lanes[index] = has_lease ? lane : nullptr;
     if (address == Address{}) continue;
-    worst =
-        std::max(worst, is_attached ? GetEndpointState(**lane, now) : EndpointState::kUnavailable);
+    if (lane != nullptr) SendDueChallenge(*lane, now);
+    if (has_lease) check_time = std::min(check_time, lane->lease.GetEndTime());
+    worst = std::max(worst, has_lease ? GetEndpointState(*lane, now) : EndpointState::kUnavailable);
   }
-  entry.are_endpoints_ready = worst == EndpointState::kReady;
+  entry.endpoint_check_time = worst == EndpointState::kReady ? check_time : TimePoint();
   return worst;
+}
+
+void LaneTable::SendDueChallenge(SwitchLane& lane, TimePoint now) {
+  const AddressLease::Need need = lane.lease.GetChallengeNeed(now);
+  if (need == AddressLease::Need::kRegular ||
+      (need == AddressLease::Need::kUrgent &&
+       urgent_challenge_limiter_.TryAcquire(now, kMaxUrgentChallengesPerS))) {
+    send_challenge_(lane.peer(), lane.lease.MakeChallenge(lane.allocation_id, now));
+  }
+}
+
+void LaneTable::ChallengeEndpoints(AllocationEntry& entry, TimePoint now) {
+  for (SwitchLane* lane : GetEndpointLanes(entry.bounds.allocation_id))
+    lane->lease.RequestChallenge();
+  UpdateEndpointLanes(entry, now);
+}
+
+void LaneTable::ApplyAddressProof(const AllocationEntry& entry, const lane::AddressProof& proof,
+                                  TimePoint now) {
+  for (SwitchLane* lane : GetEndpointLanes(entry.bounds.allocation_id)) {
+    if (lane->lease.lane_id() == proof.lane_id &&
+        lane->lease.ApplyProof(proof, entry.bounds, now) == AddressLease::Verdict::kOtherHolder) {
+      return StartClosing(*lane);
+    }
+  }
+}
+
+FrameResult LaneTable::RenewLease(SwitchLane& source, lane::FrameHeader header, TimePoint now) {
+  const auto view =
+      lane::ParseEndpointFrame(FrameType::kAddressProof, header, source.reader.frame());
+  const auto proof = view ? lane::ParseAddressProof(view->results) : std::nullopt;
+  if (!proof) return FrameResult::kMalformed;
+  if (const AllocationEntry* entry = allocations_.Find(source.allocation_id))
+    source.lease.ApplyProof(*proof, entry->bounds, now);
+  source.reader.Consume(header);
+  return FrameResult::kConsumed;
 }
 
 [[gnu::flatten]] FrameResult LaneTable::RelayReply(SwitchLane& source, lane::FrameHeader header) {

@@ -8,17 +8,21 @@
 // 3. Lanes are added, closed and removed only while no capsule is in flight.
 // 4. A lane with outstanding forwards closes only if its tenant or its lease fails, or after
 //    kOutstandingForwardTimeout. The reply would otherwise go by UDP, and nobody would repeat it.
+//    The exception is an endpoint whose address has another holder.
+// 5. An endpoint's lane gets forwards only during its AddressLease.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "base/timing.h"
 #include "lane/connection.h"
 #include "lane/frames.h"
+#include "pipeline/address_lease.h"
 #include "pipeline/allocation_table.h"
 
 namespace capsule::pipeline {
@@ -34,9 +38,13 @@ struct alignas(lane::kLineBytes) SwitchLane {
   };
 
   // `memory` must outlive the lane.
-  SwitchLane(const lane::Ticket& ticket, lane::LaneMemory& memory);
+  SwitchLane(const lane::Ticket& ticket, const AddressLease& lease, lane::LaneMemory& memory);
 
   Address peer() const { return wire::UnpackAddress(client); }
+  // Requires `is_relayed`.
+  Address GetLinkSource() const {
+    return {memory.to_switch_control.link_ip.load(std::memory_order_relaxed), 0};
+  }
   // For a frame of `word_count` words, after those that earlier calls have announced. Without it a
   // write waits for the lines, which the tenant's core holds.
   void PrefetchOutput(uint32_t word_count) {
@@ -83,6 +91,8 @@ struct alignas(lane::kLineBytes) SwitchLane {
   std::optional<TimePoint> full_time;
   // Of an endpoint's lane: since when its allocation is absent or lacks its address.
   std::optional<TimePoint> retirement_time;
+  // Of an endpoint's lane.
+  AddressLease lease;
   // Of a channel's lane, for the forwards that it sends by UDP. 0 before the first.
   uint64_t stream_id = 0;
   uint64_t udp_forward_count = 0;
@@ -92,7 +102,8 @@ enum class FrameResult : uint8_t {
   kConsumed,
   // The frame stays in its ring, because its output might not fit.
   kBlocked,
-  // The frame stays in its ring, and the owner must close the lane.
+  // The frame stays in its ring, and the owner must close the lane. Also for a capsule whose link
+  // comes from outside the allowed networks.
   kMalformed,
 };
 
@@ -112,19 +123,24 @@ class LaneTable {
   // For a channel's lane without outstanding forwards.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
   static constexpr Duration kOutstandingForwardTimeout = std::chrono::seconds(60);
+  // For the whole switch, so that a congested network gets few further datagrams.
+  static constexpr uint32_t kMaxUrgentChallengesPerS = 200;
+
+  using ChallengeSender = std::function<void(Address, const lane::AddressChallenge&)>;
 
   // `allocations` must outlive the table.
-  explicit LaneTable(AllocationTable& allocations) : allocations_(allocations) {}
+  LaneTable(AllocationTable& allocations, ChallengeSender send_challenge)
+      : allocations_(allocations), send_challenge_(std::move(send_challenge)) {}
 
   // ---- For the owner of the lanes ----
 
-  // Sets the lane's index. An endpoint's lane replaces an earlier one for the same allocation and
-  // address. Requires fewer than kMaxLaneCount others.
-  void Add(SwitchLane& lane);
+  // Sets the lane's index. Of two endpoints' lanes for the same allocation and address, that with
+  // the later proof stays. Requires fewer than kMaxLaneCount others.
+  void Add(SwitchLane& lane, TimePoint now);
   // Enters State::kClosing, unless the lane has left State::kOpen.
   void StartClosing(SwitchLane& lane);
-  // Starts to close a retired endpoint's lane, or a channel's that has had no frame since
-  // `activity_time`, unless invariant 4 keeps it.
+  // Starts to close an endpoint's lane that is retired or whose token has ended, or a channel's
+  // that has had no frame since `activity_time`, unless invariant 4 keeps it.
   void CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoint now);
   // Enters State::kClosed. It tells the tenant which frames are unread, unless the lane is held,
   // which leaves the outcome of all its capsules unknown.
@@ -162,8 +178,16 @@ class LaneTable {
   }
 
   enum class EndpointState : uint8_t { kReady, kFull, kUnavailable };
-  // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints.
+  // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints. Only this
+  // sends challenges, so a lane that no capsule needs gets none.
   EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
+  // Returns the attached lane, whatever the state of its lease, or null.
+  SwitchLane* FindEndpointLane(AllocationId allocation_id, Address address) const;
+  // An endpoint has started to serve the allocation, perhaps at the address of another's lane.
+  void ChallengeEndpoints(AllocationEntry& entry, TimePoint now);
+  // For a proof that came by UDP. No frame's capsule may be in flight.
+  void ApplyAddressProof(const AllocationEntry& entry, const lane::AddressProof& proof,
+                         TimePoint now);
   // Prefetches what RelayReply writes for `frame`, which may be malformed.
   void PrefetchRelay(const SwitchLane& source, const Word* frame, lane::FrameHeader header) const {
     const Word client = __atomic_load_n(
@@ -173,12 +197,16 @@ class LaneTable {
       channel->PrefetchOutput(lane::kFrameWords<lane::ReplyFrame> + header.result_count());
     }
   }
-  // Passes an endpoint's reply to its channel, or returns it. Requires CanRead(source).
-  FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
+  // Requires CanRead(source).
+  FrameResult HandleEndpointFrame(SwitchLane& source, lane::FrameHeader header, TimePoint now) {
+    return header.type() == lane::FrameType::kAddressProof ? RenewLease(source, header, now)
+                                                           : RelayReply(source, header);
+  }
 
   // Retires the allocation's lanes that do not lead to one of `endpoints`: they get no forward,
   // but still carry replies. The others are in use, also if they were retired.
-  void RetainEndpoints(const Bounds& bounds, std::span<const Address> endpoints, TimePoint now);
+  void RetainEndpoints(const PublishedBounds& bounds, std::span<const Address> endpoints,
+                       TimePoint now);
   // An epoch of the tenant has ended on this switch, so its held output must never be seen.
   void CloseHeldLanes(uint32_t tenant_id);
 
@@ -195,10 +223,17 @@ class LaneTable {
     Prefetch(&lane.memory.to_tenant_control);
     if (!std::exchange(lane.is_written, true)) written_lanes_.push_back(&lane);
   }
+  // Passes an endpoint's reply to its channel, or returns it.
+  FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
+  FrameResult RenewLease(SwitchLane& source, lane::FrameHeader header, TimePoint now);
+  std::span<SwitchLane* const> GetEndpointLanes(AllocationId allocation_id) const;
+  void SendDueChallenge(SwitchLane& lane, TimePoint now);
   static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);
   void ForgetEndpointLanes(AllocationId allocation_id);
 
   AllocationTable& allocations_;
+  const ChallengeSender send_challenge_;
+  RateLimiter urgent_challenge_limiter_;
   // By index. Null for a free one.
   std::vector<SwitchLane*> lanes_;
   std::vector<SwitchLane*> written_lanes_;

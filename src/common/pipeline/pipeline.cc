@@ -23,6 +23,7 @@ constexpr size_t kMinLongBatchDatagramCount = 12;
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
       min_group_size_(options.min_group_size),
+      lanes_(allocations_, options.send_challenge),
       offer_lane_(options.offer_lane),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
@@ -84,11 +85,11 @@ void Pipeline::Publish(const Bounds& bounds) {
   }
   if (entry.bounds.epoch != bounds.epoch) lanes_.CloseHeldLanes(entry.bounds.tenant_id);
   entry.bounds = PublishedBounds(bounds);
-  lanes_.RetainEndpoints(bounds, entry.bounds.endpoints, now_);
+  lanes_.RetainEndpoints(entry.bounds, entry.bounds.endpoints, now_);
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {
-  const Bounds* bounds = FindBounds(allocation_id);
+  const PublishedBounds* bounds = FindBounds(allocation_id);
   if (bounds == nullptr) return;
   tenant_limiters_.Release(bounds->tenant_id);
   Drain();
@@ -97,7 +98,7 @@ void Pipeline::Remove(AllocationId allocation_id) {
   allocations_.Erase(allocation_id);
 }
 
-const Bounds* Pipeline::FindBounds(AllocationId allocation_id) const {
+const PublishedBounds* Pipeline::FindBounds(AllocationId allocation_id) const {
   const AllocationEntry* entry = allocations_.Find(allocation_id);
   return entry == nullptr ? nullptr : &entry->bounds;
 }

@@ -59,8 +59,9 @@ struct PipelineOptions {
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
   wire::ReplayCache::Limits sender_limits{};
-  // Takes an offer that has its secrets and the addressee's part of its ticket. Null: no lanes.
-  std::function<void(const lane::Offer&)> offer_lane = nullptr;
+  // Null: no lanes.
+  std::function<void(const lane::OfferRequest&)> offer_lane = nullptr;
+  LaneTable::ChallengeSender send_challenge = [](Address, const lane::AddressChallenge&) {};
 };
 
 class Pipeline {
@@ -111,7 +112,7 @@ class Pipeline {
       return FrameResult::kBlocked;
     }
     return lane.role == lane::Role::kChannel ? ParseCapsuleFrame(lane, header)
-                                             : lanes_.RelayReply(lane, header);
+                                             : lanes_.HandleEndpointFrame(lane, header, now_);
   }
   // Completes every capsule in flight.
   void Drain();
@@ -137,7 +138,7 @@ class Pipeline {
   // Removes the allocation, if present.
   void Remove(AllocationId allocation_id);
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
-  const Bounds* FindBounds(AllocationId allocation_id) const;
+  const PublishedBounds* FindBounds(AllocationId allocation_id) const;
   // Requires a header with its target.
   bool IsAuthentic(const wire::RequestHeader& header) const;
   const SenderTable& senders() const { return senders_; }
@@ -284,9 +285,11 @@ class Pipeline {
   // clock query for a stream that this switch has issued.
   bool AnswerClockQuery(const wire::RequestView& request, AllocationEntry* entry, Address endpoint);
   void HandleLaneRequest(const wire::RequestHeader& probe, AllocationEntry& entry, Address client);
+  // Takes the proof of an address, or without one challenges the allocation's endpoints.
+  void HandleAddressMessage(std::span<const Word> arguments, AllocationEntry& entry);
   void OfferEndpointLanes(AllocationEntry& entry);
   void OfferLane(AllocationEntry& entry, lane::Role role, Address peer,
-                 std::array<uint64_t, 2> secrets);
+                 const lane::Key& shared_key);
   void RefuseVersion1(const wire::Datagram& datagram);
   // Takes a token for an answer that the tenant's packet rate does not count.
   bool TryAcquireOverhead(AllocationEntry* entry);
@@ -359,8 +362,8 @@ class Pipeline {
   const uint32_t min_group_size_;
   Memory memory_;
   AllocationTable allocations_;
-  LaneTable lanes_{allocations_};
-  const std::function<void(const lane::Offer&)> offer_lane_;
+  LaneTable lanes_;
+  const std::function<void(const lane::OfferRequest&)> offer_lane_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
   wire::Outbox own_outbox_;
   wire::Outbox* outbox_ = &own_outbox_;

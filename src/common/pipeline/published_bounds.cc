@@ -51,6 +51,13 @@ uint64_t PublishedBounds::ChooseReplacedSecret(TimePoint now, bool is_resent) co
   return forward_secret;
 }
 
+std::optional<ReplacedToken> PublishedBounds::FindToken(uint64_t secret) const {
+  if (secret == forward_secret) return ReplacedToken(token);
+  const std::vector<ReplacedToken>& tokens = access->replaced_tokens;
+  const auto found = std::ranges::find(tokens, secret, &ReplacedToken::forward_secret);
+  return found == tokens.end() ? std::nullopt : std::optional(*found);
+}
+
 void PublishedBounds::RecordEndpointSecret(uint64_t secret) {
   const std::vector<ReplacedToken>& tokens = access->replaced_tokens;
   // Every forward has the secret of a single replaced token.

@@ -45,6 +45,8 @@ struct PublishedBounds : Bounds {
   // A forward has room for the secret of one replaced token. That is the newest, but the forwards
   // of retransmissions vary it, and so reach an endpoint that has missed several rotations.
   uint64_t ChooseReplacedSecret(TimePoint now, bool is_resent) const;
+  // Returns the current token, which never expires, or a replaced one, by its forward secret.
+  std::optional<ReplacedToken> FindToken(uint64_t secret) const;
   // An endpoint has authenticated itself with `secret`.
   void RecordEndpointSecret(uint64_t secret);
   // One of the recorded secrets of replaced tokens, which varies with `now`, or 0.

@@ -168,6 +168,8 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
                                      Address endpoint) {
   const std::span<const Word> arguments = request.arguments;
   if (request.header->type == wire::RecordType::kClockQuery) {
+    if ((request.header->flags & wire::kLaneRequestFlag) != 0)
+      return HandleAddressMessage(arguments, entry);
     if (arguments.size() != 1) return Count(&entry, &CapsuleCounts::malformed);
     AnswerClockQuery(request, &entry, endpoint);
     return;
@@ -195,7 +197,15 @@ void Pipeline::HandleLaneRequest(const wire::RequestHeader& probe, AllocationEnt
       lanes_.UpdateEndpointLanes(entry, now_) == LaneTable::EndpointState::kUnavailable) {
     OfferEndpointLanes(entry);
   }
-  OfferLane(entry, lane::Role::kChannel, client, {probe.request_id, probe.request_id});
+  OfferLane(entry, lane::Role::kChannel, client, lane::MakeChannelKey(probe.request_id));
+}
+
+void Pipeline::HandleAddressMessage(std::span<const Word> arguments, AllocationEntry& entry) {
+  if (const std::optional<lane::AddressProof> proof = lane::ParseAddressProof(arguments)) {
+    lanes_.ApplyAddressProof(entry, *proof, now_);
+  } else if (entry.rate_limiter->lane_offers.TryAcquire(now_, kMaxLaneOffersPerS)) {
+    lanes_.ChallengeEndpoints(entry, now_);
+  }
 }
 
 void Pipeline::OfferEndpointLanes(AllocationEntry& entry) {
@@ -205,26 +215,30 @@ void Pipeline::OfferEndpointLanes(AllocationEntry& entry) {
   const size_t count = std::min<size_t>(bounds.access->endpoints.size(), kMaxEndpoints);
   for (size_t index = 0; index < count; ++index) {
     const Address address = bounds.endpoints[index];
-    if (address == Address{} || entry.endpoint_lanes[index] != nullptr ||
+    if (address == Address{} || lanes_.FindEndpointLane(bounds.allocation_id, address) != nullptr ||
         std::ranges::count(std::span(bounds.endpoints).first(index), address) > 0) {
       continue;
     }
-    OfferLane(entry, lane::Role::kEndpoint, address,
-              {bounds.forward_secret, bounds.ChooseReplacedSecret(now_, /*is_resent=*/true)});
+    OfferLane(entry, lane::Role::kEndpoint, address, bounds.token);
+    // The endpoint may not have the current token yet.
+    const auto replaced = bounds.FindToken(bounds.ChooseReplacedSecret(now_, /*is_resent=*/true));
+    if (replaced && replaced->token != bounds.token)
+      OfferLane(entry, lane::Role::kEndpoint, address, replaced->token);
   }
 }
 
 void Pipeline::OfferLane(AllocationEntry& entry, lane::Role role, Address peer,
-                         std::array<uint64_t, 2> secrets) {
+                         const lane::Key& shared_key) {
   if (offer_lane_ == nullptr ||
       !entry.rate_limiter->lane_offers.TryAcquire(now_, kMaxLaneOffersPerS)) {
     return;
   }
-  offer_lane_({.secrets = secrets,
-               .ticket = {.peer = wire::PackAddress(peer),
+  offer_lane_({.ticket = {.peer = wire::PackAddress(peer),
                           .allocation_id = entry.bounds.allocation_id,
                           .tenant_id = entry.bounds.tenant_id,
-                          .role = role}});
+                          .role = role},
+               .shared_key = shared_key,
+               .time = now_});
 }
 
 void Pipeline::RefuseVersion1(const wire::Datagram& datagram) {

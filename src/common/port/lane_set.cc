@@ -33,7 +33,7 @@ bool LaneSet::CanReachSwitch(Address switch_address) {
          access(lane::GetSwitchSocketPath(switch_address).c_str(), W_OK) == 0;
 }
 
-void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint now) {
+void LaneSet::Connect(const LaneKey& key, const lane::VerifiedOffer& offer, TimePoint now) {
   // A forked process may hold a descriptor open, so closing it would not end its events.
   std::erase_if(set_ups_, [&](const SetUp& set_up) {
     if (set_up.is_attached || now < set_up.deadline) return false;
@@ -49,10 +49,8 @@ void LaneSet::Connect(const LaneKey& key, const lane::Offer& offer, TimePoint no
     return;
   }
   std::unique_ptr<lane::TenantLane> tenant_lane;
-  if (!requires_agent_)
-    tenant_lane = lane::TenantLane::Connect(offer, wire::UnpackAddress(key.switch_address));
-  if (tenant_lane == nullptr)
-    tenant_lane = relay::RelayedLane::Connect(key.switch_address, offer.ticket, epoll_);
+  if (!requires_agent_) tenant_lane = lane::TenantLane::Connect(offer);
+  if (tenant_lane == nullptr) tenant_lane = relay::RelayedLane::Connect(offer, epoll_);
   if (tenant_lane == nullptr ||
       !Control(EPOLL_CTL_ADD, tenant_lane->connection_descriptor(), EPOLLIN)) {
     return;

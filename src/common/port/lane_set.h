@@ -76,8 +76,8 @@ class LaneSet {
   bool is_enabled() const { return epoll_.is_open(); }
   // Whether the switch is on this host, or this host has an agent. It takes several system calls.
   static bool CanReachSwitch(Address switch_address);
-  // Starts the set-up, unless `key` has a lane or a limit is reached. Requires an authentic offer.
-  void Connect(const LaneKey& key, const lane::Offer& offer, TimePoint now);
+  // Starts the set-up, unless `key` has a lane or a limit is reached.
+  void Connect(const LaneKey& key, const lane::VerifiedOffer& offer, TimePoint now);
   // Takes an event of the epoll instance. Ignores a descriptor that is no lane's connection.
   void HandleEvent(int descriptor);
   // Asks the kernel now whether `lane` is disconnected, or is changing its relay.

@@ -18,6 +18,8 @@ struct LaneRequest {
   lane::Ticket ticket{};
   // Counts the requests for the lane, from 1. The switch follows the relay with the highest.
   uint64_t generation = 1;
+  // Of lane::Statement::kClaim and the generation.
+  uint64_t signature = 0;
 };
 
 // See reach_proof.h.
@@ -37,8 +39,8 @@ enum class Challenge : uint64_t {};
 struct LaneGrant {
   static constexpr size_t kDescriptorCount = 3;
   uint64_t generation = 0;
-  // Its size tells the message from a Challenge.
-  uint64_t reserved = 0;
+  // That of the Acceptance.
+  uint64_t signature = 0;
 };
 
 // Every memory file of a lane has the same layout, so that one can replace another.
@@ -94,6 +96,8 @@ struct Acceptance {
   // Of the first frame that the switch lacks.
   lane::RingPosition position;
   uint64_t tenant_id;
+  // Of lane::Statement::kGrant and the generation.
+  uint64_t signature;
 };
 
 // See pacer.h.
@@ -113,6 +117,6 @@ static_assert(sizeof(Heartbeat) == sizeof(Word));
 inline constexpr Word kGreetingWord = 0x02'4c'50'41'43;
 inline constexpr size_t kMaxRecordWords = 1 + 2 * lane::kMaxFrameWords;
 
-static_assert(sizeof(LaneRequest) == 56 && sizeof(RecordHeader) == 8 && sizeof(Acceptance) == 16);
+static_assert(sizeof(LaneRequest) == 64 && sizeof(RecordHeader) == 8 && sizeof(Acceptance) == 24);
 
 }  // namespace capsule::relay

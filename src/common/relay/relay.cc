@@ -246,7 +246,8 @@ void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
                         : StartWatchdog(kAgentSearchInterval);
   const int doorbell = stream.lane.doorbell().get();
   if (!Watch(doorbell, lane::kSwitchDoorbellEvents) ||
-      !lane::SendMessage(stream.client.connection, LaneGrant{request.generation},
+      !lane::SendMessage(stream.client.connection,
+                         LaneGrant{request.generation, acceptance.signature},
                          {file.get(), doorbell, stream.watchdog->get()})) {
     return EndStream(stream);
   }

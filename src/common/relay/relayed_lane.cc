@@ -50,12 +50,17 @@ std::shared_ptr<RelayThread> GetRelayThread() {
 
 }  // namespace
 
-std::unique_ptr<RelayedLane> RelayedLane::Connect(Word switch_address, const lane::Ticket& ticket,
+std::unique_ptr<RelayedLane> RelayedLane::Connect(const lane::VerifiedOffer& offer,
                                                   const FileDescriptor& epoll) {
-  const LaneRequest request{switch_address, ticket};
-  FileDescriptor connection = SendAgentRequest({request});
-  if (!connection.is_open()) return nullptr;
-  return std::unique_ptr<RelayedLane>(new RelayedLane(std::move(connection), request, epoll));
+  std::unique_ptr<RelayedLane> lane(new RelayedLane(offer, epoll));
+  lane->StartNextRequest();
+  lane->connection_ = SendAgentRequest({lane->request_});
+  return lane->connection_.is_open() ? std::move(lane) : nullptr;
+}
+
+void RelayedLane::StartNextRequest() {
+  request_.signature = SignStatement(key_, lane::Statement::kClaim, ++request_.generation);
+  challenge_.reset();
 }
 
 RelayedLane::~RelayedLane() {
@@ -105,6 +110,8 @@ RelayedLane::AttachResult RelayedLane::AdoptGrant(const FileDescriptor& connecti
   std::array<FileDescriptor, LaneGrant::kDescriptorCount> descriptors;
   if (!lane::ReceiveMessage(connection, grant, descriptors))
     return errno == EAGAIN ? AttachResult::kPending : AttachResult::kFailed;
+  if (grant.signature != SignStatement(key_, lane::Statement::kGrant, request_.generation))
+    return AttachResult::kFailed;
   auto& [file, doorbell, watchdog] = descriptors;
   lane::Mapping mapping(file, GetOffsetIndex(request_.ticket));
   if (!mapping.is_mapped() || grant.generation != request_.generation) return AttachResult::kFailed;
@@ -194,8 +201,7 @@ bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
 
 void RelayedLane::AskAgent() {
   RestartWatchdog(watchdog_, kAgentSearchInterval);
-  ++request_.generation;
-  challenge_.reset();
+  StartNextRequest();
   ReplaceDescriptor(pending_connection_, SendAgentRequest({request_}), EPOLLIN);
   state_ = pending_connection_.is_open() ? State::kAskingAgent : State::kInProcess;
 }
@@ -207,8 +213,7 @@ bool RelayedLane::AskThread() {
   state_ = State::kAwaitingThread;
   Unwatch(connection_);
   Unwatch(watchdog_);
-  ++request_.generation;
-  challenge_.reset();
+  StartNextRequest();
   ReplaceDescriptor(pending_connection_, FileDescriptor(pair[0]), EPOLLIN);
   if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread();
   relay_thread_->AddClient({FileDescriptor(pair[1]), request_});

@@ -22,7 +22,7 @@ class RelayedLane final : public lane::TenantLane {
 
   // Returns null if this host has no agent. The lane keeps `epoll`, which must outlive it, up to
   // date with its descriptors, except for the first connection and the first doorbell.
-  static std::unique_ptr<RelayedLane> Connect(Word switch_address, const lane::Ticket& ticket,
+  static std::unique_ptr<RelayedLane> Connect(const lane::VerifiedOffer& offer,
                                               const FileDescriptor& epoll);
   ~RelayedLane() override;
 
@@ -45,9 +45,13 @@ class RelayedLane final : public lane::TenantLane {
     kAwaitingThread,
   };
 
-  RelayedLane(FileDescriptor connection, const LaneRequest& request, const FileDescriptor& epoll)
-      : TenantLane(std::move(connection), /*proof=*/0), epoll_(epoll), request_(request) {}
+  RelayedLane(const lane::VerifiedOffer& offer, const FileDescriptor& epoll)
+      : TenantLane(FileDescriptor(), offer),
+        epoll_(epoll),
+        request_{wire::PackAddress(offer.switch_address), offer.ticket, /*generation=*/0} {}
 
+  // Raises the generation of `request_`, and signs it.
+  void StartNextRequest();
   // Takes the next answer to the latest request. For the proof of reach it replaces `connection`
   // with one to the switch, and then with a new one to the agent.
   AttachResult ContinueRequest(FileDescriptor& connection, lane::RingPosition read_position);

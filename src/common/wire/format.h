@@ -61,7 +61,8 @@ inline constexpr uint8_t kDeferredFlag = 32;
 // The forward comes from the client, at the datagram's source address, or the reply answers one
 // that did.
 inline constexpr uint8_t kBypassFlag = 64;
-// The probe asks for a lane::Offer instead of a reply.
+// The probe asks for a lane::Offer instead of a reply. In a clock query: the arguments are a
+// lane::AddressProof, or else the endpoint asks for a lane::AddressChallenge.
 inline constexpr uint8_t kLaneRequestFlag = 128;
 
 enum class DatagramPart : uint8_t { kWhole, kFirstFragment, kSecondFragment };

@@ -12,6 +12,11 @@ namespace {
 // The first word of a stored reply has the payload size above the result count.
 constexpr int kResultCountBits = 8;
 
+wire::Target MakeEndpointTarget(AllocationId id, const client::RouteState& route, uint64_t secret) {
+  return {id, route.tenant_id, route.latest_epoch,
+          wire::MakeEndpointToken(route.GetToken(), secret)};
+}
+
 }  // namespace
 
 absl::Status Endpoint::Impl::CheckIdConflictLocked(const Allocation& allocation) const {
@@ -46,7 +51,20 @@ absl::Status Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) 
               {allocation.GetId(), &*allocation.route_, tag},
               is_same_allocation ? accepted.acceptance_number : change_count_.load()};
   ++change_count_;
+  RequestChallenge(allocation);
   return absl::OkStatus();
+}
+
+// The outbox belongs to the thread that polls.
+void Endpoint::Impl::RequestChallenge(const Allocation& allocation) {
+  const client::RouteState route = allocation.route_->Load();
+  if (route.GetSwitchAddress().port == 0) return;
+  wire::SendBuffer buffer(route.GetSwitchAddress(), /*max_datagram_count=*/1);
+  buffer.AppendControlRequest(
+      {.type = wire::RecordType::kClockQuery, .flags = wire::kLaneRequestFlag},
+      MakeEndpointTarget(allocation.GetId(), route, wire::DeriveForwardSecret(route.GetToken())),
+      std::array{kNoStreamId});
+  socket_->udp_socket().Send(buffer);
 }
 
 void Endpoint::Impl::Remove(AllocationId id) {
@@ -59,9 +77,8 @@ std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
   const std::scoped_lock lock(mutex_);
   const auto accepted = allocations_.find(id);
   if (accepted == allocations_.end()) return std::nullopt;
-  const client::RouteState route = accepted->second.allocation.route_->Load();
-  return wire::Target{id, route.tenant_id, route.latest_epoch,
-                      wire::MakeEndpointToken(route.GetToken(), accepted->second.admission.secret)};
+  return MakeEndpointTarget(id, accepted->second.allocation.route_->Load(),
+                            accepted->second.admission.secret);
 }
 
 uint64_t ReplyTarget::GetCapsuleId() const { return request_id & ~client::kAttemptMask; }

@@ -54,6 +54,9 @@ class Endpoint::Impl final : public client::PollerMember {
   const EndpointCounters& counters() const { return counters_; }
 
  private:
+  // A clock query for it gets no answer.
+  static constexpr Word kNoStreamId = 0;
+
   // What each forward of an allocation needs.
   struct Admission {
     AllocationId allocation_id = 0;
@@ -99,6 +102,7 @@ class Endpoint::Impl final : public client::PollerMember {
   // Returns whether there were any.
   bool ReceiveDatagrams(TimePoint now);
   void HandleLaneOffers(TimePoint now);
+  void AnswerChallenge(const lane::AddressChallenge& challenge);
   // Applies Accept and Remove to the lanes, and adds the new ones.
   void UpdateLanes();
   Forward& AddForward() {
@@ -127,6 +131,8 @@ class Endpoint::Impl final : public client::PollerMember {
   // endpoint.cc
 
   TimePoint FlushForPoller(TimePoint now) override;
+  // Makes the switch check at once whether another process has a lane for this address.
+  void RequestChallenge(const Allocation& allocation);
   // Requires mutex_.
   absl::Status CheckIdConflictLocked(const Allocation& allocation) const;
   // Returns nothing unless the allocation is accepted.

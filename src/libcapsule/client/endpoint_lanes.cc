@@ -1,5 +1,7 @@
 #include "client/endpoint_lanes.h"
 
+#include <bit>
+
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -27,6 +29,22 @@ void EndpointLanes::UpdateLanes(
       EndLane(*lane);
     }
   }
+}
+
+std::optional<lane::AddressProof::Words> EndpointLanes::AnswerChallenge(
+    const lane::AddressChallenge& challenge, const wire::Token& token) {
+  const auto found = std::ranges::find_if(lanes_, [&](const std::unique_ptr<EndpointLane>& lane) {
+    return lane->key.allocation_id == challenge.allocation_id && !lane->has_ended &&
+           lane->tenant_lane->lane_id() == challenge.lane_id;
+  });
+  const bool has_lane = found != lanes_.end();
+  const auto proof =
+      std::bit_cast<lane::AddressProof::Words>(ProveAddress(challenge, token, has_lane));
+  if (!has_lane || !(*found)->writer.HasRoom()) return proof;
+  lane::WriteEndpointReply((*found)->writer, lane::FrameType::kAddressProof, /*flags=*/0, {}, proof,
+                           {});
+  needs_flush_ = has_urgent_output_ = true;
+  return std::nullopt;
 }
 
 void EndpointLanes::EndLane(EndpointLane& lane) {

@@ -47,11 +47,15 @@ class EndpointLanes {
   // Returns false if the lane of `target`, which has kLaneTargetFlag, is gone.
   bool SendReply(const ReplyTarget& target, uint8_t flags, std::span<const Word> results,
                  std::span<const std::byte> payload);
+  // Answers in the lane that `challenge` names. Returns the answer instead if this endpoint lacks
+  // that lane, or the lane has no room.
+  std::optional<lane::AddressProof::Words> AnswerChallenge(const lane::AddressChallenge& challenge,
+                                                           const wire::Token& token);
   bool NeedsFlush() const { return needs_flush_; }
   // Wakes the switches that have new replies. Requires lane::FenceRings after the last of those.
   void FlushAfterFence();
   bool IsRetryDue(TimePoint now) const { return retry_time_ <= now; }
-  // Whether Receive has sent a reply again, which must not wait for the caller's Flush.
+  // Whether Receive has sent a reply again or a proof, which must not wait for the caller's Flush.
   bool TakeUrgentOutput() { return has_urgent_output_ && std::exchange(has_urgent_output_, false); }
   // Passes the replies that no switch will deliver to the outbox. Requires a flush before it.
   void Close();

@@ -13,7 +13,6 @@ constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
 constexpr uint32_t kMaxClockAnswerCount = 4;
 // A switch forgets a report with each change of the allocation.
 constexpr std::chrono::milliseconds kTokenReportInterval{5};
-constexpr Word kNoStreamId = 0;
 
 std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
   const size_t byte_count = wire::GetRecordBytes<wire::ForwardHeader>(
@@ -84,10 +83,25 @@ inline void Endpoint::Impl::ReceiveOnce(TimePoint now, bool reads_socket) {
 void Endpoint::Impl::HandleLaneOffers(TimePoint now) {
   for (const auto& [source, offer] : socket_->lane_offers()) {
     const AllocationId id = offer.ticket.allocation_id;
-    if (offer.ticket.role == lane::Role::kEndpoint && LoadAdmission(id) &&
-        offer.HasSecret(last_admission_.secret)) {
-      socket_->lanes().Connect({wire::PackAddress(source), id}, offer, now);
-    }
+    if (offer.ticket.role != lane::Role::kEndpoint || !LoadAdmission(id)) continue;
+    if (const auto verified = VerifyOffer(offer, source, last_admission_.route->Load().GetToken()))
+      socket_->lanes().Connect({wire::PackAddress(source), id}, *verified, now);
+  }
+}
+
+[[gnu::noinline]] void Endpoint::Impl::AnswerChallenge(const lane::AddressChallenge& challenge) {
+  if (!LoadAdmission(challenge.allocation_id)) return;
+  // The switch challenges a lane from the moment at which it is attached.
+  if (socket_->lanes().has_changes()) UpdateLanes();
+  const client::RouteState route = last_admission_.route->Load();
+  // The source of the challenge is unauthenticated, so it must not get the answer.
+  if (const auto proof = lanes_.AnswerChallenge(challenge, route.GetToken());
+      proof && route.GetSwitchAddress().port != 0) {
+    outbox_.AddControlRequest(
+        route.GetSwitchAddress(),
+        {.type = wire::RecordType::kClockQuery, .flags = wire::kLaneRequestFlag},
+        FindTarget(challenge.allocation_id).value_or(wire::Target()), *proof);
+    has_urgent_output_ = true;
   }
 }
 
@@ -110,6 +124,10 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
     bytes = reassembler_->AddFragment(datagram);
     if (bytes.empty()) return;
     bytes = arena_.Add(bytes);
+  }
+  if (bytes.size() == sizeof(lane::AddressChallenge)) [[unlikely]] {
+    if (const auto challenge = lane::ParseAddressChallenge(bytes))
+      return AnswerChallenge(*challenge);
   }
   for (wire::RecordReader reader(bytes); !reader.IsComplete();) {
     if (const auto forward = reader.ReadForward()) [[likely]] {

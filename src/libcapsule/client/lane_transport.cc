@@ -172,10 +172,9 @@ void LaneTransport::TakeBackAttempt(uint32_t slot_index) {
 void LaneTransport::HandleOffers(TimePoint now) {
   for (const auto& [source, offer] : socket_.lane_offers()) {
     const auto secret = request_secrets_.find(wire::PackAddress(source));
-    if (secret != request_secrets_.end() && offer.HasSecret(secret->second) &&
-        offer.ticket.role == lane::Role::kChannel) {
-      socket_.lanes().Connect({secret->first}, offer, now);
-    }
+    if (secret == request_secrets_.end() || offer.ticket.role != lane::Role::kChannel) continue;
+    if (const auto verified = VerifyOffer(offer, source, lane::MakeChannelKey(secret->second)))
+      socket_.lanes().Connect({secret->first}, *verified, now);
   }
 }
 

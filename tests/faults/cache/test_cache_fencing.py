@@ -8,7 +8,6 @@ import time
 import pytest
 from cache.test_cache_lease import LEASE_DURATION_S
 from harness import (
-    Fleet,
     check_promise,
     poll_until,
     start_fleet,
@@ -16,8 +15,8 @@ from harness import (
     try_call,
     wait_until,
 )
-from harness.network import Host, create_lan
 from harness.processes import run_shell
+from harness.tenant_hosts import TenantHost, start_fleet_on_lan
 
 import capsule
 
@@ -43,7 +42,7 @@ input()
 def start_origin(fleet, allocation, address, *options, host=None):
     arguments = [ORIGIN_SOURCE, fleet.profile, allocation.id, address, *options]
     if host:
-        process = host.start_process(sys.executable, "-u", "-c", *arguments)
+        process = host.start_process(sys.executable, "-u", "-c", *arguments, env=host.environment)
     else:
         process = start_python(*arguments)
     assert process.stdout.readline() == "serving\n"
@@ -75,18 +74,17 @@ def check_origin_is_fenced(cache):
 
 @pytest.mark.parametrize("crashes_first", [False, True])
 @pytest.mark.parametrize("serving_duration_s", [0, 6])
-def test_origin_that_gets_a_floating_address_back_is_fenced(crashes_first, serving_duration_s):
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
-    create_lan()
-    fleet = Fleet(4, allocator_count=1)
-    for number, node in enumerate([*fleet.allocators, *fleet.switches], 100):
-        fleet.ips[node] = f"10.50.0.{number}"
-        run_shell(f"ip address add {fleet.ips[node]}/24 dev lan0")
-    fleet.start_all()
+@pytest.mark.parametrize("transport", ["udp", "auto"])
+def test_origin_that_gets_a_floating_address_back_is_fenced(
+    crashes_first, serving_duration_s, transport
+):
+    os.environ["CAPSULE_TRANSPORT"] = transport
+    fleet = start_fleet_on_lan(4)
     client = fleet.connect_client(fleet.create_tenant("acme", "--network", "10.50.0.0/24"))
     address = f"{FLOATING_IP}:9000"
     allocation = create_cache(client, address)
-    cache, first_host, second_host = capsule.Cache(allocation, timeout=5), Host(2), Host(3)
+    cache = capsule.Cache(allocation, timeout=5)
+    first_host, second_host = TenantHost(2), TenantHost(3)
 
     def move_address(source, destination):
         if source:

@@ -69,11 +69,11 @@ class Host:
     def start_process(self, *command, **options):
         return start_process(*self.command_prefix, *command, **options)
 
-    def create_socket(self, socket_type=socket.SOCK_DGRAM):
+    def create_socket(self, socket_type=socket.SOCK_DGRAM, family=socket.AF_INET):
         def create_in_namespace():
             with open(self.namespace_path) as namespace:
                 assert _libc.setns(namespace.fileno(), CLONE_NEWNET) == 0
-            return socket.socket(type=socket_type)
+            return socket.socket(family, socket_type)
 
         with ThreadPoolExecutor(max_workers=1) as executor:
             return executor.submit(create_in_namespace).result()
