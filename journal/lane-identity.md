@@ -27,7 +27,8 @@ The key is derived from the token itself. The offer signs the switch's addresses
 | A timer that renews idle lanes too | 0.5/s | It wakes idle switches and endpoints. A channel's lane ends after the same 10 s, so its first capsules use UDP anyway |
 | **A challenge every 2 s while capsules may forward, and a lease of 10 s** | 0.5/s in use, 0 when idle | Chosen. The answer joins the link's other frames |
 
-A lease alone would leave a failover waiting for 10 s. So a process without the lane answers by UDP, which closes the lane, and `Accept` asks for a challenge. Failover then takes two round trips.
+A lease alone would leave a failover waiting for 10 s. So a process without the lane answers by UDP, which closes the lane, and `Accept` tells the switch.
+At first that only caused a challenge, and a cache's first read after `Serve` could overtake the answer and fail. Now it also suspends the leases, unless the endpoint names a lane that it has.
 
 Eight tries at one a second survive congestion, but not a flood that takes 90% of an endpoint's datagrams. Faster retries would add load to a congested network, in which all lanes
 are late together. They are therefore limited to the second half of the lease, and to 200 a second for the switch. In `AddressLeaseTest`, no forward is diverted in 600 s at 30% loss
@@ -37,4 +38,4 @@ Any challenge since the last proof may be answered, because its nonce is a keyed
 
 ## Upgrades
 
-The offer has a new type and the agent's request a new size. Each release ignores those of the other, so mixed peers stay on UDP. An earlier switch ignores the request for a challenge, as a clock query for no stream.
+The offer has a new type and the agent's request a new size. Each release ignores those of the other, so mixed peers stay on UDP. An earlier switch ignores an endpoint's start, as a clock query for an unknown stream.

@@ -45,19 +45,23 @@ class AddressLeaseTest : public testing::Test {
     EXPECT_EQ(endpoint_->Serve(), FrameResult::kConsumed);
   }
   // With the forward secret alone, which every holder of the address can learn.
-  void SendByUdp(const lane::AddressProof::Words& words, size_t word_count) {
+  void SendByUdp(std::span<const Word> arguments, uint64_t request_id = 0) {
     wire::Target target = GetTarget(bounds_);
     target.token = wire::MakeEndpointToken(target.token, wire::DeriveForwardSecret(target.token));
     wire::SendBuffer buffer;
-    buffer.AppendControlRequest(
-        {.type = wire::RecordType::kClockQuery, .flags = wire::kLaneRequestFlag}, target,
-        std::span(words).first(word_count));
+    buffer.AppendControlRequest({.type = wire::RecordType::kClockQuery,
+                                 .flags = wire::kLaneRequestFlag,
+                                 .request_id = request_id},
+                                target, arguments);
     switch_.SubmitBuffer(buffer);
     switch_.TakeOutput();
   }
   void SendByUdp(const lane::AddressProof& proof) {
-    const auto words = std::bit_cast<lane::AddressProof::Words>(proof);
-    SendByUdp(words, words.size());
+    SendByUdp(std::bit_cast<lane::AddressProof::Words>(proof));
+  }
+  void ReportStart(const wire::Token& token, uint64_t lane_id) {
+    const Word signature = SignStatement(token, lane::Statement::kEndpointStart, lane_id);
+    SendByUdp({&signature, 1}, lane_id);
   }
   // Sends a forward every 10 ms, and returns how many were diverted.
   int RunTraffic(Duration duration, double loss_fraction = 0, Duration round_trip = 0s) {
@@ -163,10 +167,21 @@ TEST_F(AddressLeaseTest, AProofNeedsTheNonceAndTheToken) {
   EXPECT_TRUE(SendForward());
 }
 
+TEST_F(AddressLeaseTest, TheStartOfAnEndpointWithoutALaneSuspendsTheLease) {
+  AdvanceTime(1ms);
+  ReportStart(wire::Token(), /*lane_id=*/1);
+  ReportStart(bounds_.access->token, endpoint_->switch_lane().lease.lane_id());
+  EXPECT_TRUE(SendForward());
+  ReportStart(bounds_.access->token, /*lane_id=*/1);
+  EXPECT_FALSE(SendForward());
+  AnswerInLane(challenges_.back(), bounds_.access->token);
+  EXPECT_TRUE(SendForward());
+}
+
 TEST_F(AddressLeaseTest, AnotherHolderEndsTheLaneAtOnce) {
   AdvanceTime(1ms);
   ASSERT_TRUE(SendForward());
-  SendByUdp({}, /*word_count=*/1);
+  ReportStart(bounds_.access->token, /*lane_id=*/1);
   ASSERT_EQ(challenges_.size(), 1);
   SendByUdp(ProveAddress(challenges_.back(), bounds_.access->token, /*has_lane=*/false));
   EXPECT_FALSE(SendForward());

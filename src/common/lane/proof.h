@@ -22,6 +22,8 @@ enum class Statement : uint64_t {
   kAddressWithoutLane = 5,
   // Under a key that only the switch has. The value is the time of an AddressChallenge.
   kNonce = 6,
+  // Under the token. The value is the ID of the endpoint's latest lane for the allocation, or 0.
+  kEndpointStart = 7,
 };
 
 uint64_t SignStatement(const Key& key, Statement statement, uint64_t value = 0);

@@ -14,7 +14,7 @@ AddressLease::AddressLease(const lane::OfferRequest& offer, const lane::Key& non
 void AddressLease::UpdateToken(const PublishedBounds& bounds, TimePoint now) {
   const std::optional<ReplacedToken> token = bounds.FindToken(forward_secret_);
   const TimePoint expiry = token ? token->expiry : std::min(token_expiry_, now);
-  if (std::exchange(token_expiry_, expiry) > expiry) RequestChallenge();
+  if (std::exchange(token_expiry_, expiry) > expiry) is_challenge_requested_ = true;
 }
 
 AddressLease::Need AddressLease::GetChallengeNeed(TimePoint now) const {

@@ -31,15 +31,22 @@ class AddressLease {
   TimePoint proof_time() const { return proof_time_; }
   // Of the token of the latest proof.
   TimePoint token_expiry() const { return token_expiry_; }
-  // It moves back only in UpdateToken.
-  TimePoint GetEndTime() const { return std::min(proof_time_ + kDuration, token_expiry_); }
+  // It moves back only in UpdateToken and Suspend.
+  TimePoint GetEndTime() const {
+    return proof_time_ < suspension_time_ ? TimePoint()
+                                          : std::min(proof_time_ + kDuration, token_expiry_);
+  }
 
   // Required before the first use, and whenever the allocation's tokens may have changed.
   void UpdateToken(const PublishedBounds& bounds, TimePoint now);
 
+  // Ends the lease until a challenge from `now` on has been answered.
+  void Suspend(TimePoint now) {
+    suspension_time_ = now;
+    is_challenge_requested_ = true;
+  }
+
   Need GetChallengeNeed(TimePoint now) const;
-  // Makes the need kRegular.
-  void RequestChallenge() { is_challenge_requested_ = true; }
   lane::AddressChallenge MakeChallenge(AllocationId allocation_id, TimePoint now);
   // Takes the answer to any challenge that is later than `proof_time()`.
   Verdict ApplyProof(const lane::AddressProof& proof, const PublishedBounds& bounds, TimePoint now);
@@ -52,6 +59,7 @@ class AddressLease {
   TimePoint token_expiry_ = TimePoint::max();
   TimePoint proof_time_;
   TimePoint challenge_time_;
+  TimePoint suspension_time_;
   bool is_challenge_requested_ = false;
 };
 

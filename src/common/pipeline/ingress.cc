@@ -16,15 +16,11 @@ bool AreTokensEqual(const wire::Token& left, const wire::Token& right) {
   return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1])) == 0;
 }
 
-Word GetEndpointSecret(const wire::Target& target) {
-  return std::bit_cast<std::array<Word, 2>>(target.token)[1];
-}
-
 bool HasCredentials(const wire::RequestHeader& header, const wire::Target& target,
                     const PublishedBounds& bounds, TimePoint now) {
   if (target.tenant_id != bounds.tenant_id) return false;
   if (header.IsFromEndpoint()) [[unlikely]] {
-    const Word secret = GetEndpointSecret(target);
+    const Word secret = target.GetEndpointSecret();
     return secret == bounds.forward_secret ||
            std::ranges::any_of(bounds.access->replaced_tokens, [&](const ReplacedToken& replaced) {
              return now < replaced.expiry && secret == replaced.forward_secret;
@@ -243,7 +239,7 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
     return nullptr;
   }
   if (header.IsFromEndpoint()) [[unlikely]] {
-    entry->bounds.RecordEndpointSecret(GetEndpointSecret(*request.target));
+    entry->bounds.RecordEndpointSecret(request.target->GetEndpointSecret());
     HandleEndpointRequest(request, *entry, client);
     return nullptr;
   }

@@ -204,9 +204,12 @@ void LaneTable::SendDueChallenge(SwitchLane& lane, TimePoint now) {
   }
 }
 
-void LaneTable::ChallengeEndpoints(AllocationEntry& entry, TimePoint now) {
-  for (SwitchLane* lane : GetEndpointLanes(entry.bounds.allocation_id))
-    lane->lease.RequestChallenge();
+void LaneTable::RecordEndpointStart(AllocationEntry& entry, uint64_t lane_id, TimePoint now) {
+  const std::span<SwitchLane* const> lanes = GetEndpointLanes(entry.bounds.allocation_id);
+  if (std::ranges::any_of(lanes,
+                          [&](const SwitchLane* lane) { return lane->lease.lane_id() == lane_id; }))
+    return;
+  for (SwitchLane* lane : lanes) lane->lease.Suspend(now);
   UpdateEndpointLanes(entry, now);
 }
 

@@ -183,8 +183,10 @@ class LaneTable {
   EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
   // Returns the attached lane, whatever the state of its lease, or null.
   SwitchLane* FindEndpointLane(AllocationId allocation_id, Address address) const;
-  // An endpoint has started to serve the allocation, perhaps at the address of another's lane.
-  void ChallengeEndpoints(AllocationEntry& entry, TimePoint now);
+  // An endpoint has started to serve the allocation, perhaps at the address of another's lane. So
+  // all leases are suspended, unless it has the lane `lane_id`. No frame's capsule may be in
+  // flight.
+  void RecordEndpointStart(AllocationEntry& entry, uint64_t lane_id, TimePoint now);
   // For a proof that came by UDP. No frame's capsule may be in flight.
   void ApplyAddressProof(const AllocationEntry& entry, const lane::AddressProof& proof,
                          TimePoint now);

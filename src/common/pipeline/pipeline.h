@@ -285,8 +285,8 @@ class Pipeline {
   // clock query for a stream that this switch has issued.
   bool AnswerClockQuery(const wire::RequestView& request, AllocationEntry* entry, Address endpoint);
   void HandleLaneRequest(const wire::RequestHeader& probe, AllocationEntry& entry, Address client);
-  // Takes the proof of an address, or without one challenges the allocation's endpoints.
-  void HandleAddressMessage(std::span<const Word> arguments, AllocationEntry& entry);
+  // Takes the proof of an address, or the notice that an endpoint has started.
+  void HandleAddressMessage(const wire::RequestView& request, AllocationEntry& entry);
   void OfferEndpointLanes(AllocationEntry& entry);
   void OfferLane(AllocationEntry& entry, lane::Role role, Address peer,
                  const lane::Key& shared_key);

@@ -169,7 +169,7 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   const std::span<const Word> arguments = request.arguments;
   if (request.header->type == wire::RecordType::kClockQuery) {
     if ((request.header->flags & wire::kLaneRequestFlag) != 0)
-      return HandleAddressMessage(arguments, entry);
+      return HandleAddressMessage(request, entry);
     if (arguments.size() != 1) return Count(&entry, &CapsuleCounts::malformed);
     AnswerClockQuery(request, &entry, endpoint);
     return;
@@ -200,11 +200,16 @@ void Pipeline::HandleLaneRequest(const wire::RequestHeader& probe, AllocationEnt
   OfferLane(entry, lane::Role::kChannel, client, lane::MakeChannelKey(probe.request_id));
 }
 
-void Pipeline::HandleAddressMessage(std::span<const Word> arguments, AllocationEntry& entry) {
-  if (const std::optional<lane::AddressProof> proof = lane::ParseAddressProof(arguments)) {
-    lanes_.ApplyAddressProof(entry, *proof, now_);
-  } else if (entry.rate_limiter->lane_offers.TryAcquire(now_, kMaxLaneOffersPerS)) {
-    lanes_.ChallengeEndpoints(entry, now_);
+void Pipeline::HandleAddressMessage(const wire::RequestView& request, AllocationEntry& entry) {
+  if (const auto proof = lane::ParseAddressProof(request.arguments))
+    return lanes_.ApplyAddressProof(entry, *proof, now_);
+  const uint64_t lane_id = request.header->request_id;
+  const auto token = entry.bounds.FindToken(request.target->GetEndpointSecret());
+  if (token && request.arguments.size() == 1 &&
+      request.arguments[0] ==
+          SignStatement(token->token, lane::Statement::kEndpointStart, lane_id) &&
+      entry.rate_limiter->lane_offers.TryAcquire(now_, kMaxLaneOffersPerS)) {
+    lanes_.RecordEndpointStart(entry, lane_id, now_);
   }
 }
 

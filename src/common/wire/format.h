@@ -62,7 +62,7 @@ inline constexpr uint8_t kDeferredFlag = 32;
 // that did.
 inline constexpr uint8_t kBypassFlag = 64;
 // The probe asks for a lane::Offer instead of a reply. In a clock query: the arguments are a
-// lane::AddressProof, or else the endpoint asks for a lane::AddressChallenge.
+// lane::AddressProof, or else the signature of lane::Statement::kEndpointStart.
 inline constexpr uint8_t kLaneRequestFlag = 128;
 
 enum class DatagramPart : uint8_t { kWhole, kFirstFragment, kSecondFragment };
@@ -115,6 +115,8 @@ struct Target {
   Token token = {};
 
   bool operator==(const Target&) const = default;
+  // Of a result of MakeEndpointToken.
+  Word GetEndpointSecret() const { return std::bit_cast<std::array<Word, 2>>(token)[1]; }
 };
 inline constexpr size_t kTargetWords = sizeof(Target) / sizeof(Word);
 

@@ -49,21 +49,26 @@ absl::Status Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) 
       accepted.allocation && accepted.allocation.route_->Load().deleted == 0;
   accepted = {allocation,
               {allocation.GetId(), &*allocation.route_, tag},
-              is_same_allocation ? accepted.acceptance_number : change_count_.load()};
+              is_same_allocation ? accepted.acceptance_number : change_count_.load(),
+              accepted.lane_id};
   ++change_count_;
-  RequestChallenge(allocation);
+  ReportStart(accepted);
   return absl::OkStatus();
 }
 
 // The outbox belongs to the thread that polls.
-void Endpoint::Impl::RequestChallenge(const Allocation& allocation) {
+void Endpoint::Impl::ReportStart(const AcceptedAllocation& accepted) {
+  const Allocation& allocation = accepted.allocation;
   const client::RouteState route = allocation.route_->Load();
   if (route.GetSwitchAddress().port == 0) return;
   wire::SendBuffer buffer(route.GetSwitchAddress(), /*max_datagram_count=*/1);
   buffer.AppendControlRequest(
-      {.type = wire::RecordType::kClockQuery, .flags = wire::kLaneRequestFlag},
+      {.type = wire::RecordType::kClockQuery,
+       .flags = wire::kLaneRequestFlag,
+       .request_id = accepted.lane_id},
       MakeEndpointTarget(allocation.GetId(), route, wire::DeriveForwardSecret(route.GetToken())),
-      std::array{kNoStreamId});
+      std::array{
+          SignStatement(route.GetToken(), lane::Statement::kEndpointStart, accepted.lane_id)});
   socket_->udp_socket().Send(buffer);
 }
 

@@ -54,9 +54,6 @@ class Endpoint::Impl final : public client::PollerMember {
   const EndpointCounters& counters() const { return counters_; }
 
  private:
-  // A clock query for it gets no answer.
-  static constexpr Word kNoStreamId = 0;
-
   // What each forward of an allocation needs.
   struct Admission {
     AllocationId allocation_id = 0;
@@ -78,6 +75,8 @@ class Endpoint::Impl final : public client::PollerMember {
     Admission admission;
     // See AcceptedRoute.
     uint32_t acceptance_number = 0;
+    // Of its latest lane.
+    uint64_t lane_id = 0;
     TimePoint next_token_report_time{};
   };
 
@@ -132,7 +131,7 @@ class Endpoint::Impl final : public client::PollerMember {
 
   TimePoint FlushForPoller(TimePoint now) override;
   // Makes the switch check at once whether another process has a lane for this address.
-  void RequestChallenge(const Allocation& allocation);
+  void ReportStart(const AcceptedAllocation& accepted);
   // Requires mutex_.
   absl::Status CheckIdConflictLocked(const Allocation& allocation) const;
   // Returns nothing unless the allocation is accepted.

@@ -13,6 +13,7 @@ constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
 constexpr uint32_t kMaxClockAnswerCount = 4;
 // A switch forgets a report with each change of the allocation.
 constexpr std::chrono::milliseconds kTokenReportInterval{5};
+constexpr Word kNoStreamId = 0;
 
 std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
   const size_t byte_count = wire::GetRecordBytes<wire::ForwardHeader>(
@@ -115,6 +116,8 @@ void Endpoint::Impl::HandleLaneOffers(TimePoint now) {
     return {{admission.route, admission.route->GetGeneration(), admission.tag,
              accepted->second.acceptance_number}};
   });
+  for (const port::Lane* lane : socket_->lanes().lanes())
+    allocations_.at(lane->key.allocation_id).lane_id = lane->tenant_lane->lane_id();
 }
 
 void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {

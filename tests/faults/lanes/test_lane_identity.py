@@ -182,7 +182,6 @@ def test_forwards_reach_a_standby_that_starts_at_a_floating_ip(is_former_paused,
         former.send_signal(signal.SIGSTOP)
     move_floating_ip(former_host, standby_host)
     standby = service.start_endpoint(standby_host, "standby")
-    time.sleep(0.5)
     assert service.count_answers(1) == {"standby": 1}
     assert service.count_answers(200) == {"standby": 200}
     if has_standby_agent:
@@ -242,5 +241,4 @@ def test_restarted_endpoint_gets_forwards_at_once_without_the_agent():
     assert service.count_answers(100) == {"first": 100}
     first.kill()
     service.start_endpoint(host, "second")
-    time.sleep(0.3)
     assert service.count_answers(100) == {"second": 100}
