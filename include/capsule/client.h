@@ -56,6 +56,9 @@ struct CallOptions {
   bool include_layout = false;
   // Limits a list or watch call to the tenants whose name starts with it.
   std::string tenant_prefix{};
+  // No earlier call of any process has had `request_id`. Without this, a change of an allocation
+  // counts as a repeat: overload does not refuse it, and a denial or a halt gives it kUnknown.
+  bool is_request_id_unused = false;
 };
 
 // The result of a change that is committed and that the switch serves.

@@ -7,6 +7,7 @@
 #include "capsule/client.h"
 #include "requests/request_id.h"
 #include "requests/retry_budget.h"
+#include "rpc/control_methods.h"
 #include "rpc/rpc_fixture.h"
 #include "security/secrets.h"
 
@@ -41,10 +42,21 @@ struct ScriptedReplica final : proto::Control::Service {
   grpc::Status PutTenant(grpc::ServerContext* context, const proto::PutTenantRequest* request,
                          proto::TenantCredential* response) override {
     response->set_credential(request->request_id());
+    return TakeScriptedStatus(context);
+  }
+
+  grpc::Status CreateAllocation(grpc::ServerContext* context,
+                                const proto::CreateAllocationRequest* /*request*/,
+                                proto::ChangeResult* /*response*/) override {
+    return TakeScriptedStatus(context);
+  }
+
+  grpc::Status TakeScriptedStatus(grpc::ServerContext* context) {
     if (const ScriptedReplica* other = awaited_replica) {
       EXPECT_TRUE(WaitUntil([&] { return other->call_count > 0; }));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
+    is_marked_as_retry = context->client_metadata().contains(rpc::kPreviousAttemptsKey);
     const int index = call_count++;
     const auto code =
         index < unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load();
@@ -58,6 +70,8 @@ struct ScriptedReplica final : proto::Control::Service {
   // A call is answered a while after this replica has answered one.
   std::atomic<const ScriptedReplica*> awaited_replica = nullptr;
   std::atomic<int> call_count = 0;
+  // Of the last call.
+  std::atomic<bool> is_marked_as_retry = false;
   // The first so many calls get UNAVAILABLE, and later ones `status_code`.
   std::atomic<int> unavailable_count = 0;
   std::atomic<grpc::StatusCode> status_code = grpc::StatusCode::OK;
@@ -115,6 +129,18 @@ TEST_F(RpcLoopTest, AnUnstoredRefusalIsDefiniteOnlyIfEveryCopyWasDiscarded) {
   replica_.unavailable_count = 3;
   EXPECT_TRUE(absl::IsFailedPrecondition(client->PutTenant({}).status()));
   EXPECT_EQ(replica_.call_count, 4);
+}
+
+TEST_F(RpcLoopTest, ACallWithTheCallersRequestIdCountsAsARetry) {
+  replica_.first_discarded_index = 0;
+  replica_.status_code = grpc::StatusCode::RESOURCE_EXHAUSTED;
+  const auto client = Connect();
+  CallOptions options{.request_id = client->FetchRequestId().value()};
+  EXPECT_TRUE(absl::IsUnknown(client->CreateAllocation({}, options).status()));
+  EXPECT_TRUE(replica_.is_marked_as_retry);
+  options.is_request_id_unused = true;
+  EXPECT_TRUE(absl::IsResourceExhausted(client->CreateAllocation({}, options).status()));
+  EXPECT_FALSE(replica_.is_marked_as_retry);
 }
 
 TEST_F(RpcLoopTest, StalledCallsShareOneBudgetAndAllSucceedAfterwards) {

@@ -82,7 +82,6 @@ class Leader {
   absl::Status CheckQuorum(const RequestIdentity& identity, const proto::LedgerRequest& request);
   // Applies CheckQuorum to the changes that arrived before the loss, and wait for another change.
   void RefuseWaitingChanges();
-  absl::Status DescribeHalt() const;
   proto::LedgerResponse DescribeFleet();
 
   Context& context_;

@@ -55,8 +55,8 @@ std::optional<proto::LedgerResponse> Leader::Dispatch(RequestHandle handle, Requ
         "the switches have not confirmed the store since its cold start; see `capsule status`"));
   }
   // A halted ledger lacks acknowledged changes.
-  if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
-    return MakeResponse(DescribeHalt());
+  if ((request.has_list() || request.has_get() || request.has_cancel()) && state_.IsHalted()) {
+    return MakeHaltResponse(state_);
   }
   // The answer would announce a loss while the earlier epoch may still answer.
   if ((request.has_list() || request.has_get()) && state_.fleet().recovering()) {
@@ -140,7 +140,7 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
   } else if (request.has_create() && !request.has_tenant()) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
-    requests_.Fail(identity.key, DescribeHalt());
+    requests_.Abandon(identity.key, MakeHaltResponse(state_));
   } else if (state_.fleet().recovering() && identity.allocation_id != 0) {
     requests_.Fail(identity.key, DescribeRecovery(request));
   } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
@@ -191,11 +191,6 @@ void Leader::RefuseWaitingChanges() {
   next_refusal_time_ = context_.now + kChangeRefusalDelay;
   scheduler_.RefuseWaitingChanges(
       [this](const PendingChange& change) { return CheckQuorum(change.identity, change.request); });
-}
-
-absl::Status Leader::DescribeHalt() const {
-  return MakeError(absl::StatusCode::kFailedPrecondition, "the ledger is halted: {}",
-                   state_.fleet().halt_reason());
 }
 
 proto::LedgerResponse Leader::DescribeFleet() {

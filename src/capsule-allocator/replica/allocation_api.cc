@@ -5,6 +5,7 @@
 #include "ledger/records.h"
 #include "replica/call_slots.h"
 #include "replica/default_tenant.h"
+#include "rpc/grpc_format.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -135,7 +136,9 @@ Task<absl::Status> AllocationApi::ConfirmRefusal(Caller caller, std::string requ
   const bool depends_on_state = absl::IsNotFound(error) || absl::IsAlreadyExists(error) ||
                                 absl::IsFailedPrecondition(error) ||
                                 absl::IsResourceExhausted(error);
-  if (!depends_on_state || IsStoredRefusal(error)) co_return error;
+  if (!depends_on_state || IsStoredRefusal(error) || error.GetPayload(rpc::kDiscardedKey)) {
+    co_return error;
+  }
   const absl::Status status =
       (co_await SendCancellation(router_, caller, request_id, error)).status;
   if (!absl::IsFailedPrecondition(status)) co_return status.ok() ? error : status;

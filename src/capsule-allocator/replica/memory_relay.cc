@@ -8,6 +8,7 @@
 #include "ledger/records.h"
 #include "request_handling/queries.h"
 #include "requests/request_id.h"
+#include "rpc/grpc_format.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -61,6 +62,11 @@ bool IsClearOnly(const proto::AccessMemoryRequest& request) {
   return request.clear() && !request.snapshot() && request.load().empty();
 }
 
+bool IsUnstoredRefusal(const absl::Status& status) {
+  return absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status) ||
+         status.GetPayload(rpc::kDiscardedKey);
+}
+
 // Makes a request with `stored_snapshot` count as a snapshot, whose answer can be large.
 absl::Status PrepareStoredSnapshotRequest(proto::AccessMemoryRequest& request) {
   if (!request.stored_snapshot()) return absl::OkStatus();
@@ -79,12 +85,12 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest l
   lookup.set_authorizes_memory_command(true);
   CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
   CAPSULE_CO_RETURN_IF_ERROR(CheckSnapshotIsHeld(request));
+  if (IsClearOnly(request)) lookup.mutable_memory_change()->set_clear(true);
   Backoff backoff(kMemoryCommandRetryDelay, kMaxRoutingRetryDelay);
   for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
-    if ((may_have_run || is_expired) &&
-        (absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status))) {
+    if ((may_have_run || is_expired) && IsUnstoredRefusal(status)) {
       co_return MakeError(absl::StatusCode::kUnknown, "the command may have run, and then {}",
                           GetMessage(status));
     }
@@ -96,8 +102,14 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest l
     }
     if (is_expired && absl::IsNotFound(status)) co_return requests::MakeExpiredRequestError();
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, std::move(authorization));
+    if (response.has_first_copy_epoch()) {
+      request.set_epoch(response.first_copy_epoch());
+      lookup.mutable_memory_change()->set_epoch(request.epoch());
+    }
+    if (response.knows_request())
+      co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
     if (response.allocation().epoch() != request.epoch()) {
-      // An earlier copy may have ended the epoch, and then the leader has its result.
+      // An earlier copy may have ended the epoch, and its result may have been dropped.
       if (IsClearOnly(request) && response.allocation().spec().is_managed() && request.epoch() != 0)
         co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
@@ -128,6 +140,10 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest l
     }
     if (absl::IsDeadlineExceeded(result.status())) {
       may_have_run = true;
+      result = absl::UnavailableError(GetMessage(result.status()));
+    }
+    // The epoch has ended since the lookup. Only the leader knows whether this request ended it.
+    if (absl::IsDataLoss(result.status()) && IsClearOnly(request)) {
       result = absl::UnavailableError(GetMessage(result.status()));
     }
     if (absl::IsAborted(result.status()))

@@ -7,20 +7,26 @@
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
 #include "base/status.h"
+#include "requests/request_id.h"
+#include "rpc/grpc_format.h"
 
 namespace capsule::replica {
 namespace {
 
 constexpr char kRefusalPayloadUrl[] = "capsule/stored-refusal";
 
-absl::Status MakeStatus(const proto::LedgerRequest& request,
-                        const proto::LedgerResponse& response) {
+absl::Status MakeStatus(const proto::LedgerRequest& request, const proto::LedgerResponse& response,
+                        uint32_t send_count) {
   const proto::LedgerResponse& answer = response.has_refusal() ? response.refusal() : response;
   absl::Status status(static_cast<absl::StatusCode>(answer.status_code()), answer.status_message());
-  if (request.has_create() || request.has_resize() || request.has_move() || request.has_update() ||
-      request.has_remove() || request.has_change_switch()) {
-    status.SetPayload(kRefusalPayloadUrl, absl::Cord());
+  const bool is_change = request.has_create() || request.has_resize() || request.has_move() ||
+                         request.has_update() || request.has_remove() ||
+                         request.has_change_switch();
+  if (response.is_discarded()) {
+    return is_change && send_count > 1 ? requests::MakeAmbiguousRefusalError(status)
+                                       : rpc::MarkDiscarded(status);
   }
+  if (is_change) status.SetPayload(kRefusalPayloadUrl, absl::Cord());
   return status;
 }
 
@@ -47,6 +53,7 @@ void PendingCalls::SendRequest(TimePoint now, LeaderHint leader, uint64_t call_i
                                        kMaxForwardingResendInterval);
     entry.resend_time = now + entry.resend_interval;
   }
+  ++entry.send_count;
   send_(*leader.replica_id, call_id, entry.call.request);
 }
 
@@ -57,7 +64,7 @@ void PendingCalls::HandleResponse(TimePoint now, uint64_t call_id, proto::Ledger
   if (response.status_code() != static_cast<int32_t>(absl::StatusCode::kUnavailable)) {
     retry_budget_.RecordAnswer(now);
     const auto callback = std::move(entry.call.callback);
-    const absl::Status status = MakeStatus(entry.call.request, response);
+    const absl::Status status = MakeStatus(entry.call.request, response, entry.send_count);
     entries_.erase(found);
     return status.ok() ? callback(std::move(response)) : callback(status);
   }

@@ -48,6 +48,7 @@ class PendingCalls {
     LeaderHint leader{};
     // That leader has not answered it.
     bool is_outstanding = false;
+    uint32_t send_count = 0;
     TimePoint resend_time{};
     Duration resend_interval{};
     // After UNAVAILABLE.

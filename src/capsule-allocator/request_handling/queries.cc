@@ -40,6 +40,43 @@ proto::LedgerResponse AuthorizeHistoryLookup(const LedgerState& state, const Rec
   return history;
 }
 
+// For a clear or load of `epoch`, the one that its first copy named.
+proto::LedgerResponse AuthorizeChangeOfEpoch(LedgerState& state, RequestLog& requests,
+                                             const proto::LedgerRequest& request,
+                                             const RequestIdentity& identity, uint32_t epoch) {
+  proto::LedgerResponse response = GetAllocation(state, request);
+  if (epoch < response.allocation().epoch()) return response;
+  if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
+  const RecordPointer record = state.allocations().Find(identity.allocation_id);
+  if (requests.MayHaveDroppedResult(identity)) {
+    return MakeResponse(requests::MakeExpiredRequestError());
+  }
+  if (response.has_allocation() && epoch == response.allocation().epoch()) {
+    // Such a switch would run the command although the allocation has become managed meanwhile.
+    if (const proto::SwitchRecord* host = state.FindSwitch(response.peer().switch_id());
+        response.has_peer() && host != nullptr && IsDrainOnly(*host)) {
+      return MakeResponse(MakeError(absl::StatusCode::kUnavailable,
+                                    "switch {} runs an earlier release; repeat the clear or load "
+                                    "once it has been drained",
+                                    response.peer().switch_id()));
+    }
+    requests.RecordMemoryChange(identity);
+    return response;
+  }
+  if (!record || !IsVisible(*record)) {
+    auto history = requests.FindMemoryHistory(identity, record.get());
+    if (history && epoch <= history->allocation().epoch() &&
+        (request.is_operator() || history->allocation().tenant_id() == request.tenant().id())) {
+      return AuthorizeHistoryLookup(state, record.get(), epoch, *std::move(history));
+    }
+  }
+  const absl::Status refusal = response.has_allocation()
+                                   ? MakeWrongEpochError(epoch, response.allocation())
+                                   : absl::NotFoundError(response.status_message());
+  const absl::Status status = requests.FailInAdvance(identity, MakeResponse(refusal));
+  return MakeResponse(status.ok() ? refusal : status);
+}
+
 }  // namespace
 
 proto::Allocation DescribeInFull(LedgerState& state, const Record& record, bool include_layout) {
@@ -84,44 +121,30 @@ proto::LedgerResponse GetAllocation(LedgerState& state, const proto::LedgerReque
 
 proto::LedgerResponse AuthorizeMemoryChange(LedgerState& state, RequestLog& requests,
                                             const proto::LedgerRequest& request) {
-  proto::LedgerResponse response = GetAllocation(state, request);
-  const uint32_t epoch = request.memory_change().epoch();
-  if (epoch < response.allocation().epoch()) return response;
+  const proto::AccessMemoryRequest& change = request.memory_change();
+  const std::string key = MakeRequestKey(request, change.request_id());
   // The prefix hides the key from a cancellation, since only the switch knows whether it has run.
-  const RequestIdentity identity{
-      .key =
-          fmt::format("memory/{}", MakeRequestKey(request, request.memory_change().request_id())),
-      .allocation_id = request.get().allocation_id(),
-      .time_ms = request.request_time_ms()};
-  if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
-  const RecordPointer record = state.allocations().Find(identity.allocation_id);
-  if (requests.MayHaveDroppedResult(identity)) {
-    return MakeResponse(requests::MakeExpiredRequestError());
+  const RequestIdentity identity{.key = "memory/" + key,
+                                 .allocation_id = request.get().allocation_id(),
+                                 .time_ms = request.request_time_ms()};
+  const absl::StatusOr<uint32_t> epoch = requests.BindToEpoch(identity, change.epoch());
+  if (!epoch.ok()) return MakeResponse(epoch.status());
+  proto::LedgerResponse response;
+  if (change.clear() && requests.HasReceived(key)) {
+    response.set_knows_request(true);
+  } else {
+    response = AuthorizeChangeOfEpoch(state, requests, request, identity, *epoch);
   }
-  if (response.has_allocation() && epoch == response.allocation().epoch()) {
-    // Such a switch would run the command although the allocation has become managed meanwhile.
-    if (const proto::SwitchRecord* host = state.FindSwitch(response.peer().switch_id());
-        response.has_peer() && host != nullptr && IsDrainOnly(*host)) {
-      return MakeResponse(MakeError(absl::StatusCode::kUnavailable,
-                                    "switch {} runs an earlier release; repeat the clear or load "
-                                    "once it has been drained",
-                                    response.peer().switch_id()));
-    }
-    requests.RecordMemoryChange(identity);
-    return response;
-  }
-  if (!record || !IsVisible(*record)) {
-    auto history = requests.FindMemoryHistory(identity, record.get());
-    if (history && epoch <= history->allocation().epoch() &&
-        (request.is_operator() || history->allocation().tenant_id() == request.tenant().id())) {
-      return AuthorizeHistoryLookup(state, record.get(), epoch, *std::move(history));
-    }
-  }
-  const absl::Status refusal = response.has_allocation()
-                                   ? MakeWrongEpochError(epoch, response.allocation())
-                                   : absl::NotFoundError(response.status_message());
-  const absl::Status status = requests.FailInAdvance(identity, MakeResponse(refusal));
-  return MakeResponse(status.ok() ? refusal : status);
+  if (*epoch != change.epoch()) response.set_first_copy_epoch(*epoch);
+  return response;
+}
+
+proto::LedgerResponse MakeHaltResponse(const LedgerState& state) {
+  proto::LedgerResponse response =
+      MakeResponse(MakeError(absl::StatusCode::kFailedPrecondition, "the ledger is halted: {}",
+                             state.fleet().halt_reason()));
+  response.set_is_discarded(true);
+  return response;
 }
 
 absl::Status MakeWrongEpochError(uint32_t epoch, const proto::Allocation& allocation) {

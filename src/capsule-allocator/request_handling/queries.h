@@ -21,6 +21,9 @@ proto::LedgerResponse GetAllocation(LedgerState& state, const proto::LedgerReque
 // GetAllocation for a request with `memory_change`. The result holds once the ledger has committed.
 proto::LedgerResponse AuthorizeMemoryChange(LedgerState& state, RequestLog& requests,
                                             const proto::LedgerRequest& request);
+// The refusal of a request by a halted ledger. It must not be stored.
+proto::LedgerResponse MakeHaltResponse(const LedgerState& state);
+
 absl::Status MakeWrongEpochError(uint32_t epoch, const proto::Allocation& allocation);
 
 // Answers a list request in ID order, with one page if it has `paged`.

@@ -3,12 +3,29 @@
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "hashing/string_fingerprint.h"
 #include "ledger/validation.h"
 #include "request_handling/request_log.h"
 #include "requests/request_id.h"
 
 namespace capsule::allocator {
 namespace {
+
+uint64_t DigestRequestBody(const proto::LedgerRequest& request,
+                           const google::protobuf::MessageLite& body) {
+  std::string bytes = absl::StrCat(request.body_case(), "/");
+  body.AppendToString(&bytes);
+  return requests::ComputeDigest(bytes);
+}
+
+// A repeat that makes its tables again has other keys. Returns whether `spec` had any.
+bool RemoveFingerprintKeys(proto::AllocationSpec& spec) {
+  bool has_keys = false;
+  for (proto::Table& table : *spec.mutable_tables()) {
+    has_keys |= services::TakeFingerprintKey(*table.mutable_name()).has_value();
+  }
+  return has_keys;
+}
 
 template <typename Body>
 absl::StatusOr<RequestIdentity> IdentifyBody(const proto::LedgerRequest& request,
@@ -19,9 +36,12 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::LedgerRequest& request
   if constexpr (requires { body.clear_queue_timeout_ms(); }) body.clear_queue_timeout_ms();
   RequestIdentity identity{MakeRequestKey(request, body.request_id())};
   body.clear_request_id();
-  std::string bytes = absl::StrCat(request.body_case(), "/");
-  body.AppendToString(&bytes);
-  identity.digest = requests::ComputeDigest(bytes);
+  identity.digest = DigestRequestBody(request, body);
+  if constexpr (std::is_same_v<Body, proto::CreateAllocationRequest>) {
+    if (RemoveFingerprintKeys(*body.mutable_spec())) {
+      identity.keyless_digest = DigestRequestBody(request, body);
+    }
+  }
   identity.time_ms = request.request_time_ms();
   identity.timeout_ms = request.timeout_ms();
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
@@ -62,6 +82,7 @@ proto::RequestResult EncodeResult(const RequestIdentity& identity,
   proto::RequestResult result;
   result.set_request_key(identity.key);
   result.set_request_digest(identity.digest);
+  result.set_keyless_digest(identity.keyless_digest);
   result.set_request_time_ms(identity.time_ms);
   if (response.change().evictions().key_hashes_size() <= kMaxStoredEvictedKeys) {
     response.SerializeToString(result.mutable_response());
@@ -83,6 +104,7 @@ RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
   const proto::Operation& operation = record.operation();
   RequestIdentity identity{operation.request_key(), operation.request_digest(), record.id(),
                            operation.request_time_ms()};
+  identity.keyless_digest = operation.keyless_digest();
   if (IsCreate(operation)) identity.allocation_id = 0;
   return identity;
 }
@@ -91,6 +113,7 @@ proto::Operation MakeOperation(const RequestIdentity& identity) {
   proto::Operation operation;
   operation.set_request_key(identity.key);
   operation.set_request_digest(identity.digest);
+  operation.set_keyless_digest(identity.keyless_digest);
   operation.set_request_time_ms(identity.time_ms);
   return operation;
 }

@@ -20,6 +20,13 @@ std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-
 
 std::string MakeQueueDeadlineKey(const std::string& key) { return "queued/" + key; }
 std::string MakePendingKey(const std::string& key) { return "pending/" + key; }
+std::string MakeEpochKey(const std::string& key) { return "epoch/" + key; }
+
+// `first` is the identity of an earlier request with the same key.
+bool HasSameBody(const RequestIdentity& first, const RequestIdentity& copy) {
+  return first.digest == 0 || first.digest == copy.digest ||
+         (first.keyless_digest != 0 && first.keyless_digest == copy.keyless_digest);
+}
 
 // See RequestLog::FindMemoryHistory. It has only what a memory command needs.
 proto::LedgerResponse DescribeMemoryHistory(const Record& record) {
@@ -77,8 +84,11 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity) {
     in_progress_[identity.key] = {identity, {handle}};
     return true;
   }
-  const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
-  if (digest != 0 && digest != identity.digest) {
+  const RequestIdentity first = result ? RequestIdentity{.key = identity.key,
+                                                         .digest = result->request_digest(),
+                                                         .keyless_digest = result->keyless_digest()}
+                                       : running->second.identity;
+  if (!HasSameBody(first, identity)) {
     ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeReusedIdError()));
   } else if (result) {
     ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
@@ -141,6 +151,24 @@ void RequestLog::FinishImmediately(const std::string& key, proto::LedgerResponse
 void RequestLog::Abandon(const std::string& key, const proto::LedgerResponse& response) {
   const InProgress request = TakeInProgress(key);
   for (const RequestHandle handle : request.handles) ledger_.RespondAfterCommit(handle, response);
+}
+
+absl::StatusOr<uint32_t> RequestLog::BindToEpoch(const RequestIdentity& identity, uint32_t epoch) {
+  const std::string key = MakeEpochKey(identity.key);
+  if (const auto entry = results_.Find(key)) {
+    const proto::Allocation first = DecodeResult(*entry).allocation();
+    if (first.id() != identity.allocation_id) return requests::MakeReusedIdError();
+    return first.epoch();
+  }
+  // Such a request does not run.
+  if (MayHaveDroppedResult(identity)) return epoch;
+  proto::LedgerResponse target;
+  target.mutable_allocation()->set_id(identity.allocation_id);
+  target.mutable_allocation()->set_epoch(epoch);
+  Mutation mutation;
+  results_.Add(EncodeResult({.key = key, .time_ms = identity.time_ms}, target), mutation);
+  ledger_.Append(std::move(mutation));
+  return epoch;
 }
 
 void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
@@ -215,6 +243,11 @@ std::optional<TimePoint> RequestLog::FindQueueDeadline(const std::string& key) c
 const RequestIdentity* RequestLog::FindInProgress(const std::string& key) const {
   const auto running = in_progress_.find(key);
   return running == in_progress_.end() ? nullptr : &running->second.identity;
+}
+
+bool RequestLog::HasReceived(const std::string& key) const {
+  const std::optional<proto::RequestResult> result = results_.Find(key);
+  return result ? !IsTombstone(*result) : in_progress_.contains(key);
 }
 
 RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {

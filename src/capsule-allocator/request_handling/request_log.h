@@ -30,6 +30,8 @@ struct RequestIdentity {
   // See LedgerRequest.
   int64_t time_ms = 0;
   uint64_t timeout_ms = 0;
+  // See RequestResult.
+  uint64_t keyless_digest = 0;
 };
 
 bool IsTombstone(const proto::RequestResult& result);
@@ -79,6 +81,10 @@ class RequestLog {
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::LedgerResponse& response);
 
+  // A switch keeps the results of clears and loads for each allocation and epoch, so every copy
+  // must go to those of the first. Returns the epoch of the first copy, and stores `epoch` if this
+  // is it. INVALID_ARGUMENT if that copy named another allocation.
+  absl::StatusOr<uint32_t> BindToEpoch(const RequestIdentity& identity, uint32_t epoch);
   // A clear or load may run, whose result only the allocation's switch keeps.
   void RecordMemoryChange(const RequestIdentity& identity);
   // For an allocation that has been deleted. Absent if the request cannot have run. Otherwise the
@@ -105,6 +111,8 @@ class RequestLog {
   std::optional<proto::RequestResult> FindResult(const std::string& key) const {
     return results_.Find(key);
   }
+  // Whether the request is in progress, or has a result that is no tombstone.
+  bool HasReceived(const std::string& key) const;
   bool MayHaveDroppedResult(const RequestIdentity& identity) const;
 
  private:

@@ -219,6 +219,7 @@ void AddRequestOptions(CLI::App& command, CallOptions& call, bool may_queue) {
 absl::Status AssignRequestId(Client& client, CallOptions& options) {
   if (!options.request_id.empty()) return absl::OkStatus();
   CAPSULE_ASSIGN_OR_RETURN(options.request_id, client.FetchRequestId());
+  options.is_request_id_unused = true;
   return absl::OkStatus();
 }
 

@@ -156,7 +156,8 @@ absl::Status CheckShape(const std::vector<TableSpec>& saved,
 absl::Status LoadFile(Context& context, Client& client, const AllocationInfo& info,
                       const MemoryOptions& options) {
   CAPSULE_ASSIGN_OR_RETURN(MemorySnapshot saved, LoadSnapshot(options.path));
-  CAPSULE_RETURN_IF_ERROR(CheckShape(saved.tables, info.spec.tables));
+  CAPSULE_RETURN_IF_ERROR(
+      MakeRefusalAmbiguousForRepeat(CheckShape(saved.tables, info.spec.tables), options.call));
   uint64_t word_count = 0;
   for (const std::vector<Word>& words : saved.arrays) word_count += words.size();
   CAPSULE_ASSIGN_OR_RETURN(const MemorySnapshot result,
@@ -193,15 +194,8 @@ absl::Status ExplainTimeout(const absl::Status& status, const AllocationInfo& in
 using MemoryAction = absl::Status (*)(Context&, Client&, const AllocationInfo&,
                                       const MemoryOptions&);
 
-// A switch remembers a request ID only within an epoch, so a repeat must name the same epoch.
 absl::Status RunAction(MemoryAction action, Context& context, Client& client,
                        const AllocationInfo& info, MemoryOptions& options) {
-  if (!options.call.request_id.empty() && !options.epoch && info.epoch > 1) {
-    return MakeInvalidArgument(
-        "--request-id needs --epoch, because the allocation has lost its contents before; pass "
-        "the epoch of the first attempt, or {} for a new request",
-        info.epoch);
-  }
   CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options.call));
   absl::Status status = ExplainTimeout(action(context, client, info, options), info);
   if (!absl::IsUnavailable(status)) return status;

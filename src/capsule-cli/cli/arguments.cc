@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "cli_limits/limits.h"
 #include "isa/encoding.h"
+#include "requests/request_id.h"
 
 namespace capsule::cli {
 namespace {
@@ -157,16 +158,22 @@ absl::Status CheckSingleShard(const std::string& reference, const AllocationInfo
       FormatAllocationId(info.id + info.spec.shard_count - 1));
 }
 
+absl::Status MakeRefusalAmbiguousForRepeat(const absl::Status& status, const CallOptions& call) {
+  const bool may_be_repeat = !call.request_id.empty() && !call.is_request_id_unused;
+  if (status.ok() || absl::IsUnavailable(status) || !may_be_repeat) return status;
+  return requests::MakeAmbiguousRefusalError(status);
+}
+
 void SetAllocationAction(CLI::App& command, Context& context, const AllocationArgument& argument,
                          std::function<absl::Status(Client&, const AllocationInfo&)> action) {
   context.SetAction(command, [&context, &argument, action = std::move(action)]() -> absl::Status {
     CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-    CAPSULE_ASSIGN_OR_RETURN(const AllocationInfo info,
-                             FindAllocation(*client, argument.reference, argument.call));
+    const auto info = FindAllocation(*client, argument.reference, argument.call);
+    CAPSULE_RETURN_IF_ERROR(MakeRefusalAmbiguousForRepeat(info.status(), argument.call));
     if (!argument.accepts_shard_set) {
-      CAPSULE_RETURN_IF_ERROR(CheckSingleShard(argument.reference, info));
+      CAPSULE_RETURN_IF_ERROR(CheckSingleShard(argument.reference, *info));
     }
-    return action(*client, info);
+    return action(*client, *info);
   });
 }
 

@@ -63,6 +63,10 @@ struct AllocationArgument {
 // Fails if `reference`, which found `info`, is the name of several shards.
 absl::Status CheckSingleShard(const std::string& reference, const AllocationInfo& info);
 
+// For an error that precedes the change with `call`. The state may have changed since an earlier
+// command with the same --request-id ran, so the error is UNKNOWN if the user has passed one.
+absl::Status MakeRefusalAmbiguousForRepeat(const absl::Status& status, const CallOptions& call);
+
 // Gives `command` an action that connects, finds the allocation and calls `action`.
 void SetAllocationAction(CLI::App& command, Context& context, const AllocationArgument& argument,
                          std::function<absl::Status(Client&, const AllocationInfo&)> action);

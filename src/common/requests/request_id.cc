@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <random>
 
+#include "base/status.h"
+
 namespace capsule::requests {
 
 std::string MakeRequestId(int64_t time_ms) {
@@ -53,6 +55,12 @@ bool IsDroppedResultError(const absl::Status& status) {
   return absl::IsUnknown(status) && (status.message() == MakeExpiredRequestError().message() ||
                                      status.message() == MakeDeletedHistoryError().message() ||
                                      status.message() == MakeDroppedSnapshotError().message());
+}
+
+absl::Status MakeAmbiguousRefusalError(const absl::Status& refusal) {
+  return MakeError(absl::StatusCode::kUnknown,
+                   "{}; this attempt did not run, but an earlier one with its request_id may have",
+                   GetMessage(refusal));
 }
 
 absl::Status MakeReusedIdError() {

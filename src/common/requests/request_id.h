@@ -37,4 +37,7 @@ absl::Status MakeDroppedSnapshotError();
 // copy, a repeat can still get the result. Clients compare the messages, so those must not change.
 bool IsDroppedResultError(const absl::Status& status);
 
+// UNKNOWN, for a copy that got `refusal` without a lookup of its ID while another may have run.
+absl::Status MakeAmbiguousRefusalError(const absl::Status& refusal);
+
 }  // namespace capsule::requests

@@ -124,7 +124,8 @@ void Client::Impl::CallChange(rpc::Method<RequestProto, proto::ChangeResult> met
           tracker->Update(change->info);
         }
         callback(std::move(change));
-      });
+      },
+      options.is_request_id_unused);
 }
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
@@ -264,7 +265,8 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
               RetrySnapshotRelease(loop, release, answer.status(), kMaxSnapshotReleaseRetries);
               callback(ConvertResponse(result));
             });
-      });
+      },
+      options.is_request_id_unused);
 }
 
 absl::StatusOr<Allocation> Client::CreateAllocation(const AllocationSpec& spec,

@@ -26,19 +26,13 @@ bool IsDenial(const absl::Status& status) {
   return absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
 }
 
-// See rpc::kDiscardedKey. FinishAttempt knows whether another copy may run.
+// See rpc::kDiscardedKey. FinishCall knows whether another copy may run.
 absl::Status RestoreRefusal(const absl::Status& status, const rpc::Metadata& trailers) {
   const std::string_view text = rpc::FindMetadata(trailers, rpc::kDiscardedKey).value_or("");
   int code = 0;
   std::from_chars(text.data(), text.data() + text.size(), code);
   if (code == 0 || !absl::IsUnavailable(status)) return status;
   return {static_cast<absl::StatusCode>(code), status.message()};
-}
-
-absl::Status MakeLateDenialError(const absl::Status& denial) {
-  return MakeError(absl::StatusCode::kUnknown,
-                   "{}; an earlier attempt got no answer, so the change may or may not be applied",
-                   GetMessage(denial));
 }
 
 absl::Status MakeStoppedError() {
@@ -177,7 +171,8 @@ void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& answer
   for (const CallPointer& call : std::exchange(calls_awaiting_clock_, {})) {
     const bool can_retry = IsUnknownOutcome(list.status()) &&
                            Clock::now() + kMaxCallRetryDelay + kCallRetryDelayStep < call->deadline;
-    list.ok() || can_retry ? StartAttempt(call) : FinishCall(call, {list.status()});
+    const Answer failure{.status = list.status(), .is_discarded = !IsUnknownOutcome(list.status())};
+    list.ok() || can_retry ? StartAttempt(call) : FinishCall(call, failure);
   }
 }
 
@@ -283,8 +278,8 @@ void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
   attempt.path = call->path;
   attempt.body = call->body;
   attempt.timeout = call->deadline - call->last_attempt_time;
-  if (call->attempt_count > 0) {
-    attempt.metadata = {{rpc::kPreviousAttemptsKey, std::to_string(call->attempt_count)}};
+  if (const uint32_t count = call->attempt_count + (call->may_be_repeat ? 1 : 0); count > 0) {
+    attempt.metadata = {{rpc::kPreviousAttemptsKey, std::to_string(count)}};
   }
   attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
                                             const rpc::Metadata& trailers) {
@@ -318,10 +313,7 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
     if (call->attempts[call->first_replica]) {
       chooser_.RecordFailure(call->first_replica, Clock::now());
     }
-    // Other refusals are stored, so they hold for every copy of the request.
-    const bool is_ambiguous = call->is_change && answer.is_discarded &&
-                              call->discarded_attempt_count < call->attempt_count;
-    return FinishCall(call, is_ambiguous ? Answer{MakeLateDenialError(answer.status)} : answer);
+    return FinishCall(call, answer);
   }
   // A bare timeout must not replace the explanation of another replica.
   if (call->failure_count == 0 || !absl::IsDeadlineExceeded(answer.status)) {
@@ -347,7 +339,12 @@ void RpcLoop::FinishCall(const CallPointer& call, const Answer& answer) {
     const std::scoped_lock lock(mutex_);
     unfinished_calls_.erase(call);
   }
-  std::exchange(call->finish, nullptr)(answer);
+  // Other refusals are stored, so they hold for every copy of the request.
+  const bool is_ambiguous =
+      call->is_change && answer.is_discarded &&
+      (call->may_be_repeat || call->discarded_attempt_count < call->attempt_count);
+  std::exchange(call->finish, nullptr)(
+      is_ambiguous ? Answer{requests::MakeAmbiguousRefusalError(answer.status)} : answer);
 }
 
 }  // namespace capsule::client

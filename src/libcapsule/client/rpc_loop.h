@@ -48,11 +48,13 @@ class RpcLoop {
   // Sends the call to one replica, and to the next after a failure or a silence, until one gives a
   // definite answer or the client's timeout plus `extra_timeout` expires. A silent replica keeps
   // its attempt, because it may only be waiting for a failover. An empty request_id gets a new one.
+  // See CallOptions for `is_request_id_unused`.
   template <typename RequestProto, typename ResponseProto>
   void Call(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
-            Duration extra_timeout,
-            std::type_identity_t<Client::Callback<ResponseProto>> callback) {
-    StartCall(MakeCall(method, std::move(request), std::move(callback)), timeout_ + extra_timeout);
+            Duration extra_timeout, std::type_identity_t<Client::Callback<ResponseProto>> callback,
+            bool is_request_id_unused = false) {
+    StartCall(MakeCall(method, std::move(request), std::move(callback), is_request_id_unused),
+              timeout_ + extra_timeout);
   }
   // The same, with at most `timeout`.
   template <typename RequestProto, typename ResponseProto>
@@ -115,6 +117,8 @@ class RpcLoop {
     // A replica answers a status call even when it is cut off from the others.
     bool needs_quorum = true;
     bool is_change = false;
+    // An earlier call may have sent the same request ID.
+    bool may_be_repeat = false;
     // Nothing waits for it and it is repeated soon, so it must not add to a backlog of handshakes.
     bool is_periodic = false;
     bool reports_slowness = true;
@@ -125,7 +129,8 @@ class RpcLoop {
   template <typename RequestProto, typename ResponseProto>
   // NOLINTNEXTLINE(performance-unnecessary-value-param): a request that needs an ID is moved.
   CallPointer MakeCall(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
-                       std::type_identity_t<Client::Callback<ResponseProto>> callback) {
+                       std::type_identity_t<Client::Callback<ResponseProto>> callback,
+                       bool is_request_id_unused = false) {
     constexpr bool kReturnsChange = std::is_same_v<ResponseProto, proto::ChangeResult>;
     auto call = std::make_shared<RetriedCall>();
     call->path = method.path;
@@ -146,6 +151,9 @@ class RpcLoop {
         };
         return call;
       }
+      // A cancellation has the ID of another request.
+      call->may_be_repeat =
+          !is_request_id_unused && !std::is_same_v<RequestProto, proto::CancelRequestRequest>;
     }
     call->body = rpc::EncodeMessage(request);
     return call;

@@ -297,13 +297,10 @@ absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client
   }
   absl::StatusOr<MemorySnapshot> snapshot =
       client.AccessMemory(allocation_.GetId(), {.epoch = epoch, .snapshot = true, .clear = true},
-                          {.request_id = *request_id});
+                          {.request_id = *request_id, .is_request_id_unused = !is_repeat});
   const absl::Status& status = snapshot.status();
-  // These refuse only this copy, so the result of an earlier call can still be fetched.
-  const bool is_denied = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status) ||
-                         absl::IsFailedPrecondition(status);
   const bool is_dropped = is_repeat && requests::IsDroppedResultError(status);
-  if (absl::IsUnavailable(status) || absl::IsCancelled(status) || (is_repeat && is_denied) ||
+  if (absl::IsUnavailable(status) || absl::IsCancelled(status) ||
       (absl::IsUnknown(status) && !is_dropped)) {
     const std::scoped_lock lock(unanswered_resets_->mutex);
     unanswered_resets_->requests.emplace_back(epoch, *request_id);
