@@ -105,6 +105,16 @@ void RecordTenantList(Recording& recording, Client& client) {
   }
 }
 
+void RecordTenantRead(Recording& recording, Client& client, const std::string& name) {
+  const Micros invoked = recording.GetTime();
+  const absl::StatusOr<TenantInfo> tenant = client.GetTenant(name);
+  if (!tenant.ok() && !absl::IsNotFound(tenant.status())) return;
+  TenantCall call = {
+      kList, name, 0, invoked, recording.GetTime(), tenant.ok() ? "OK" : "NOT_FOUND"};
+  if (tenant.ok()) call.result = {tenant->id, tenant->quota_words, tenant->max_packets_per_s};
+  recording.Append(&History::tenant_calls, call);
+}
+
 void RecordAuthentication(Recording& recording, ClientOptions options,
                           const TenantCredential& tenant) {
   options.credential = tenant.credential;
@@ -124,6 +134,9 @@ void ReadTenants(const std::stop_token& stop, Recording& recording, const std::s
   const std::unique_ptr<Client> client = ConnectClient(options);
   while (!stop.stop_requested()) {
     RecordTenantList(recording, *client);
+    RecordTenantRead(
+        recording, *client,
+        GetTenantName(recording, DrawIndex(random, recording.workload().tenant_name_count)));
     if (const auto tenant = credentials->Draw(random, recording.workload().tenant_name_count)) {
       RecordAuthentication(recording, options, *tenant);
     }

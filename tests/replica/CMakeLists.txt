@@ -1,6 +1,7 @@
 capsule_add_test(call_limiter_test SOURCES call_limiter_test.cc DEPENDS capsule_base)
 capsule_add_test(postponement_test SOURCES postponement_test.cc DEPENDS capsule_authority)
 capsule_add_test(change_buffer_test SOURCES change_buffer_test.cc DEPENDS capsule_proto absl::flat_hash_map)
+capsule_add_test(change_feed_test SOURCES change_feed_test.cc DEPENDS capsule_authority)
 capsule_add_test(ledger_host_test SOURCES ledger_host_test.cc DEPENDS capsule_cell_host LABEL threads)
 capsule_add_test(pending_calls_test SOURCES pending_calls_test.cc DEPENDS capsule_cell_host)
 capsule_add_test(switch_reachability_test SOURCES switch_reachability_test.cc DEPENDS capsule_fleet capsule_proto)

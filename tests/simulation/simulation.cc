@@ -2,6 +2,7 @@
 
 #include "simulation/fault_injector.h"
 #include "simulation/ledger_checker.h"
+#include "simulation/mirror_checker.h"
 #include "simulation/workload.h"
 
 namespace capsule::simulation {
@@ -114,6 +115,7 @@ SimulationResult RunSimulation(uint64_t seed) {
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);
   Workload workload(world);
+  MirrorChecker mirror(world, seed);
   const bool has_restore = world.is_consolidating && seed / 8 % 2 == 0;
   if (world.is_consolidating) workload.FillFleet();
   const allocator::MemoryStore backup =
@@ -123,7 +125,10 @@ SimulationResult RunSimulation(uint64_t seed) {
     faults.Resume();
     RunFaultPhase(world, faults, workload, kFaultPhaseDuration / 4, /*takes_backup=*/false);
   }
-  if (RunSettlingPhase(world, faults, workload)) RunClosingPhase(world, workload);
+  if (RunSettlingPhase(world, faults, workload)) {
+    mirror.CompareWithStore();
+    RunClosingPhase(world, workload);
+  }
 
   if (world.fleet.max_step_work > allocator::kMaxStepWork) {
     world.ReportViolation("bounded work: a step of a replica took {} units, over {}",

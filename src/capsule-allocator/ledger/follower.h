@@ -37,7 +37,7 @@ class Follower {
   // Requires IsCurrent(). Stops following, and returns the records that state() lacks.
   absl::StatusOr<LedgerSnapshot> Finish();
   // Repeats the last leader's newest changes in the first batch for the watchers. That leader may
-  // not have sent them, and the gap would make every replica list all allocations.
+  // not have sent them, and their digests would make every replica list all allocations.
   void AnnounceRecentChanges();
 
   // The Leader continues with these.

@@ -36,6 +36,10 @@ void Publisher::ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* recor
 }
 
 void Publisher::UpdatePlacements(const Record* before, const Record* after) {
+  if (const Record* record = after != nullptr ? after : before;
+      record != nullptr && !has_begun_term_) {
+    SetAnnouncedRevision(record->id(), after);
+  }
   const uint64_t sequence = ledger_.head().sequence();
   const auto placed = ListPlacedResidencies(after);
   for (const proto::Residency* residency : ListPlacedResidencies(before)) {
@@ -55,9 +59,23 @@ void Publisher::UpdatePlacements(const Record* before, const Record* after) {
 void Publisher::Announce(const Record& record) {
   (withheld_allocations_ ? (*withheld_allocations_)[record.id()] : *batch_.add_allocations()) =
       DescribeAllocation(record);
+  // A loss notice can overtake the commit of an earlier revision.
+  const auto announced = announced_revisions_.find(record.id());
+  if (has_begun_term_ &&
+      (announced == announced_revisions_.end() || announced->second < record.revision())) {
+    SetAnnouncedRevision(record.id(), &record);
+  }
+}
+
+void Publisher::SetAnnouncedRevision(AllocationId id, const Record* record) {
+  if (const auto previous = announced_revisions_.extract(id)) digest_.Remove(id, previous.mapped());
+  if (record == nullptr || !IsVisible(*record)) return;
+  announced_revisions_[id] = record->revision();
+  digest_.Add(id, record->revision());
 }
 
 void Publisher::BeginTerm() {
+  has_begun_term_ = true;
   for (auto& [switch_id, session] : sessions_) session.BeginTerm(ledger_.head().sequence());
 }
 
@@ -77,6 +95,7 @@ void Publisher::FinishTransaction() {
   if (batch_.base_sequence() == 0) batch_.set_base_sequence(head.sequence());
   batch_.set_term(head.term());
   batch_.set_sequence(head.sequence());
+  if (!withheld_allocations_) batch_.set_digest(digest_.value());
   context_.effects.change_batches.push_back(std::exchange(batch_, {}));
   batch_.set_base_sequence(head.sequence());
 }

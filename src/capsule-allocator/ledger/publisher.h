@@ -2,6 +2,8 @@
 // never see a change that a failover could undo.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <vector>
@@ -9,6 +11,7 @@
 #include "ledger/grantor_sets.h"
 #include "ledger/ledger.h"
 #include "ledger/records.h"
+#include "ledger/revision_digest.h"
 #include "ledger/switch_session.h"
 #include "placement/switch_table.h"
 
@@ -42,6 +45,8 @@ class Publisher {
 
  private:
   void UpdateMemberships();
+  // A null `record` does not exist.
+  void SetAnnouncedRevision(AllocationId id, const Record* record);
 
   Context& context_;
   const Ledger& ledger_;
@@ -51,6 +56,10 @@ class Publisher {
   GrantorHistories grantor_histories_;
   bool have_switches_changed_ = false;
   proto::ChangeBatch batch_;
+  bool has_begun_term_ = false;
+  // What a complete mirror has. Before the term, these are the committed records.
+  absl::flat_hash_map<AllocationId, uint64_t> announced_revisions_;
+  RevisionDigest digest_;
   // Present from a halt to the end of its recovery, until which the earlier epochs may answer.
   std::optional<std::map<AllocationId, proto::Allocation>> withheld_allocations_;
 };

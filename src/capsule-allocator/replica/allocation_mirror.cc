@@ -28,28 +28,19 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, LedgerRouter& r
 }
 
 void AllocationMirror::ApplyChanges(proto::EncodedChangeBatch batch) {
-  if (batch.sequence() < std::max(feed_.sequence, feed_.series_sequence)) return;
   // Also during a gap, so that a loss notice does not wait for the list.
   for (std::string& allocation : *batch.mutable_allocations()) {
     ApplyAllocation(std::move(allocation));
   }
-  // An election takes one sequence number and changes no allocation.
-  const uint64_t election_count = batch.term() > feed_.term ? 1 : 0;
-  feed_.term = batch.term();
-  if (batch.base_sequence() > feed_.series_sequence + election_count) {
-    feed_.series_base_sequence = batch.base_sequence();
-  }
-  feed_.batch_time = Clock::now();
-  feed_.series_sequence = batch.sequence();
-  AdvanceSequence();
+  batch_time_ = Clock::now();
+  feed_.HandleBatch(batch_time_, batch, digest_.value());
+  ListIfNeeded();
 }
 
-void AllocationMirror::AdvanceSequence() {
-  if (feed_.sequence > 0 && feed_.halt_status.ok() &&
-      feed_.series_base_sequence <= feed_.sequence) {
-    feed_.sequence = std::max(feed_.sequence, feed_.series_sequence);
-    feed_.complete_time = Clock::now();
-  } else if (!std::exchange(feed_.is_listing, true)) {
+void AllocationMirror::ListIfNeeded() {
+  const TimePoint now = Clock::now();
+  if (halt_status_.ok() && feed_.GetCompleteSequence()) complete_time_ = now;
+  if ((!halt_status_.ok() || feed_.NeedsList(now)) && !std::exchange(is_listing_, true)) {
     SpawnTask(io_context_, ListLedger());
   }
 }
@@ -61,6 +52,8 @@ void AllocationMirror::ApplyAllocation(std::string serialized) {
   if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
   const bool is_new = !entry.allocation || entry.allocation->is_deleted;
   const bool is_deleted = allocation->is_deleted;
+  if (!is_new) digest_.Remove(id, entry.allocation->revision);
+  if (!is_deleted) digest_.Add(id, allocation->revision);
   entry = {std::move(allocation)};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
   if (is_new && !is_deleted) on_new_allocation_(entry.allocation);
@@ -73,6 +66,7 @@ Task<void> AllocationMirror::ListLedger() {
   request.set_fails_while_waiting(true);
   request.mutable_list()->set_paged(true);
   const TimePoint deadline = Clock::now() + kMirrorListTimeout;
+  feed_.StartList();
   auto response = co_await router_.Call(request, deadline);
   if (response.ok()) {
     // Each page is applied on arrival, so that the list holds only the IDs.
@@ -85,17 +79,17 @@ Task<void> AllocationMirror::ListLedger() {
         co_await AppendRemainingPages(router_, request, *response, deadline, apply);
     if (!status.ok()) response = status;
   }
-  feed_.is_listing = false;
-  if (absl::IsFailedPrecondition(response.status())) feed_.halt_status = response.status();
+  is_listing_ = false;
+  if (absl::IsFailedPrecondition(response.status())) halt_status_ = response.status();
   // After a failure the next batch starts another attempt.
   if (!response.ok()) co_return;
-  feed_.halt_status = absl::OkStatus();
+  halt_status_ = absl::OkStatus();
   ApplyList(*response);
-  AdvanceSequence();
+  feed_.FinishList();
+  ListIfNeeded();
 }
 
 void AllocationMirror::ApplyList(const proto::LedgerResponse& response) {
-  feed_.sequence = std::max(feed_.sequence, response.sequence());
   absl::flat_hash_set<AllocationId> listed_ids;
   for (const proto::Allocation& allocation : response.allocations().allocations()) {
     listed_ids.insert(allocation.id());
@@ -160,14 +154,15 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequence() {
   request.mutable_list();
   const auto response = co_await router_.Call(request, deadline);
   if (absl::IsFailedPrecondition(response.status())) {
-    feed_.halt_status = response.status();
+    halt_status_ = response.status();
     co_return absl::OkStatus();
   }
   CAPSULE_CO_RETURN_IF_ERROR(response.status());
   // The lookups that a list has started count, and later ones do not.
   std::optional<uint64_t> last_number;
   for (;; co_await SleepFor(milliseconds(2))) {
-    if (!last_number && feed_.sequence >= response->sequence()) last_number = last_lookup_number_;
+    if (!last_number && halt_status_.ok() && feed_.GetCompleteSequence() >= response->sequence())
+      last_number = last_lookup_number_;
     if (last_number && unanswered_lookup_numbers_.upper_bound(*last_number) ==
                            unanswered_lookup_numbers_.begin()) {
       co_return absl::OkStatus();
@@ -182,8 +177,8 @@ absl::Status AllocationMirror::CheckFreshness() const {
   const Duration max_silence =
       heartbeats_.HearsMajority() ? kMaxMirrorSilence : allocator::kReplicaIsolationTimeout;
   const TimePoint now = Clock::now();
-  if (!feed_.halt_status.ok() ||
-      (now - feed_.batch_time <= max_silence && now - feed_.complete_time <= kMaxMirrorGapTime)) {
+  if (!halt_status_.ok() ||
+      (now - batch_time_ <= max_silence && now - complete_time_ <= kMaxMirrorGapTime)) {
     return absl::OkStatus();
   }
   return absl::UnavailableError("this replica hears no leader; watch on another");

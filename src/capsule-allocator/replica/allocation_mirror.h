@@ -14,6 +14,8 @@
 #include <optional>
 #include <vector>
 
+#include "ledger/revision_digest.h"
+#include "replica/change_feed.h"
 #include "replica/heartbeat_table.h"
 #include "replica/ledger_router.h"
 #include "replica/watch_table.h"
@@ -42,7 +44,7 @@ class AllocationMirror {
 
   // FAILED_PRECONDITION when the last read found the ledger halted, or waiting for its switches
   // long after a cold start. The mirror treats both alike.
-  absl::Status CheckNotHalted() const { return feed_.halt_status; }
+  absl::Status CheckNotHalted() const { return halt_status_; }
 
   // Any thread may use it.
   WatchTable& watch_table() { return watch_table_; }
@@ -62,26 +64,8 @@ class AllocationMirror {
     std::shared_ptr<const MirroredAllocation> allocation;
   };
 
-  struct Feed {
-    // The mirror has every change up to this one. 0 before the first list.
-    uint64_t sequence = 0;
-    // Of the latest batch.
-    uint64_t term = 0;
-    TimePoint batch_time;
-    // When the mirror last had no gap.
-    TimePoint complete_time;
-    bool is_listing = false;
-    // Not OK while the ledger is halted. The mirror then keeps what it has.
-    absl::Status halt_status;
-    // The latest unbroken series of batches, whose allocations have been applied, covers the
-    // changes after the first of these, up to the second.
-    uint64_t series_base_sequence = 0;
-    uint64_t series_sequence = 0;
-  };
-
   void ApplyAllocation(std::string serialized);
-  // Advances `sequence` over the series of batches if they adjoin, and otherwise lists again.
-  void AdvanceSequence();
+  void ListIfNeeded();
   // The allocations of `response` have been applied, and have only their IDs.
   void ApplyList(const proto::LedgerResponse& response);
   Task<void> ListLedger();
@@ -96,7 +80,15 @@ class AllocationMirror {
   LedgerRouter& router_;
   const HeartbeatTable& heartbeats_;
   const AllocationCallback on_new_allocation_;
-  Feed feed_;
+  ChangeFeed feed_;
+  TimePoint batch_time_;
+  // When the mirror last had no gap.
+  TimePoint complete_time_;
+  bool is_listing_ = false;
+  // Not OK while the ledger is halted. The mirror then keeps what it has.
+  absl::Status halt_status_;
+  // Of the entries that are not deleted.
+  allocator::RevisionDigest digest_;
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
   absl::flat_hash_map<AllocationId, Entry> entries_;
   std::deque<std::pair<TimePoint, AllocationId>> tombstones_;

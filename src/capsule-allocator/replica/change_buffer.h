@@ -20,12 +20,16 @@ class ChangeBuffer {
         batches_.back().sequence() != batch.base_sequence()) {
       StartBatch(batch);
     }
-    for (const proto::Allocation& allocation : batch.allocations()) {
+    for (uint32_t offset = 0; const proto::Allocation& allocation : batch.allocations()) {
       if (byte_count_ >= kMaxBatchBytes) {
         // The full batch is complete only up to the base of `batch`.
         batches_.back().set_sequence(batch.base_sequence());
+        batches_.back().set_offset(offset);
+        batches_.back().clear_digest();
         StartBatch(batch);
+        batches_.back().set_base_offset(offset);
       }
+      ++offset;
       proto::EncodedChangeBatch& merged = batches_.back();
       const auto [entry, is_new] = indexes_.try_emplace(allocation.id(), merged.allocations_size());
       if (is_new) merged.add_allocations();
@@ -33,6 +37,8 @@ class ChangeBuffer {
       byte_count_ += merged.allocations(entry->second).size();
     }
     batches_.back().set_sequence(batch.sequence());
+    batches_.back().clear_digest();
+    if (batch.has_digest()) batches_.back().set_digest(batch.digest());
   }
 
   // In order.

@@ -174,7 +174,7 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
 
 ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenantRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
-                              co_await tenants_.Find(request.name(), caller.deadline));
+                              co_await tenants_.Read(request.name(), caller.deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(
       UsageTotals totals, co_await CollectUsage(router_, caller, caller.deadline - Clock::now()));
   co_return DescribeTenantWithUsage(*caller.tenant, totals);

@@ -178,6 +178,12 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   co_return co_await ReadSharedTenant(name, deadline);
 }
 
+ResultTask<TenantRecordPointer> TenantDirectory::Read(std::string name, TimePoint deadline) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CheckStoreAfterStart(deadline));
+  CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
+  co_return co_await ReadSharedTenant(std::move(name), deadline);
+}
+
 ResultTask<TenantRecordPointer> TenantDirectory::ReadSharedTenant(std::string name,
                                                                   TimePoint deadline) {
   auto& entry = tenant_reads_[name];

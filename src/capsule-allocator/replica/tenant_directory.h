@@ -94,8 +94,11 @@ class TenantDirectory {
   // record is read or written while `check_store` returns an error.
   void Start(std::function<absl::Status()> check_store, LogChange log_change = nullptr);
 
-  // NOT_FOUND when there is no such tenant.
+  // NOT_FOUND when there is no such tenant. While a change is unacknowledged, the caches of the
+  // replicas differ.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
+  // The same from the store, and so linearizable.
+  ResultTask<TenantRecordPointer> Read(std::string name, TimePoint deadline);
   // The tenants of one name have ascending IDs, so a record proves the deletion of all up to its
   // deleted_tenant_id, and a stale one never that of a later tenant.
   ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);

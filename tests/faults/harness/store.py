@@ -1,14 +1,16 @@
 """The operator's procedures for the store: backup, restore and the replacement of an allocator."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 
 import grpc
 from google.protobuf.wrappers_pb2 import BytesValue
 
-from harness.processes import is_stopped, poll_until, wait_until
+from harness.processes import is_stopped, list_process_tree, poll_until, wait_until
 
 ETCD_CLIENT_PORT = 7403
 ETCD_PEER_PORT = 7404
@@ -58,6 +60,17 @@ def copy_disk(fleet, node, name):
     wait_until(lambda: is_stopped(fleet.processes[node]), interval_s=0.001)
     shutil.copytree(fleet.directory / node / "etcd", fleet.directory / name / "etcd")
     fleet.resume(node)
+
+
+def roll_back_members(fleet):
+    """Restarts each etcd member on the copy in NODE.old. The allocators keep their state."""
+    fleet.pause(*fleet.allocators)
+    for node in fleet.allocators:
+        for pid in list_process_tree(fleet.processes[node].pid)[1:]:
+            os.kill(pid, signal.SIGKILL)
+        (fleet.directory / node / "etcd").rename(fleet.directory / f"{node}.newer")
+        (fleet.directory / f"{node}.old" / "etcd").rename(fleet.directory / node / "etcd")
+    fleet.resume(*fleet.allocators)
 
 
 def move_disks_aside(fleet):
