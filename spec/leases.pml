@@ -4,9 +4,10 @@
  * leader may replace it with {switch, 0} and a quorum of 2. The leader may exclude the switch at any
  * time, reverse that once after an answer, and fail. Any message can be lost, and the grants and
  * Configures of grantor 0 can be delayed without limit. The switch's clock can lose one tick, and the others can gain one. A
- * grantor may restart.
+ * grantor may restart. The switch gets Configures too, those that exclude it included. The leader may
+ * instead clear the switch's allocation, which needs no fence.
  *
- * Property: a switch that is declared down holds no lease.
+ * Properties: a switch that is declared down holds no lease, and no cleared epoch serves after its notice.
  *
  * Each of these macros removes one safeguard, and must produce a violation:
  *   NO_DRIFT_MARGIN        the fence delay equals the lease duration
@@ -16,6 +17,8 @@
  *   NO_EXCLUSION_SEQUENCE  the confirmation of an earlier exclusion counts
  *   NO_UPTIME              a restarted grantor assumes that its predecessor's grants are old
  *   NO_COMMIT_BEFORE_GRANT a leader grants a request that its successor need not know of
+ *   NO_OWN_GRANT           a switch that has confirmed its own exclusion counts as a refusal
+ *   NO_CLEAR_CONFIRMATION  the notice of a clear leaves with the commit that begins it
  */
 
 #define GRANTOR_COUNT 3
@@ -34,7 +37,7 @@
 #define IS_EXCLUDED(sequence) ((sequence) % 2 == 1)
 
 /* The switch. Times are the ticks that remain on its own clock. */
-bool uses_new_set, switch_clock_lost_tick;
+bool uses_new_set, switch_clock_lost_tick, has_ended_epoch;
 byte lease_ticks, grant_ticks[GRANTOR_COUNT];
 
 /* One grant of grantor 0 at a time can be delayed; the others arrive at once or never. */
@@ -46,7 +49,7 @@ byte known_sequence[GRANTOR_COUNT], fence_ticks[GRANTOR_COUNT];
 
 /* The ledger. `head_ticks` is the `leader_ticks` that a successor inherits. */
 byte sequence, head_ticks;
-bool has_new_set, has_dropped_old_set, is_down;
+bool has_new_set, has_dropped_old_set, is_down, is_clearing;
 
 /* The leader. `leader_ticks` remain of the fence delay since the last heartbeat, and `request_ticks`
  * of the lease that it asked for. Refusals are not stored, but read when the leader decides: a grantor
@@ -88,6 +91,7 @@ end:
 #endif
        receive_grant(0, delayed_ticks); has_delayed_grant = false; delayed_ticks = 0 }
   :: d_step { is_down -> assert(lease_ticks == 0) }
+  :: d_step { is_clearing && !has_ended_epoch -> has_ended_epoch = true }
   od
 }
 
@@ -96,10 +100,22 @@ end:
 #else
 #define REFUSES(grantor) (known_sequence[grantor] == sequence && fence_ticks[grantor] == 0)
 #endif
-#ifdef NO_FENCE_QUORUM
-#define OLD_SET_IS_FENCED (REFUSES(0) + REFUSES(1) + REFUSES(2) >= 1)
+/* The switch never grants itself a lease, so it could confirm any exclusion with an expired grant. */
+#ifdef NO_OWN_GRANT
+#define SWITCH_REFUSES IS_EXCLUDED(sequence)
 #else
-#define OLD_SET_IS_FENCED (REFUSES(0) + REFUSES(1) + REFUSES(2) >= 2)
+#define SWITCH_REFUSES false
+#endif
+#ifdef NO_FENCE_QUORUM
+#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + REFUSES(2) >= 1)
+#else
+#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + REFUSES(2) >= 2)
+#endif
+#define NEW_SET_IS_FENCED (SWITCH_REFUSES || REFUSES(0))
+#ifdef NO_CLEAR_CONFIRMATION
+#define IS_CLEAR_ANNOUNCED is_clearing
+#else
+#define IS_CLEAR_ANNOUNCED (is_clearing && has_ended_epoch)
 #endif
 #ifdef NO_OLD_SET
 #define OLD_SET_IS_UNUSED has_new_set
@@ -121,11 +137,14 @@ end:
        lease_ticks = MAX(lease_ticks, request_ticks); request_ticks = 0 }
   /* A failover. */
   :: d_step { leader_ticks = head_ticks; request_ticks = 0; has_confirmed_new_set = false }
-  :: d_step { sequence < MAX_SEQUENCE -> sequence++; known_sequence[1] = sequence;
+  :: d_step { sequence < MAX_SEQUENCE && !is_clearing -> sequence++; known_sequence[1] = sequence;
        known_sequence[2] = sequence }
-  :: d_step { !has_new_set -> has_new_set = true }
+  :: d_step { !has_new_set && !is_clearing -> has_new_set = true }
   :: d_step { IS_EXCLUDED(sequence) && leader_ticks == 0 && (OLD_SET_IS_UNUSED || OLD_SET_IS_FENCED) &&
-       (!has_new_set || REFUSES(0)) -> is_down = true }
+       (!has_new_set || NEW_SET_IS_FENCED) -> is_down = true }
+  /* A clear, and its notice. It is independent of exclusions and sets, so only their absence is searched. */
+  :: d_step { sequence == 0 && !has_new_set && !is_clearing -> is_clearing = true }
+  :: d_step { IS_CLEAR_ANNOUNCED -> assert(has_ended_epoch || lease_ticks == 0) }
   od
 }
 

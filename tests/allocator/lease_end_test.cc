@@ -1,5 +1,6 @@
 // Every switch needs a lease, and the loss notice of a silent switch follows the end of that lease.
 #include "allocator/partition_fixture.h"
+#include "allocator_limits/limits.h"
 #include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
@@ -92,14 +93,87 @@ TEST_F(LeaseEndTest, TheNoticeOfARejectedPlacementFollowsItsRemoval) {
   ExpectNoAnswerAfterLoss(seconds(1));
 }
 
-TEST_F(LeaseEndTest, TheLastTwoSwitchesOfAStaggeredPowerLossGetALossNotice) {
-  for (SwitchId id = kSwitchCount; id > 2; --id) {
-    fleet_.KillSwitch(id);
-    fleet_.RunFor(seconds(2));
+// Switches 1 and 2 are the last that run.
+class StaggeredPowerLossTest : public LeaseEndTest {
+ protected:
+  void SetUp() override {
+    LeaseEndTest::SetUp();
+    for (SwitchId id = kSwitchCount; id > 2; --id) {
+      fleet_.KillSwitch(id);
+      fleet_.RunFor(seconds(2));
+    }
   }
-  fleet_.KillSwitch(2);
+};
+
+TEST_F(StaggeredPowerLossTest, OneOfTheLastTwoSwitchesGetsALossNotice) {
   fleet_.KillSwitch(1);
   EXPECT_TRUE(WaitForLoss(milliseconds(1500)));
+}
+
+TEST_F(StaggeredPowerLossTest, BothGetALossNoticeFromTheirExitReports) {
+  fleet_.KillSupervisedSwitch(2);
+  fleet_.KillSupervisedSwitch(1);
+  EXPECT_TRUE(WaitForLoss(milliseconds(30)));
+}
+
+TEST_F(StaggeredPowerLossTest, TheTimeoutResumesWhenAnotherSwitchReturns) {
+  fleet_.KillSwitch(2);
+  fleet_.KillSwitch(1);
+  fleet_.RunFor(seconds(5));
+  fleet_.RestartSwitch(2);
+  EXPECT_TRUE(WaitForLoss(milliseconds(1500)));
+}
+
+TEST_F(StaggeredPowerLossTest, AFirewallAroundBothCostsNoContents) {
+  ASSERT_EQ(fleet_.Increment(allocation_), 1);
+  for (const SwitchId id : {1, 2}) fleet_.GetSwitch(id).is_isolated = true;
+  EXPECT_FALSE(WaitForLoss(seconds(8)));
+  for (const SwitchId id : {1, 2}) fleet_.GetSwitch(id).is_isolated = false;
+  EXPECT_FALSE(WaitForLoss(seconds(3)));
+  EXPECT_EQ(fleet_.Increment(allocation_), 2);
+}
+
+// A firewall has isolated every switch. It ends 0.3 s later for switch 1 than for the others.
+class FirewallEndTest : public LeaseEndTest {
+ protected:
+  void SetIsolated(SwitchId first_id, bool is_isolated) {
+    for (SwitchId id = first_id; id <= kSwitchCount; ++id) {
+      fleet_.GetSwitch(id).is_isolated = is_isolated;
+    }
+  }
+
+  void ExpectNoLossAfterElection() {
+    ASSERT_TRUE(fleet_.RunUntil([this] { return fleet_.FindLeader().has_value(); }));
+    fleet_.RunFor(milliseconds(300));
+    SetIsolated(1, false);
+    EXPECT_FALSE(WaitForLoss(seconds(3)));
+    EXPECT_EQ(fleet_.Increment(allocation_), 1);
+  }
+};
+
+TEST_F(FirewallEndTest, TheNextLeaderContinuesTheIsolationOfTheLast) {
+  SetIsolated(1, true);
+  ASSERT_TRUE(fleet_.RunUntil([this] { return !fleet_.FindLeader(); }));
+  SetIsolated(2, false);
+  ExpectNoLossAfterElection();
+}
+
+TEST_F(FirewallEndTest, TheNextLeaderInfersAnIsolationFromExpiredLeases) {
+  const auto set_store_access = [this](TestFleet::StoreAccess access) {
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+      fleet_.GetReplica(id).store_access = access;
+    }
+  };
+  fleet_.KillReplica(*fleet_.FindLeader());
+  set_store_access(TestFleet::StoreAccess::kLosesRequests);
+  SetIsolated(1, true);
+  fleet_.RunFor(milliseconds(1500));
+  set_store_access(TestFleet::StoreAccess::kNormal);
+  const uint64_t election_count = fleet_.event_counts["leader_elected"];
+  ASSERT_TRUE(
+      fleet_.RunUntil([&] { return fleet_.event_counts["leader_elected"] > election_count; }));
+  SetIsolated(2, false);
+  ExpectNoLossAfterElection();
 }
 
 class SoleSwitchLeaseTest : public LeaseEndTest {
@@ -141,6 +215,27 @@ TEST_F(ThreeSwitchLeaseTest, TheNoticeWaitsForTheLastGrantOfAPeerThatHasExited) 
   EXPECT_TRUE(ServesThroughout(seconds(2)));
   fleet_.KillSupervisedSwitch(2);
   ExpectNoAnswerAfterLoss(seconds(2));
+}
+
+TEST_F(ThreeSwitchLeaseTest, TheHeartbeatOfAnExcludedSwitchIsNoRefusalOfItsOwnLease) {
+  bool drops_heartbeats = true;
+  std::set<uint64_t> uncommanded_incarnations;
+  const auto drop_commands = [&](SwitchId switch_id) {
+    uncommanded_incarnations.insert(fleet_.GetSwitch(switch_id).process->peer().incarnation());
+  };
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !(drops_heartbeats && message.heartbeat().switch_id() == 1) &&
+           !uncommanded_incarnations.contains(message.configure().incarnation());
+  };
+  fleet_.RunFor(kUnreachableTimeout - milliseconds(500));
+  // Switch 2 misses the exclusion of switch 1, and keeps granting.
+  drop_commands(2);
+  ASSERT_TRUE(ServesThroughout(seconds(3)));
+
+  drop_commands(1);
+  drops_heartbeats = false;
+  EXPECT_FALSE(WaitForLoss(seconds(1)));
+  EXPECT_TRUE(fleet_.Increment(allocation_));
 }
 
 TEST_F(ThreeSwitchLeaseTest, ARemovedPeerThatStillRunsCountsAsGranting) {

@@ -26,6 +26,10 @@ FaultInjector::FaultInjector(World& world)
   }
   fleet.max_slices_per_step = random.DrawBetween(4, 200);
   fleet.draw_link_delays = std::bind_front(&FaultInjector::DrawLinkDelays, this);
+  fleet.node_message_filter = [this](const proto::NodeMessage& message) {
+    return !unheard_ids_.contains(message.heartbeat().switch_id()) &&
+           !uncommanded_incarnations_.contains(message.configure().incarnation());
+  };
   fleet.draw_store_delay = [this] {
     const bool is_slow = world_.random.DrawChance(long_delay_probability_ / 2);
     return world_.random.DrawDuration(0, is_slow ? 1500 : max_delay_ms_);
@@ -81,6 +85,9 @@ void FaultInjector::InjectFault() {
     return;
   }
   const bool is_harmless = world_.profile == FaultProfile::kHarmless;
+  if (world_.tests_fencing && !is_harmless && random.DrawChance(0.3)) {
+    return CutHeartbeatsAndCommands(switch_id);
+  }
   switch (random.DrawBetween(0, is_harmless ? 2 : 6)) {
     case 0:
       return InjectReplicaFault(leader_id, duration);
@@ -174,6 +181,30 @@ void FaultInjector::CutLinks(Duration duration) {
       if ((directions & 1) != 0) cut_link(inside, outside);
       if ((directions & 2) != 0) cut_link(outside, inside);
     }
+  }
+}
+
+// Long enough for an exclusion, which the switch itself may confirm while its grantors miss it.
+void FaultInjector::CutHeartbeatsAndCommands(SwitchId switch_id) {
+  Random& random = world_.random;
+  TestFleet& fleet = world_.fleet;
+  const milliseconds duration = random.DrawDuration(1000, 9000);
+  const TimePoint end_time = fleet.now() + duration;
+  next_fault_time_ += duration / 2;
+  world_.Log("drop the heartbeats of switch {} for {} ms", switch_id, duration.count());
+  scheduled_actions_.emplace(
+      end_time, [this, entry = unheard_ids_.insert(switch_id)] { unheard_ids_.erase(entry); });
+  for (SwitchId id = 1; id <= fleet.switch_count(); ++id) {
+    if (!fleet.GetSwitch(id).process || !random.DrawChance(0.5)) continue;
+    const uint64_t incarnation = fleet.GetSwitch(id).process->peer().incarnation();
+    const TimePoint start_time = end_time - random.DrawDuration(0, duration.count() / 2);
+    scheduled_actions_.emplace(start_time, [this, id, incarnation] {
+      world_.Log("drop the commands of switch {}", id);
+      uncommanded_incarnations_.insert(incarnation);
+    });
+    scheduled_actions_.emplace(end_time + random.DrawDuration(1, 1000), [this, incarnation] {
+      uncommanded_incarnations_.extract(incarnation);
+    });
   }
 }
 

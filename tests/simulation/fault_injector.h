@@ -29,6 +29,7 @@ class FaultInjector {
   void CrashSwitch(SwitchId switch_id, Duration duration);
   void PauseNode(Node& node, Duration duration);
   void CutLinks(Duration duration);
+  void CutHeartbeatsAndCommands(SwitchId switch_id);
   void ExpectNotices(SwitchId switch_id);
   void DrawClockRate(Node& node);
   // A switch on which a move is in progress, if there is one and half of the time.
@@ -48,6 +49,9 @@ class FaultInjector {
   // Looked up, never iterated, so addresses do not affect the run.
   std::set<const Node*> faulty_nodes_;
   std::multiset<std::pair<const Node*, const Node*>> cut_links_;
+  // The switches whose heartbeats are lost, and the incarnations whose Configures are.
+  std::multiset<SwitchId> unheard_ids_;
+  std::multiset<uint64_t> uncommanded_incarnations_;
 };
 
 }  // namespace capsule::simulation

@@ -110,7 +110,8 @@ SimulationResult RunSimulation(uint64_t seed) {
               seed >= kFirstRetrySeed,
               seed >= kFirstShardSeed,
               seed >= kFirstConsolidationSeed,
-              seed >= kFirstElasticSeed};
+              seed >= kFirstElasticSeed,
+              seed >= kFirstFencingSeed};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);

@@ -23,6 +23,8 @@ inline constexpr uint64_t kFirstShardSeed = 1'000'000;
 inline constexpr uint64_t kFirstConsolidationSeed = 2'000'000;
 // From this seed, half of the allocations are elastic.
 inline constexpr uint64_t kFirstElasticSeed = 3'000'000;
+// From this seed, managed allocations are cleared, and faults cut only heartbeats or only commands.
+inline constexpr uint64_t kFirstFencingSeed = 4'000'000;
 // From this seed, each slice of a job has one step, so that faults and requests meet unfinished
 // jobs. The rest of the run is that of the seed less this.
 inline constexpr uint64_t kFirstShortSliceSeed = 10'000'000;

@@ -29,6 +29,8 @@ INSTANTIATE_TEST_SUITE_P(ShardSeeds, SimulationTest,
                          testing::Range<int>(kFirstShardSeed, kFirstShardSeed + 16, 4));
 INSTANTIATE_TEST_SUITE_P(ElasticSeeds, SimulationTest,
                          testing::Range<int>(kFirstElasticSeed, kFirstElasticSeed + 16, 8));
+INSTANTIATE_TEST_SUITE_P(FencingSeeds, SimulationTest,
+                         testing::Range<int>(kFirstFencingSeed, kFirstFencingSeed + 12, 4));
 INSTANTIATE_TEST_SUITE_P(ShortSliceSeeds, SimulationTest,
                          testing::Values<int>(kFirstShortSliceSeed + kFirstShardSeed,
                                               kFirstShortSliceSeed + kFirstShardSeed + 4,

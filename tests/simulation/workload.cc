@@ -50,6 +50,16 @@ void SetRequestId(proto::LedgerRequest& request, const std::string& id) {
   VisitChange(request, [&](auto& body) { body.set_request_id(id); });
 }
 
+proto::LedgerRequest MakeMarkingOrClear(const proto::Allocation& allocation) {
+  proto::LedgerRequest request = allocator::MakeUpdate(allocation);
+  if (allocation.spec().is_managed()) {
+    request.mutable_update()->set_cleared_epoch(allocation.epoch());
+  } else {
+    request.mutable_update()->set_marks_managed(true);
+  }
+  return request;
+}
+
 bool HasWorkingLeader(TestFleet& fleet) {
   const std::optional<uint32_t> leader_id = fleet.FindLeader();
   return leader_id && !fleet.GetReplica(*leader_id).is_isolated &&
@@ -124,6 +134,11 @@ proto::LedgerRequest Workload::DrawChange(const proto::Allocation& allocation) {
   Random& random = world_.random;
   if (random.DrawChance(0.2)) {
     return allocator::MakeDelete(tenants_.at(GetSetId(allocation)).acknowledged);
+  }
+  // The other profiles take a new epoch for a loss, or for the notice of a crash.
+  if (world_.tests_fencing && world_.profile == FaultProfile::kEverything &&
+      random.DrawChance(0.3)) {
+    return MakeMarkingOrClear(allocation);
   }
   proto::LedgerRequest request;
   const uint32_t max_word_count = allocation.spec().max_word_count();

@@ -61,6 +61,8 @@ struct World {
   bool is_consolidating = false;
   // Some allocations are elastic.
   bool has_elastic = false;
+  // See kFirstFencingSeed.
+  bool tests_fencing = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

@@ -31,8 +31,10 @@ class GrantTimes {
     return entry == times_.end() ? observation_time_ : entry->second;
   }
 
-  // The last leader had probed the switch in vain. Valid until the first ClearTimes.
-  bool IsInheritedSilent(SwitchId switch_id) const { return times_.contains(switch_id); }
+  // How long the last leader had probed the switch in vain. Valid until the first ClearTimes.
+  Duration GetInheritedSilence(SwitchId switch_id) const {
+    return observation_time_ - GetInheritedTime(switch_id);
+  }
 
   void SetTime(SwitchId switch_id, TimePoint time) { times_[switch_id] = time; }
   // Required before a later request of the switch is granted.

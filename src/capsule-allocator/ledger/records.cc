@@ -293,6 +293,12 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_loss_reason(record.loss_reason());
   allocation.set_loss_unix_ms(record.loss_unix_ms());
   allocation.set_skipped_epoch_count(CountSkippedEpochs(record));
+  if (IsClearPending(record)) {
+    allocation.set_state(proto::ALLOCATION_STATE_SERVING);
+    allocation.set_epoch(record.epoch() - 1);
+    allocation.set_loss_reason(record.operation().cleared_epoch().loss_reason());
+    allocation.set_loss_unix_ms(record.operation().cleared_epoch().loss_unix_ms());
+  }
   if (!record.has_primary()) return allocation;
   allocation.set_switch_id(record.primary().host().switch_id());
   allocation.set_rack(record.primary().rack());

@@ -39,6 +39,12 @@ inline bool IsCreate(const proto::Operation& operation) {
   return operation.creates() || operation.creating_term() != 0;
 }
 
+// The epoch before that of `record` has been cleared, but may still answer capsules.
+inline bool IsClearPending(const Record& record) {
+  return record.operation().has_cleared_epoch() && record.has_primary() &&
+         record.state() == proto::ALLOCATION_STATE_LOST;
+}
+
 // The ID of shard 0 of the set of `record`. 0 unless it is a stored shard.
 inline AllocationId GetShardSetId(const Record& record) {
   return record.spec().shard_count() == 0 ? 0 : record.id() - record.spec().shard_index();

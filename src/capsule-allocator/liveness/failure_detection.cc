@@ -22,6 +22,10 @@ bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const 
       context_.now - *contact.unanswered_probe_time < timeout - kHeartbeatInterval) {
     return false;
   }
+  return HasOutlastedIsolation(contact, timeout);
+}
+
+bool SwitchMonitor::HasOutlastedIsolation(const Contact& contact, Duration timeout) const {
   const Duration remaining_timeout = timeout - contact.silence_before_isolation;
   return !isolation_time_ && (remaining_timeout <= kSuspicionTimeout ||
                               context_.now - last_isolated_time_ >= remaining_timeout);
@@ -30,8 +34,9 @@ bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const 
 bool SwitchMonitor::HasInheritedTimeout(const Contact& contact) const {
   const TimePoint max_time = context_.now - kSilenceTimeout;
   return !contact.has_answered && contact.grant_time <= max_time &&
-         context_.now - last_isolated_time_ >= kSilenceTimeout &&
-         (contact.was_silent_at_election || IsSuspected(contact)) &&
+         2 * connected_count_ >= initial_up_count_ &&
+         HasOutlastedIsolation(contact, kSilenceTimeout) &&
+         (contact.inherited_silence > Duration::zero() || IsSuspected(contact)) &&
          std::ranges::all_of(contact.grant_times,
                              [max_time](const auto& entry) { return entry.second <= max_time; });
 }
@@ -84,10 +89,12 @@ void SwitchMonitor::DetectEndedProcesses() {
 }
 
 void SwitchMonitor::DetectFailures() {
+  size_t up_count = 0;
   size_t suspected_count = 0;
   std::vector<SwitchId> unresponsive_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (record.state() != proto::SWITCH_STATE_UP) continue;
+    ++up_count;
     const Contact& contact = GetContact(switch_id);
     if (!IsResponsive(contact)) unresponsive_ids.push_back(switch_id);
     if (IsSuspected(contact)) {
@@ -95,17 +102,17 @@ void SwitchMonitor::DetectFailures() {
       state_.SetHealthy(switch_id, false);
     }
   }
-  UpdateIsolation(suspected_count);
+  UpdateIsolation(suspected_count, up_count);
   // A new leader that has heard few switches may be on the small side of a partition.
-  const bool is_majority_silent = 2 * unresponsive_ids.size() > state_.switches().size();
+  const bool is_majority_silent = 2 * unresponsive_ids.size() > up_count;
   for (const SwitchId switch_id : unresponsive_ids) {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     if (record.is_excluded() || !is_majority_silent) AdvanceFence(record);
   }
 }
 
-void SwitchMonitor::UpdateIsolation(size_t suspected_count) {
-  if (2 * suspected_count <= state_.switches().size()) return isolation_time_.reset();
+void SwitchMonitor::UpdateIsolation(size_t suspected_count, size_t up_count) {
+  if (2 * suspected_count <= up_count) return isolation_time_.reset();
   if (!isolation_time_) {
     isolation_time_ = context_.now;
     for (auto& [switch_id, contact] : contacts_) {
@@ -113,9 +120,29 @@ void SwitchMonitor::UpdateIsolation(size_t suspected_count) {
       contact.silence_before_isolation = std::max(silence - kSuspicionTimeout, Duration::zero());
     }
     context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
-                         suspected_count, state_.switches().size());
+                         suspected_count, up_count);
   }
   // When a partition heals, the last switches to answer must not be taken for dead.
+  last_isolated_time_ = context_.now;
+}
+
+void SwitchMonitor::InheritIsolation() {
+  std::vector<Duration> silences;
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (record.state() == proto::SWITCH_STATE_UP) {
+      silences.push_back(GetContact(switch_id).inherited_silence);
+    }
+  }
+  initial_up_count_ = silences.size();
+  if (silences.empty()) return;
+  // Most have been silent for at least this long.
+  const auto isolation = silences.begin() + (std::ssize(silences) - 1) / 2;
+  std::ranges::nth_element(silences, isolation);
+  if (*isolation < kSuspicionTimeout) return;
+  for (auto& [switch_id, contact] : contacts_) {
+    contact.silence_before_isolation =
+        std::max(contact.inherited_silence - *isolation, Duration::zero());
+  }
   last_isolated_time_ = context_.now;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator_limits/limits.h"
+#include "base/lease_quorum.h"
 #include "liveness/switch_monitor.h"
 
 namespace capsule::allocator {
@@ -139,7 +140,8 @@ void SwitchMonitor::HandleGrantAges(const proto::Heartbeat& heartbeat) {
   for (int index = 0; index < subject_ids.size(); ++index) {
     const SwitchId subject_id = subject_ids[index];
     const proto::SwitchRecord* record = state_.FindSwitch(subject_id);
-    if (record == nullptr || !TakesPartInLeases(*record)) continue;
+    // A switch's own heartbeat is a sign of life, and no report of a grantor.
+    if (subject_id == grantor_id || record == nullptr || !TakesPartInLeases(*record)) continue;
     Contact& subject = GetContact(subject_id);
     if (IsResponsive(subject)) continue;
     const TimePoint grant_time = context_.now - milliseconds(heartbeat.grant_ages_ms(index));
@@ -162,18 +164,22 @@ bool SwitchMonitor::MayHaveQuorum(const proto::SwitchRecord& record, TimePoint m
   if (history == state_.fleet().grantor_histories().end()) return false;
   const Contact& subject = GetContact(record.spec().id());
   const auto& times = record.is_excluded() ? subject.refusal_times : subject.grant_times;
-  const auto may_grant = [&](SwitchId grantor_id) {
+  // Returns a bound of the grantor's last grant.
+  const auto get_grant_time = [&](SwitchId grantor_id) {
     const auto grantor = contacts_.find(grantor_id);
-    if (grantor == contacts_.end()) return true;
+    if (grantor == contacts_.end()) return TimePoint::max();
     const std::optional<TimePoint>& exit_time = grantor->second.exit_time;
-    if (exit_time && (!record.is_excluded() || *exit_time <= max_grant_time)) return false;
+    if (exit_time && !record.is_excluded()) return TimePoint::min();
     const auto time = times.find(grantor_id);
-    return time == times.end() || time->second > max_grant_time ||
-           (!record.is_excluded() && !IsResponsive(grantor->second));
+    const bool is_known =
+        time != times.end() && (record.is_excluded() || IsResponsive(grantor->second));
+    return std::min(is_known ? time->second : TimePoint::max(),
+                    exit_time.value_or(TimePoint::max()));
   };
   return std::ranges::any_of(
       ListUsableSets(history->second, subject.grantor_set_version), [&](const auto* set) {
-        return std::ranges::count_if(set->switch_ids(), may_grant) >= set->quorum();
+        return FindQuorumTime(record.spec().id(), set->switch_ids(), set->quorum(),
+                              get_grant_time) > max_grant_time;
       });
 }
 

@@ -86,7 +86,10 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
                     is_new_incarnation ? GetSupersededCounter(contact) : contact.probe_counter)) {
     return;
   }
-  contact.has_answered = true;
+  if (!std::exchange(contact.has_answered, true) && record->state() == proto::SWITCH_STATE_UP &&
+      (heartbeat.holds_lease() || is_new_incarnation)) {
+    ++connected_count_;
+  }
   contact.exit_time.reset();
   contact.grant_times.clear();
   contact.grantor_set_version =
@@ -187,7 +190,9 @@ void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
 void SwitchMonitor::RecordExit(const proto::SwitchRecord& record) {
   const SwitchId switch_id = record.spec().id();
   Contact& contact = GetContact(switch_id);
-  contact.has_answered = false;
+  if (!std::exchange(contact.has_answered, false) && record.state() == proto::SWITCH_STATE_UP) {
+    ++connected_count_;
+  }
   contact.exit_time = contact.exit_time.value_or(context_.now);
   if (IsFenced(record)) return;
   context_.RecordEvent(record.state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
@@ -265,7 +270,7 @@ SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
   initial.grant_time = ledger_.grant_times().GetInheritedTime(switch_id);
   initial.probe_counter = probe_counter_;
   initial.time = context_.now;
-  initial.was_silent_at_election = ledger_.grant_times().IsInheritedSilent(switch_id);
+  initial.inherited_silence = ledger_.grant_times().GetInheritedSilence(switch_id);
   return contacts_.try_emplace(switch_id, initial).first->second;
 }
 
@@ -327,8 +332,10 @@ void SwitchMonitor::StartProbeRound() {
     absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
     for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
   }
-  if (++probe_counter_ == 1)
+  if (++probe_counter_ == 1) {
     cells_by_grantor_ = IndexCellsByGrantor(state_.fleet().grantor_histories());
+    InheritIsolation();
+  }
   UpdateSuspectedSwitches();
   PublishGrantTimes();
   ScheduleProbes();

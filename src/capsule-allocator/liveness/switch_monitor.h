@@ -62,8 +62,8 @@ class SwitchMonitor {
   // Of the current round of probes.
   uint64_t probe_counter() const { return probe_counter_; }
 
-  // Most switches have been silent, or some have been stalled, for so long that another replica
-  // might do better.
+  // Most switches that are up have been silent, or some have been stalled, for so long that another
+  // replica might do better.
   bool IsIsolated() const;
   // The second of those cases.
   bool HasStalledSwitch() const;
@@ -95,8 +95,8 @@ class SwitchMonitor {
     uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
-    // See GrantTimes::IsInheritedSilent.
-    bool was_silent_at_election = false;
+    // See GrantTimes::GetInheritedSilence.
+    Duration inherited_silence{0};
     // The newest that the switch has confirmed in this term.
     uint64_t grantor_set_version = 0;
     // No lease from a leader, or from a set before `grantor_set_version`, began after this.
@@ -145,7 +145,10 @@ class SwitchMonitor {
   // These are in failure_detection.cc.
   // As IsSilentFor, and neither a delay nor the isolation of this leader accounts for `timeout`.
   bool HasTimedOut(const Contact& contact, Duration timeout) const;
-  // Neither an earlier leader nor a grantor has heard the switch for kSilenceTimeout.
+  // The switch has been silent for `timeout` while most others were not.
+  bool HasOutlastedIsolation(const Contact& contact, Duration timeout) const;
+  // Neither an earlier leader nor a grantor has heard the switch for kSilenceTimeout, and no fault
+  // of the whole fleet accounts for that.
   bool HasInheritedTimeout(const Contact& contact) const;
   bool IsExclusionDue(const proto::SwitchRecord& record);
   // Takes an unresponsive switch that is up to its next stage, if that is due.
@@ -154,7 +157,9 @@ class SwitchMonitor {
   // Acts on `ended_incarnations_`, however much of the fleet is silent.
   void DetectEndedProcesses();
   void DetectFailures();
-  void UpdateIsolation(size_t suspected_count);
+  void UpdateIsolation(size_t suspected_count, size_t up_count);
+  // Continues the isolation of the last leader, if most switches were silent to it.
+  void InheritIsolation();
 
   // These are in leases.cc.
   // Takes the request of the contact's last heartbeat.
@@ -210,7 +215,11 @@ class SwitchMonitor {
   uint64_t last_exclusion_sequence_ = 0;
   bool has_finished_first_round_ = false;
   bool has_caught_up_ = false;
-  // Set while most switches are silent.
+  // The switches that were up at the election, and those of them that have since shown that no
+  // partition preceded it: by a first answer with a lease, a restart or an exit.
+  size_t initial_up_count_ = 0;
+  size_t connected_count_ = 0;
+  // Set while most of the switches that are up are silent.
   std::optional<TimePoint> isolation_time_;
   // The last time that most switches were silent. No timeout runs while they are.
   TimePoint last_isolated_time_;

@@ -27,7 +27,7 @@ absl::Status ChangeOrigin(const proto::OriginChange& change, proto::AllocationSp
 }
 
 // The next epoch keeps the blocks. Their switch revokes the old epoch before it zeroes them, so no
-// other fencing is needed.
+// other fencing is needed. The loss notice waits for that switch's confirmation.
 absl::Status BeginClear(const Context& context, const proto::UpdateAllocationRequest& update,
                         Record& record) {
   if (!record.spec().is_managed() || update.has_endpoints() || update.rotate_token()) {
@@ -39,6 +39,9 @@ absl::Status BeginClear(const Context& context, const proto::UpdateAllocationReq
   }
   // This epoch has never served.
   if (!record.has_primary()) return absl::OkStatus();
+  proto::Operation::ClearedEpoch& cleared = *record.mutable_operation()->mutable_cleared_epoch();
+  cleared.set_loss_reason(record.loss_reason());
+  cleared.set_loss_unix_ms(record.loss_unix_ms());
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_skipped_epoch_count(CountSkippedEpochs(record));
   record.set_epoch(record.epoch() + 1);

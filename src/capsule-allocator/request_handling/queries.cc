@@ -110,6 +110,10 @@ proto::LedgerResponse GetAllocation(LedgerState& state, const proto::LedgerReque
   const auto found = FindAllocation(state, request, request.get().allocation_id());
   if (!found.ok()) return MakeResponse(found.status());
   const Record& record = **found;
+  // Only the switch's confirmation tells which epoch a memory command would meet.
+  if (request.authorizes_memory_command() && IsClearPending(record)) {
+    return MakeResponse(absl::UnavailableError("the allocation is being cleared"));
+  }
   proto::LedgerResponse response;
   if (request.authorizes_memory_command() && !request.is_operator()) {
     response.set_tenant_revision(state.policies().GetNewestRevision(request));

@@ -1,10 +1,10 @@
 #include "membership/lease_holder.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/check.h"
+#include "base/lease_quorum.h"
 #include "switch_limits/limits.h"
 
 namespace capsule {
@@ -22,18 +22,16 @@ Duration GetRetryDelay(uint32_t attempt_count) {
 
 void LeaseHolder::SetGrantors(TimePoint now, const proto::Membership& membership) {
   std::vector<Grant> old_grants = std::exchange(grants_, {});
-  bool is_own_grantor = false;
+  grantor_ids_.clear();
   for (const proto::Peer& grantor : membership.grantors()) {
-    if (grantor.switch_id() == switch_id_) {
-      is_own_grantor = true;
-    } else if (FindGrant(grantor.switch_id()) == nullptr) {
-      grants_.push_back({grantor});
-    }
+    if (std::ranges::count(grantor_ids_, grantor.switch_id()) > 0) continue;
+    grantor_ids_.push_back(grantor.switch_id());
+    if (grantor.switch_id() != switch_id_) grants_.push_back({grantor});
   }
   for (const Grant& old_grant : old_grants) {
     if (Grant* grant = FindGrant(old_grant.grantor.switch_id())) grant->expiry = old_grant.expiry;
   }
-  required_count_ = membership.quorum() - std::min<size_t>(membership.quorum(), is_own_grantor);
+  quorum_ = membership.quorum();
   grantor_set_version_ = membership.grantor_set_version();
   ExtendExpiry(now);
 }
@@ -118,12 +116,8 @@ TimePoint LeaseHolder::GetGrantExpiry(TimePoint now, const proto::LeaseRequest& 
 }
 
 void LeaseHolder::ExtendExpiry(TimePoint now) {
-  if (required_count_ == 0 || required_count_ > grants_.size()) return;
-  std::vector<TimePoint> expiries(grants_.size());
-  std::ranges::transform(grants_, expiries.begin(), &Grant::expiry);
-  const auto oldest_required = expiries.begin() + static_cast<ptrdiff_t>(required_count_) - 1;
-  std::ranges::nth_element(expiries, oldest_required, std::greater{});
-  expiry_ = std::max(expiry_, *oldest_required);
+  const auto get_expiry = [this](SwitchId grantor_id) { return FindGrant(grantor_id)->expiry; };
+  expiry_ = std::max(expiry_, FindQuorumTime(switch_id_, grantor_ids_, quorum_, get_expiry));
   CAPSULE_CHECK(expiry_ <= now + kLeaseDuration, "switch {} holds a lease for another {} ns",
                 switch_id_, (expiry_ - now).count());
 }

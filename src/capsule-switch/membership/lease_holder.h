@@ -66,8 +66,9 @@ class LeaseHolder {
   const uint64_t incarnation_;
   // The newest of each grantor other than this switch.
   std::vector<Grant> grants_;
-  // How many of `grants_` make a lease. 0: no number does.
-  size_t required_count_ = 0;
+  // Those of `grants_`, and this switch if it is a grantor.
+  std::vector<SwitchId> grantor_ids_;
+  uint32_t quorum_ = 0;
   uint64_t grantor_set_version_ = 0;
   TimePoint expiry_ = TimePoint::min();
   // Of the newest grant of a leader.
