@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <sched.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -38,6 +39,13 @@ void* MapRecord(int descriptor) {
 
 FileDescriptor OpenForReading(const std::filesystem::path& path) {
   return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// A real-time process runs before all others, whatever the share of its session or cgroup. `pid` 0
+// is this process. Refused unless RLIMIT_RTPRIO allows it, as under the systemd unit.
+void RequestRealTimePolicy(pid_t pid) {
+  const sched_param parameters = {.sched_priority = sched_get_priority_min(SCHED_FIFO)};
+  sched_setscheduler(pid, SCHED_FIFO, &parameters);
 }
 
 // Reads the scheduling state of the switch from /proc.
@@ -222,6 +230,7 @@ void ReportEndedIncarnation(uint64_t incarnation, const ReportSender& sender) {
   // Refused unless RLIMIT_NICE allows it.
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
   SetTimeSlice(kStarvationMonitorTimeSlice);
+  RequestRealTimePolicy(0);
   const auto socket = net::DatagramSocket::Bind({config.node_address.ip, 0}, datagram_key);
   // The switch cannot bind its own address either, and says why.
   if (!socket.ok()) _exit(EXIT_FAILURE);
@@ -271,6 +280,9 @@ void StarvationMonitor::RestartIfEnded(char** argv) {
       posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1) != 0 ||
       posix_spawn(&pid_, "/proc/self/exe", &actions, nullptr, argv, environment.data()) != 0) {
     pid_ = -1;
+  } else {
+    // Loading the program must not wait for this process's share of a core either.
+    RequestRealTimePolicy(pid_);
   }
   posix_spawn_file_actions_destroy(&actions);
 }

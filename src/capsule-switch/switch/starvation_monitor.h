@@ -1,9 +1,9 @@
 // A child process that tells the allocators when the switch is silent only for lack of a core,
 // and when it has ended.
 //
-// The kernel delays a thread that needs more than its share of a core. The monitor needs a small
-// fraction of what the switch does and has a session, and so a share, of its own. It therefore runs
-// on time without any privilege. See journal/bugs/K3-starved-switch.md.
+// The kernel delays a thread that needs more than its share of a core. The monitor has a real-time
+// policy, and so depends on no share. Where that is refused, it still has a session of its own, and
+// needs a small fraction of what the switch does. See journal/bugs/B702-starved-monitor.md.
 #pragma once
 
 #include <absl/status/statusor.h>

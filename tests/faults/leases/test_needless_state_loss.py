@@ -67,9 +67,31 @@ def starve_switch(fleet):
         start_process("taskset", "-c", core, "sh", "-c", "while :; do :; done")
 
 
+def get_monitor_pid(fleet):
+    return list_process_tree(fleet.processes["s1"].pid)[1]
+
+
+def test_monitor_does_not_wait_for_the_share_of_its_switch():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+    statistics_path = Path(f"/proc/{get_monitor_pid(fleet)}/schedstat")
+
+    def read_run_delay_s():
+        return int(statistics_path.read_text().split()[1]) / 1e9
+
+    starve_switch(fleet)
+    initial_delay_s = read_run_delay_s()
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 4)
+
+    # Within that share it waits for 0.7 s, and one slow check can delay the next by seconds.
+    delay_s = read_run_delay_s() - initial_delay_s
+    check_promise(delay_s < 0.1, f"the monitor waited {delay_s:.3f} s for a core")
+
+
 def test_unprivileged_switch_on_an_overloaded_core():
     fleet = start_fleet()
     allocation_id = create_counter(fleet)
+    os.sched_setscheduler(get_monitor_pid(fleet), os.SCHED_OTHER, os.sched_param(0))
 
     starve_switch(fleet)
 
@@ -79,7 +101,7 @@ def test_unprivileged_switch_on_an_overloaded_core():
 def test_first_starvation_report_takes_no_page_faults():
     fleet = start_fleet()
     allocation_id = create_counter(fleet)
-    monitor_pid = list_process_tree(fleet.processes["s1"].pid)[1]
+    monitor_pid = get_monitor_pid(fleet)
 
     def count_page_faults():
         return int(Path(f"/proc/{monitor_pid}/stat").read_text().rsplit(")")[-1].split()[7])
