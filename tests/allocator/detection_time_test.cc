@@ -115,6 +115,81 @@ TEST(DetectionTimeTest, ReplayedMessagesOfAnEndedProcessDoNotAffectItsSuccessor)
   }
 }
 
+// Most switches exit, and their reports have ended before the next leader is elected.
+class HeldExitReportTest : public testing::Test {
+ protected:
+  static constexpr SwitchId kLastExitedId = 4;
+
+  void BeginOutage() {
+    fleet_.KillReplica(*fleet_.FindLeader());
+    SetStoreAccess(TestFleet::StoreAccess::kLosesRequests);
+  }
+
+  void SetStoreAccess(TestFleet::StoreAccess access) {
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+      fleet_.GetReplica(id).store_access = access;
+    }
+  }
+
+  void DeliverToReplicas(const proto::NodeMessage& message) {
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+      const TestFleet::Replica& replica = fleet_.GetReplica(id);
+      if (replica.authority) replica.authority->HandleNodeMessage(replica.now, message);
+    }
+  }
+
+  bool IsLostAfterOutage() {
+    fleet_.RunFor(milliseconds(500));
+    SetStoreAccess(TestFleet::StoreAccess::kNormal);
+    return fleet_.RunUntil([this] { return GetWatchedEpoch(fleet_, allocation_) == 2; },
+                           seconds(3));
+  }
+
+  RunningFleet fleet_{{.switches_per_cell = 6}};
+  const proto::Allocation allocation_ = fleet_.CreateOn(1, 100);
+};
+
+TEST_F(HeldExitReportTest, TheNextLeaderHasTheReportsOfMonitors) {
+  BeginOutage();
+  for (SwitchId id = 1; id <= kLastExitedId; ++id) {
+    proto::NodeMessage message;
+    message.set_sender(fleet_.GetSwitch(id).spec.node_address());
+    message.mutable_probe_request()->set_switch_id(id);
+    message.mutable_probe_request()->set_ended_incarnation(
+        fleet_.GetSwitch(id).process->peer().incarnation());
+    fleet_.KillSwitch(id);
+    DeliverToReplicas(message);
+  }
+  EXPECT_TRUE(IsLostAfterOutage());
+}
+
+TEST_F(HeldExitReportTest, TheNextLeaderHasTheReportsOfSupervisors) {
+  BeginOutage();
+  for (SwitchId id = 1; id <= kLastExitedId; ++id) fleet_.KillSupervisedSwitch(id);
+  fleet_.RunFor(milliseconds(100));
+  for (SwitchId id = 1; id <= kLastExitedId; ++id) fleet_.GetSwitch(id).reports_exit = false;
+  EXPECT_TRUE(IsLostAfterOutage());
+}
+
+TEST_F(HeldExitReportTest, AReplayedReportOfAnEarlierExitProvesNothing) {
+  std::vector<proto::NodeMessage> messages;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    if (message.has_exit_report() || message.has_probe_request()) messages.push_back(message);
+    return true;
+  };
+  fleet_.KillSupervisedSwitch(2);
+  fleet_.RunFor(milliseconds(50));
+  fleet_.node_message_filter = nullptr;
+  fleet_.RestartSwitch(2);
+  fleet_.WaitUntilSwitchesAreUp();
+  const proto::Allocation moved = fleet_.RunChange(MakeMove(allocation_, 2)).allocation();
+
+  BeginOutage();
+  for (const proto::NodeMessage& message : messages) DeliverToReplicas(message);
+  EXPECT_FALSE(IsLostAfterOutage());
+  EXPECT_EQ(fleet_.Increment(moved), 1);
+}
+
 // The parameter is the time in milliseconds from a switch's fault to the leader's, which falls
 // silent.
 class LeaderFaultOffsetTest : public testing::TestWithParam<int> {

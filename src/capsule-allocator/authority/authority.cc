@@ -8,11 +8,9 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "ledger/election.h"
+#include "liveness/held_reports.h"
 
 namespace capsule::allocator {
-
-// With kSilenceTimeout, it stays below the 2 s in which a crash is reported.
-constexpr Duration kMaxStarvationReportAge = std::chrono::milliseconds(500);
 
 // The store is busy with the next leader's takeover, and this replica may be about to exit.
 constexpr Duration kReadDelayAfterTerm = std::chrono::seconds(1);
@@ -28,6 +26,7 @@ struct Authority::State {
                      resignation.campaign_backoff);
     if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
     leader.reset();
+    has_replayed_reports = false;
     context.effects.store_watch.emplace();
     follower = std::make_unique<Follower>(context, kReadDelayAfterTerm);
     while (!context.unanswered_handles.empty())
@@ -46,14 +45,12 @@ struct Authority::State {
                                                    context.options.replica_id)));
   }
 
-  // A new leader would otherwise take a starved switch for dead before its next report.
-  void ReplayStarvationReports() {
-    if (!leader->ledger().is_loaded()) return;
-    for (const auto& [sender, report] : std::exchange(starvation_reports, {})) {
-      const auto& [arrival_time, message] = report;
-      if (context.now - arrival_time < kMaxStarvationReportAge) leader->HandleNodeMessage(message);
-    }
+  void ReplayHeldReports() {
+    if (!leader->ledger().is_loaded() || std::exchange(has_replayed_reports, true)) return;
+    for (const auto& message : held_reports.TakeMessages()) leader->HandleNodeMessage(message);
   }
+
+  LedgerState& GetLedgerState() const { return leader ? leader->state() : follower->state(); }
 
   Context context;
   Election election;
@@ -64,8 +61,9 @@ struct Authority::State {
   TimePoint stall_backoff_end;
   // By replica ID.
   std::map<uint32_t, TimePoint> member_start_times;
-  // The newest from each node address that no leader has handled here.
-  std::map<std::string, std::pair<TimePoint, proto::NodeMessage>> starvation_reports;
+  HeldReports held_reports{context};
+  // To `leader`.
+  bool has_replayed_reports = false;
 };
 
 Authority::Authority(LedgerOptions options, TimePoint now)
@@ -75,6 +73,7 @@ Authority::~Authority() = default;
 
 void Authority::Tick(TimePoint now) {
   state_->context.now = now;
+  state_->held_reports.DropCommittedExits(state_->GetLedgerState());
   if (Leader* leader = state_->leader.get()) {
     leader->Tick();
     if (leader->resignation()) {
@@ -104,10 +103,11 @@ void Authority::HandleRequest(TimePoint now, RequestHandle handle, proto::Ledger
 
 void Authority::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
   state_->context.now = now;
+  state_->held_reports.ObserveExits(message, state_->GetLedgerState());
   if (state_->leader && state_->leader->ledger().is_loaded()) {
     state_->leader->HandleNodeMessage(message);
   } else if (message.probe_request().has_starvation()) {
-    state_->starvation_reports[message.sender()] = {now, message};
+    state_->held_reports.HoldStarvationReport(message);
   }
 }
 
@@ -127,7 +127,7 @@ void Authority::HandleStoreResult(TimePoint now, const StoreResult& result) {
   }
   if (const auto& resignation = state_->leader->resignation())
     return state_->StepDown(*resignation);
-  state_->ReplayStarvationReports();
+  state_->ReplayHeldReports();
 }
 
 void Authority::TransferLeadership(TimePoint now, uint32_t replica_id) {

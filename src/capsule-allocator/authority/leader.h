@@ -54,6 +54,7 @@ class Leader {
   // When set, the term is over.
   const std::optional<Resignation>& resignation() const { return resignation_; }
   Ledger& ledger() { return ledger_; }
+  LedgerState& state() { return state_; }
 
  private:
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);

@@ -8,11 +8,6 @@
 namespace capsule::allocator {
 namespace {
 
-// No incarnation that the record knows of can answer a capsule.
-bool IsFenced(const proto::SwitchRecord& record) {
-  return record.state() != proto::SWITCH_STATE_UP && record.unfenced_generation() == 0;
-}
-
 // Absent for an Inspection, which its call ID attributes.
 std::optional<SwitchId> FindClaimedSwitchId(const proto::NodeMessage& message) {
   if (message.has_heartbeat()) return message.heartbeat().switch_id();
@@ -22,14 +17,18 @@ std::optional<SwitchId> FindClaimedSwitchId(const proto::NodeMessage& message) {
   return std::nullopt;
 }
 
+}  // namespace
+
+bool IsFenced(const proto::SwitchRecord& record) {
+  return record.state() != proto::SWITCH_STATE_UP && record.unfenced_generation() == 0;
+}
+
 bool IsRegisteredAt(const proto::SwitchRecord* record, const std::string& address) {
   // The operator's spelling of an address need not be the canonical one.
   return record != nullptr &&
          (record->spec().node_address() == address ||
           Address::Parse(record->spec().node_address()) == Address::Parse(address));
 }
-
-}  // namespace
 
 SwitchMonitor::SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher,
                              LedgerState& state)

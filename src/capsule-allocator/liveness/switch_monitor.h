@@ -21,6 +21,11 @@
 
 namespace capsule::allocator {
 
+// No incarnation that the record knows of can answer a capsule.
+bool IsFenced(const proto::SwitchRecord& record);
+// `record`, which may be null, has the node address `address`.
+bool IsRegisteredAt(const proto::SwitchRecord* record, const std::string& address);
+
 class SwitchMonitor {
  public:
   SwitchMonitor(Context& context, Ledger& ledger, Publisher& publisher, LedgerState& state);
