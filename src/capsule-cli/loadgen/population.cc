@@ -182,10 +182,13 @@ absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
   }
   lock.unlock();
   if (!shares_sockets) CAPSULE_RETURN_IF_ERROR(OpenOwnSockets(tenant));
-  if (tenant.peers.size() < CountPeers(tenant.shape.service)) {
-    CAPSULE_RETURN_IF_ERROR(WaitForServers(tenant.allocation, state_));
-  } else if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
-    // Shared endpoints depend on where the allocator has placed the allocation.
+  const bool has_remote_servers = tenant.peers.size() < CountPeers(tenant.shape.service);
+  if (has_remote_servers) CAPSULE_RETURN_IF_ERROR(WaitForServers(tenant.allocation, state_));
+  // Shared endpoints depend on where the allocator has placed the allocation. Those of another
+  // shard are set again, because only the answer to an update shows that the switch has them.
+  const std::vector<std::string> endpoints =
+      has_remote_servers ? tenant.allocation.GetInfo().spec.endpoints : ListEndpoints(tenant);
+  if (!endpoints.empty()) {
     CAPSULE_RETURN_IF_ERROR(
         tenant.client->UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
   }
