@@ -1,5 +1,12 @@
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <thread>
 
 #include "base/file_size_limit.h"
 #include "lane/tenant_lane.h"
@@ -112,6 +119,22 @@ TEST(LaneOfferTest, NeedsTheSharedKeyAndASourceAndFieldsThatTheSwitchHasSigned) 
     std::as_writable_bytes(std::span(&changed, 1))[offset] ^= std::byte{1};
     EXPECT_FALSE(VerifyOffer(changed, kBound, kToken)) << offset;
   }
+}
+
+TEST(DoorbellTest, IsNotCreatedIfTheKernelCannotWakeATenant) {
+  EXPECT_TRUE(CreateDoorbell().is_open());
+  std::jthread([] {
+    std::array<sock_filter, 4> instructions = {{
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    }};
+    const sock_fprog program = {instructions.size(), instructions.data()};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    EXPECT_FALSE(CreateDoorbell().is_open());
+  }).join();
 }
 
 TEST(LaneOfferTest, IsADatagramWithoutRecords) {

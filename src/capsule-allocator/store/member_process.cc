@@ -1,15 +1,18 @@
 #include "store/member_process.h"
 
+#include <absl/functional/function_ref.h>
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
+#include <csignal>
+#include <cstdio>
 #include <future>
 #include <vector>
 
@@ -31,7 +34,7 @@ std::vector<fs::path> ListIncomingCopies(const fs::path& snapshot_directory) {
 
 // Each rename of the calling thread and of its descendants then waits for an answer on the returned
 // descriptor, and fails once that is closed.
-FileDescriptor InterceptRenames() {
+absl::StatusOr<FileDescriptor> InterceptRenames() {
   // Go renames with one of these two, depending on the architecture.
   std::array<sock_filter, 5> instructions = {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
@@ -42,9 +45,41 @@ FileDescriptor InterceptRenames() {
   }};
   const sock_fprog program = {instructions.size(), instructions.data()};
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  return FileDescriptor(static_cast<int>(
+  FileDescriptor listener(static_cast<int>(
       syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
               SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program)));
+  if (!listener.is_open()) return MakeErrnoError("cannot install a seccomp filter");
+  return listener;
+}
+
+// Waits for a rename, and continues it if `is_admitted` returns true. Either ioctl fails with
+// ENOENT if a signal has interrupted the rename, which the kernel then repeats.
+absl::Status AnswerRename(const FileDescriptor& listener, absl::FunctionRef<bool()> is_admitted) {
+  seccomp_notif request = {};
+  if (ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &request) != 0) {
+    return MakeErrnoError("cannot receive a seccomp notification");
+  }
+  seccomp_notif_resp response = {};
+  response.id = request.id;
+  if (is_admitted()) {
+    response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  } else {
+    response.error = -EPERM;
+  }
+  if (ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot answer a seccomp notification");
+}
+
+// Leaves the filter on the calling thread.
+absl::Status InterceptOwnRename() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // Is joined after `listener` has been closed, which ends an unanswered rename.
+  std::jthread renamer;
+  CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor listener, InterceptRenames());
+  renamer = std::jthread([] { renameat(AT_FDCWD, "", AT_FDCWD, ""); });
+  return AnswerRename(listener, [] { return true; });
 }
 
 }  // namespace
@@ -54,9 +89,20 @@ MemberProcess::MemberProcess(const fs::path& member_directory, bool accepts_copi
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       accepts_copies_(accepts_copies) {}
 
+absl::Status MemberProcess::CheckKernel() {
+  absl::Status status = std::async(std::launch::async, InterceptOwnRename).get();
+  if (status.ok()) return status;
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "{}, so the etcd member could vote with a damaged copy of the database. Run the "
+                   "allocator on Linux 5.5 or later, outside gVisor and other seccomp supervisors; "
+                   "or use one allocator, or [external_etcd]",
+                   GetMessage(status));
+}
+
 absl::StatusOr<std::unique_ptr<MemberProcess>> MemberProcess::Start(
-    ProcessOptions command, const fs::path& member_directory, bool accepts_copies) {
-  std::unique_ptr<MemberProcess> member(new MemberProcess(member_directory, accepts_copies));
+    ProcessOptions command, const fs::path& member_directory, CopyPolicy policy) {
+  std::unique_ptr<MemberProcess> member(
+      new MemberProcess(member_directory, policy == CopyPolicy::kAccept));
   if (!member->stop_event_.is_open()) return MakeErrnoError("cannot create an eventfd");
   // What a killed member has left.
   for (std::error_code error;
@@ -67,14 +113,12 @@ absl::StatusOr<std::unique_ptr<MemberProcess>> MemberProcess::Start(
   std::promise<absl::StatusOr<std::unique_ptr<ChildProcess>>> promise;
   auto process = promise.get_future();
   member->thread_ =
-      std::thread([self = member.get(), &command, promise = std::move(promise)]() mutable {
-        const FileDescriptor listener = InterceptRenames();
-        if (!listener.is_open()) {
-          spdlog::warn("store: a running etcd member will accept unverified copies: {}",
-                       GetMessage(MakeErrnoError("cannot install a seccomp filter")));
-        }
+      std::thread([self = member.get(), &command, policy, promise = std::move(promise)]() mutable {
+        const absl::StatusOr<FileDescriptor> listener =
+            policy == CopyPolicy::kNoPeers ? FileDescriptor() : InterceptRenames();
+        if (!listener.ok()) return promise.set_value(listener.status());
         promise.set_value(ChildProcess::Start(command));
-        self->AnswerRenames(listener);
+        self->AnswerRenames(*listener);
       });
   CAPSULE_ASSIGN_OR_RETURN(member->process_, process.get());
   return member;
@@ -91,20 +135,8 @@ void MemberProcess::AnswerRenames(const FileDescriptor& listener) {
       {{stop_event_.get(), POLLIN, 0}, {listener.get(), POLLIN, 0}}};
   while (descriptors[0].revents == 0) {
     if (poll(descriptors.data(), descriptors.size(), -1) <= 0) continue;
-    // Either ioctl fails if a signal has interrupted the rename, which the kernel then repeats.
-    seccomp_notif request = {};
-    if (descriptors[1].revents == 0 ||
-        ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &request) != 0) {
-      continue;
-    }
-    seccomp_notif_resp response = {};
-    response.id = request.id;
-    if (AdmitRename()) {
-      response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
-    } else {
-      response.error = -EPERM;
-    }
-    ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response);
+    if (descriptors[1].revents == 0) continue;
+    AnswerRename(listener, [this] { return AdmitRename(); }).IgnoreError();
   }
 }
 

@@ -19,8 +19,18 @@ namespace capsule::store {
 
 class MemberProcess {
  public:
+  enum class CopyPolicy {
+    kRefuse,
+    kAccept,
+    // The only member of its store gets no copy, and so needs no filter.
+    kNoPeers,
+  };
+
+  // Intercepts a rename of its own. FAILED_PRECONDITION unless the kernel then continues that.
+  static absl::Status CheckKernel();
+
   static absl::StatusOr<std::unique_ptr<MemberProcess>> Start(
-      ProcessOptions command, const std::filesystem::path& member_directory, bool accepts_copies);
+      ProcessOptions command, const std::filesystem::path& member_directory, CopyPolicy policy);
   // Kills the process.
   ~MemberProcess();
 

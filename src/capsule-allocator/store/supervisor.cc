@@ -44,6 +44,7 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::Start(SupervisorOptions 
     return MakeInvalidArgument("allocator {} is not in the fleet", options.own_id);
   }
   CAPSULE_RETURN_IF_ERROR(ReadEtcdMinorVersion(options.etcd.program).status());
+  if (options.allocators.size() > 1) CAPSULE_RETURN_IF_ERROR(MemberProcess::CheckKernel());
   CAPSULE_ASSIGN_OR_RETURN(auto etcd_client,
                            BlockingEtcdClient::Create(endpoints, options.etcd.tls));
   const AllocatorConfig own_config = options.allocators[own_index];
@@ -266,7 +267,10 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
   // With the mark, a member that joins a quorum is a learner.
   const bool accepts_copies =
       has_joined_quorum_ ? HasUnverifiedCopy(member_directory_) : TrustsCopy();
-  const auto member = MemberProcess::Start(command, member_directory_, accepts_copies);
+  using Policy = MemberProcess::CopyPolicy;
+  Policy policy = accepts_copies ? Policy::kAccept : Policy::kRefuse;
+  if (options_.allocators.size() == 1) policy = Policy::kNoPeers;
+  const auto member = MemberProcess::Start(command, member_directory_, policy);
   if (!member.ok()) return SetProblem(GetMessage(member.status()));
   is_running_ = true;
   if (!start_failed_) SetProblem("the etcd member is starting");
