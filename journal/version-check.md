@@ -13,7 +13,7 @@ Earlier releases state no version, so each has to be recognized by what it lacks
 | New library | A response header arrives after the change has run | A client's first change waits for `GetAllocators`, which has the version |
 
 Raising the store's version cannot be undone, and would trap the contents of a 0.2.0 switch. So an allocator first probes the switches, and
-waits until it has refused no node for 1 s. A 0.2.0 switch that is cut off for that second is missed.
+waits until it has refused no node for 1 s. A 0.2.0 switch that was cut off for that second was missed, until [J10](bugs/J10-upgrade-traps-silent-switch.md).
 
 ## Tests
 

@@ -39,6 +39,16 @@ struct ClientOptions {
   bool discover_allocators = true;
 };
 
+// Each lets a recovery go on without one kind of evidence. See docs/store.md#evidence.
+struct RecoveryOverrides {
+  // A deleted tenant may return, and a suspension may be lifted.
+  bool accept_lost_tenant_changes = false;
+  // A switch that the fleet file lacks may keep serving earlier epochs and tokens.
+  bool accept_unlisted_switches = false;
+  // If the allocators' clocks are slow, IDs and epochs may be reused.
+  bool confirm_clock = false;
+};
+
 // A version 7 UUID for CallOptions::request_id, from this host's wall clock. The fleet can refuse
 // it if that clock is off by more than a second; Client::FetchRequestId does not depend on it.
 std::string GenerateRequestId();
@@ -218,8 +228,9 @@ class Client {
   // Resumes the cells that halted because their store is older than their switches, as after a
   // restore from a backup. Their allocations get a new epoch. Returns those cells. If there are
   // any, it revokes every tenant's credential, unless `keep_credentials` asserts that no revocation
-  // is lost.
-  absl::StatusOr<std::vector<uint32_t>> RecoverFleet(bool keep_credentials = false);
+  // is lost. FAILED_PRECONDITION names the evidence that is missing and that `overrides` lacks.
+  absl::StatusOr<std::vector<uint32_t>> RecoverFleet(bool keep_credentials = false,
+                                                     const RecoveryOverrides& overrides = {});
 
  private:
   struct Impl;

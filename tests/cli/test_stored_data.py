@@ -101,14 +101,14 @@ def test_store_contents(stored_fleet, fixtures):
 def test_backup(stored_fleet, fixtures):
     cli = stored_fleet
     with cli.start_cluster(f"--allocator-argument=--restore={fixtures / 'ledger.backup'}"):
-        cli.run("recover --keep-credentials")
+        cli.run("recover --keep-credentials --accept-lost-tenant-changes --confirm-clock")
         check_records(cli, fixtures)
 
 
 def test_backup_with_new_credentials(stored_fleet, fixtures):
     cli = stored_fleet
     with cli.start_cluster(f"--allocator-argument=--restore={fixtures / 'ledger.backup'}"):
-        cli.run("recover")
+        cli.run("recover --accept-lost-tenant-changes --confirm-clock")
         assert "unauthenticated" in cli.run_failing("--profile profile.toml alloc list")
         tenant_id = cli.run_json("tenant create ../outside")["id"]
         profiles = cli.run_json("tenant export-profiles profiles")["profiles"]

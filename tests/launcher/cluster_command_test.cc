@@ -101,7 +101,7 @@ TEST_F(ClusterCommandTest, ARestoredClusterStartsHaltedAndCanBeRecovered) {
   std::filesystem::remove_all(state_directory_ / "data");
   RunForJson({"up", "--allocator-argument=--restore=" + backup_path});
   EXPECT_THAT(Run({"status"}).output, HasSubstr("is halted"));
-  RunForJson({"recover"});
+  RunForJson({"recover", "--accept-lost-tenant-changes", "--confirm-clock"});
   EXPECT_TRUE(WaitUntil(
       [&] { return Run({"alloc", "list"}).output.find("serving") != std::string::npos; }));
   RunForJson({"verify"});

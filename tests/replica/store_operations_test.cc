@@ -94,7 +94,8 @@ TEST_F(StoreOperationsTest, ARestoreRevivesNoCredentialOrTokenAlthoughTheSwitche
   RestoreBackup(path);
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPowerOff, switches));
   EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
-  ASSERT_OK(client().RecoverFleet());
+  ASSERT_OK(client().RecoverFleet(/*keep_credentials=*/false,
+                                  {.accept_lost_tenant_changes = true, .confirm_clock = true}));
   EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kUnauthenticated));
   EXPECT_NE(client().GetAllocation(id).value().token, revoked_token);
 }

@@ -267,7 +267,6 @@ inline constexpr size_t kMaxTenantRecordsPerTurn = 128;
 inline constexpr Duration kPolicyReconciliationInterval = std::chrono::seconds(1);
 // The number of switches that get a copy of each changed tenant record.
 inline constexpr size_t kTenantLogCopyCount = 12;
-inline constexpr Duration kTenantLogReadTimeout = std::chrono::seconds(2);
 // Half of the TenantDirectory's read slots, so that calls keep the rest.
 inline constexpr uint32_t kMaxOrphanTaskCount = 16;
 inline constexpr Duration kOrphanCheckTimeout = std::chrono::seconds(1);
@@ -353,7 +352,7 @@ inline constexpr size_t kMaxBackupFileBytes = size_t{2} << 30;
 // How long a backup waits for the switches to confirm the store.
 inline constexpr Duration kBackupConfirmationTimeout = std::chrono::seconds(10);
 // How often the switches that keep tenant changes are checked for a restart.
-inline constexpr Duration kTenantLogRefillInterval = std::chrono::milliseconds(250);
+inline constexpr Duration kTenantLogRefillInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kRestorePollInterval = std::chrono::milliseconds(500);
 
 // ---- Member report exchange ----

@@ -140,7 +140,7 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   if (!state_.IsHalted() || HasRecoveredSince(request)) {
     return requests_.Fail(key, absl::CancelledError("another call has recovered the ledger"));
   }
-  const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs();
+  const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs(request.min_unix_time_ms());
   if (!time_us.ok()) return requests_.Fail(key, time_us.status());
   // The steps take several transactions. A leader that finds only some of them stays halted.
   proto::FleetRecord fleet = state_.fleet();
@@ -168,10 +168,11 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   state_.StoreFleet(std::move(fleet), std::move(mutation));
 }
 
-absl::StatusOr<uint64_t> Administration::GetRecoveryTimeUs() const {
+absl::StatusOr<uint64_t> Administration::GetRecoveryTimeUs(int64_t remembered_time_ms) const {
   // The switches keep the steady clock, which is ahead of a wall clock that has been set back.
-  const uint64_t time_us =
-      std::max(context_.options.get_unix_time_ms(), context_.GetSteadyTimeMs()) * 1000;
+  const uint64_t time_us = std::max({context_.options.get_unix_time_ms(),
+                                     context_.GetSteadyTimeMs(), remembered_time_ms}) *
+                           1000;
   // A sequence is at least the time of the last recovery.
   const uint64_t min_time_us =
       std::max({static_cast<uint64_t>(state_.fleet().backup_unix_ms()) * 1000,

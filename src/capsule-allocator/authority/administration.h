@@ -49,7 +49,7 @@ class Administration {
   // For the operator. Empty unless a recovery is overdue.
   std::string DescribeRecoveryWait() const;
   // Why a recovery would be refused. Empty if it would not.
-  std::string DescribeRecoveryRefusal() const { return GetMessage(GetRecoveryTimeUs().status()); }
+  std::string DescribeRecoveryRefusal() const { return GetMessage(GetRecoveryTimeUs(0).status()); }
 
   RetiredSwitches& retired_switches() { return retired_; }
 
@@ -74,7 +74,7 @@ class Administration {
   void RecoverSwitches(const proto::RecoveryStep& request);
   void RecoverSwitch(const proto::SwitchSpec& spec);
   // The time from which a recovery derives its IDs and epochs. Fails if that has passed before.
-  absl::StatusOr<uint64_t> GetRecoveryTimeUs() const;
+  absl::StatusOr<uint64_t> GetRecoveryTimeUs(int64_t remembered_time_ms) const;
   void RecoverAllocation(Record record, uint64_t unix_us);
   void AdvanceRecovery();
   // Those that may still hold something from before the recovery.

@@ -240,7 +240,7 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
 
 Task<absl::Status> InitializeStore(store::StoreClient& store,
                                    std::optional<absl::StatusOr<BackupFile>> loaded_file,
-                                   std::function<Task<void>()> wait_for_upgrade) {
+                                   std::function<ResultTask<bool>()> may_upgrade) {
   while (true) {
     const store::ReadResult value = co_await ReadKey(store, kFormatKey);
     if (!value.ok()) continue;
@@ -254,7 +254,12 @@ Task<absl::Status> InitializeStore(store::StoreClient& store,
       co_await SleepFor(kRestorePollInterval);
       continue;
     }
-    if (value->has_value() && format.version() < kFormatVersion) co_await wait_for_upgrade();
+    if (value->has_value() && format.version() < kFormatVersion) {
+      const absl::StatusOr<bool> is_allowed = co_await may_upgrade();
+      if (!absl::IsUnavailable(is_allowed.status()))
+        CAPSULE_CO_RETURN_IF_ERROR(is_allowed.status());
+      if (!is_allowed.value_or(false)) continue;
+    }
     if (format.cell_count() > 1 && !format.restoring()) {
       spdlog::info("store: merging the ledgers of {} cells, step {} of {}", format.cell_count(),
                    format.merge_step() + 1, proto::StoreFormat::MergeStep_ARRAYSIZE);

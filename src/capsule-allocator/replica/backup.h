@@ -30,9 +30,9 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path);
 // filled from `loaded_file`, and replicas that have the same file share that work. Once a restore
 // is complete, the file may be missing or damaged, and after the recovery it may be another. Fails
 // when the store is of a newer version, or is in use and not made from a file. An older store is
-// upgraded after `wait_for_upgrade` has returned.
+// upgraded once `may_upgrade`, which is called until then, has returned true.
 Task<absl::Status> InitializeStore(store::StoreClient& store,
                                    std::optional<absl::StatusOr<BackupFile>> loaded_file,
-                                   std::function<Task<void>()> wait_for_upgrade);
+                                   std::function<ResultTask<bool>()> may_upgrade);
 
 }  // namespace capsule::replica

@@ -12,9 +12,9 @@ constexpr size_t kMaxConcurrentReplays = 64;
 
 // Adds the switches of `fleet` to `step`. Returns their node addresses and those of the store's
 // switches, or the reason for which the leader would refuse the recovery.
-absl::StatusOr<std::set<Address>> PrepareRecovery(const Fleet& fleet,
-                                                  const proto::LedgerResponse& status,
-                                                  proto::RecoveryStep& step) {
+absl::StatusOr<std::set<Address>> ListRecoverySwitches(const Fleet& fleet,
+                                                       const proto::LedgerResponse& status,
+                                                       proto::RecoveryStep& step) {
   std::set<Address> node_addresses;
   for (const SwitchConfig& config : fleet.switches) {
     const proto::SwitchSpec& spec = *step.add_switches() = MakeSwitchSpec(config);
@@ -31,19 +31,10 @@ absl::StatusOr<std::set<Address>> PrepareRecovery(const Fleet& fleet,
   return node_addresses;
 }
 
-// Switches change without a restart of the allocators.
-absl::StatusOr<Fleet> ReloadFleet(const Fleet& fleet) {
-  absl::StatusOr<Fleet> current = LoadFleet(fleet.path);
-  if (current.ok()) return current;
-  return MakeError(absl::StatusCode::kFailedPrecondition,
-                   "the allocator cannot read its fleet file: {}", GetMessage(current.status()));
-}
-
 }  // namespace
 
-Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, std::set<Address> node_addresses,
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecordsByName copies,
                                                     bool keep_credentials, HaltFence& fence) {
-  TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
   uint32_t max_id = 0;
   for (const auto& [name, copy] : copies) {
     max_id = std::max({max_id, copy.tenant().id(), copy.deleted_tenant_id()});
@@ -90,28 +81,49 @@ Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
   co_return co_await ApplyTenantPolicy(caller, record);
 }
 
+Task<absl::Status> OperatorApi::PrepareRecovery(Caller caller,
+                                                const proto::RecoverFleetRequest& recovery,
+                                                const proto::LedgerResponse& status,
+                                                proto::RecoveryStep& step, HaltFence& fence) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const Fleet fleet, ReloadFleet(router_.fleet()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const std::set<Address> node_addresses,
+                              ListRecoverySwitches(fleet, status, step));
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      RecoveryEvidence evidence,
+      co_await collector_.Collect(fleet, node_addresses, recovery, caller.deadline));
+  step.set_min_unix_time_ms(evidence.unix_time_ms);
+  CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, std::move(evidence.copies),
+                                                          recovery.keep_credentials(), fence));
+  if (!recovery.keep_credentials()) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials(fence, caller.deadline));
+  }
+  co_return co_await tenants_.RecordLostResults(clock_.GetTimeMs(), fence, caller.deadline);
+}
+
 ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
                                                            proto::RecoverFleetRequest recovery) {
-  proto::LedgerRequest request = MakeLedgerRequest(caller);
-  request.mutable_status();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto observed, co_await router_.Call(request, caller.deadline));
+  proto::LedgerRequest status_request = MakeLedgerRequest(caller);
+  status_request.mutable_status();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto observed,
+                              co_await router_.Call(status_request, caller.deadline));
+  proto::LedgerRequest request = status_request;
   request.mutable_recover()->set_request_id(recovery.request_id());
   // The leader ignores the request if the ledger has recovered since.
   request.mutable_recovery_step()->set_observed_sequence(observed.cell_status().sequence());
-  if (!observed.cell_status().halt_reason().empty()) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const Fleet fleet, ReloadFleet(router_.fleet()));
-    CAPSULE_CO_ASSIGN_OR_RETURN(const std::set<Address> node_addresses,
-                                PrepareRecovery(fleet, observed, *request.mutable_recovery_step()));
+  bool is_halted = !observed.cell_status().halt_reason().empty();
+  if (is_halted) {
     HaltFence fence{observed.cell_status().sequence()};
-    absl::Status status =
-        co_await ReplayTenantChanges(caller, node_addresses, recovery.keep_credentials(), fence);
-    if (status.ok() && !recovery.keep_credentials()) {
-      status = co_await tenants_.RevokeAllCredentials(fence, caller.deadline);
+    const absl::Status status = co_await PrepareRecovery(caller, recovery, observed,
+                                                         *request.mutable_recovery_step(), fence);
+    if (!status.ok() && !fence.has_recovered) {
+      // Another copy of the call may have had the evidence.
+      CAPSULE_CO_ASSIGN_OR_RETURN(const auto latest,
+                                  co_await router_.Call(status_request, caller.deadline));
+      is_halted = !latest.cell_status().halt_reason().empty();
+      if (is_halted) co_return status;
     }
-    if (status.ok())
-      status = co_await tenants_.RecordLostResults(clock_.GetTimeMs(), fence, caller.deadline);
-    if (!fence.has_recovered) CAPSULE_CO_RETURN_IF_ERROR(status);
-  } else {
+  }
+  if (!is_halted) {
     // A late copy of the call must not recover the ledger. Too late: an earlier copy has done so.
     proto::LedgerRequest cancel = request;
     cancel.mutable_cancel()->set_request_id(recovery.request_id());

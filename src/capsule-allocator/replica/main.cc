@@ -83,6 +83,10 @@ int RunMain(int argument_count, char** arguments) {
   app.add_flag("--trust-data-directory", options.trust_data_directory,
                "Start the store from the newest data of a majority of the allocators. Writes that "
                "only the absent ones have are lost");
+  app.add_option("--upgrade-without-switches", options.abandoned_switch_ids,
+                 "Upgrade a store of release 0.2.1 or earlier although these switches are silent. "
+                 "The contents of one that runs release 0.2.0 are lost")
+      ->delimiter(',');
   app.add_option("--restore", options.restore_path, "Fill an empty store from this backup file");
   app.add_option("--backup", backup_path, "Save the running fleet's store to this file and exit")
       ->excludes(id);

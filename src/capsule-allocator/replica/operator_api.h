@@ -4,8 +4,8 @@
 #include "allocator_limits/limits.h"
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
+#include "replica/evidence_collector.h"
 #include "replica/fleet_clock.h"
-#include "replica/tenant_change_log.h"
 #include "replica/tenant_directory.h"
 
 namespace capsule::replica {
@@ -13,11 +13,11 @@ namespace capsule::replica {
 // Main thread only. control.proto documents the calls.
 class OperatorApi {
  public:
-  OperatorApi(LedgerRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
+  OperatorApi(LedgerRouter& router, TenantDirectory& tenants, EvidenceCollector& collector,
               AllocationMirror& mirror, const AllocatorSecrets& secrets, FleetClock& clock)
       : router_(router),
         tenants_(tenants),
-        tenant_log_(tenant_log),
+        collector_(collector),
         mirror_(mirror),
         secrets_(secrets),
         clock_(clock) {}
@@ -43,8 +43,13 @@ class OperatorApi {
   Task<absl::Status> CheckNoAllocationExists(TenantChange& change, TimePoint deadline);
   // Also sets `checked_tenant_id` and `deletion_sequence`.
   Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
+  // Collects the evidence, completes `step`, and repairs the tenant records. `status` shows the
+  // halt.
+  Task<absl::Status> PrepareRecovery(Caller caller, const proto::RecoverFleetRequest& recovery,
+                                     const proto::LedgerResponse& status, proto::RecoveryStep& step,
+                                     HaltFence& fence);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
-  Task<absl::Status> ReplayTenantChanges(Caller caller, std::set<Address> node_addresses,
+  Task<absl::Status> ReplayTenantChanges(Caller caller, TenantRecordsByName copies,
                                          bool keep_credentials, HaltFence& fence);
   Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy,
                                   bool is_id_unused, HaltFence& fence);
@@ -53,7 +58,7 @@ class OperatorApi {
 
   LedgerRouter& router_;
   TenantDirectory& tenants_;
-  TenantChangeLog& tenant_log_;
+  EvidenceCollector& collector_;
   AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;
   FleetClock& clock_;

@@ -1,27 +1,43 @@
-// Delays the upgrade of the store, which no earlier release can open afterwards, while refused
-// nodes run. The operator can thus still return to their release.
+// Delays the upgrade of the store, which no earlier release can open afterwards, until every node
+// is known to run a release that this one accepts. The operator can thus still return to theirs.
 #pragma once
 
-#include "allocator_limits/limits.h"
+#include <mutex>
+#include <set>
+#include <string>
+
 #include "fleet/fleet_file.h"
 #include "net/message_bus.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
 
-// Returns once `bus` has refused no node's release for kReplicaHeartbeatLifetime.
-inline Task<void> WaitUntilRefusedNodesStop(const Fleet& fleet, MessageBus& bus) {
-  // Allocators send heartbeats unasked. No leader has term 0, so a switch only answers this probe.
-  proto::NodeMessage message;
-  message.mutable_probe();
-  // Counts rounds, so that a pause of this process is not silence.
-  for (int64_t quiet_round_count = 0;
-       quiet_round_count < kReplicaHeartbeatLifetime / kHeartbeatInterval;) {
-    const TimePoint round_time = Clock::now();
-    for (const SwitchConfig& config : fleet.switches) bus.Send(config.node_address, message);
-    co_await SleepFor(kHeartbeatInterval);
-    quiet_round_count = bus.GetLastReleaseRefusal().time < round_time ? quiet_round_count + 1 : 0;
-  }
-}
+class ReleaseGate {
+ public:
+  // The operator has given up the contents of `abandoned_switch_ids`.
+  ReleaseGate(const Fleet& fleet, std::set<SwitchId> abandoned_switch_ids)
+      : fleet_(fleet), abandoned_switch_ids_(std::move(abandoned_switch_ids)) {}
+
+  // Probes the switches for kReplicaHeartbeatLifetime. Returns whether `bus` has refused no node
+  // meanwhile, and each switch that the store has as up has answered since the first call.
+  ResultTask<bool> CheckReleases(store::StoreClient& store, MessageBus& bus);
+
+  // These two are thread-safe. `bus` delivers only the heartbeats of a release that it accepts.
+  void RecordHeartbeat(Address sender);
+  // Names the silent switches while the checks go on. Otherwise empty.
+  std::string DescribeWait() const;
+
+ private:
+  const Fleet& fleet_;
+  const std::set<SwitchId> abandoned_switch_ids_;
+  TimePoint next_log_time_;
+
+  mutable std::mutex mutex_;
+  // Guarded by mutex_.
+  std::set<Address> answered_addresses_;
+  std::string wait_reason_;
+  // Later than now while the checks go on.
+  TimePoint check_deadline_;
+};
 
 }  // namespace capsule::replica

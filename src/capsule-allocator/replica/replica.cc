@@ -10,7 +10,6 @@
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
 #include "replica/ledger_progress.h"
-#include "replica/release_gate.h"
 #include "replica/request_times.h"
 #include "replica/standby_connections.h"
 
@@ -124,6 +123,7 @@ void Replica::CreateComponents() {
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
+  evidence_collector_.emplace(fleet, *bus_, *store_, *tenant_log_);
   tenants_.emplace(io_context_, *store_, fleet);
   policy_reconciler_.emplace(*host_, *router_, *tenants_);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
@@ -131,7 +131,7 @@ void Replica::CreateComponents() {
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *mirror_, secrets_, *clock_);
+  operator_api_.emplace(*router_, *tenants_, *evidence_collector_, *mirror_, secrets_, *clock_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
       host_->event_log(),
@@ -181,12 +181,12 @@ absl::Status Replica::StartSupervisor() {
 }
 
 Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup) {
-  const std::function<Task<void>()> wait_for_upgrade = [this] {
-    return WaitUntilRefusedNodesStop(options_.fleet, *message_bus_);
+  const std::function<ResultTask<bool>()> may_upgrade = [this] {
+    return release_gate_.CheckReleases(*store_, *message_bus_);
   };
   if (options_.fleet.external_etcd) exit_status_ = co_await CheckTransactionLimit(*store_);
   if (exit_status_.ok()) {
-    exit_status_ = co_await InitializeStore(*store_, std::move(backup), wait_for_upgrade);
+    exit_status_ = co_await InitializeStore(*store_, std::move(backup), may_upgrade);
   }
   if (!exit_status_.ok()) {
     io_context_.stop();
@@ -202,7 +202,7 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   SpawnTask(io_context_, DeleteStoredRequestTimes(*store_));
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
-  SpawnTask(io_context_, tenant_log_->RefillForever(*store_));
+  SpawnTask(io_context_, tenant_log_->RefillForever(*store_, *clock_));
   SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(), MaintainStandbyConnections(options_.fleet, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
@@ -287,6 +287,9 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
         "calls to the store fail ({}); a majority of its members must run and have space",
         GetMessage(error)));
   }
+  if (std::string wait = release_gate_.DescribeWait(); !wait.empty()) {
+    heartbeat.set_store_problem(std::move(wait));
+  }
   if (const ReleaseRefusal refusal = message_bus_->GetLastReleaseRefusal();
       !refusal.reason.empty() && Clock::now() < refusal.time + kReplicaHeartbeatLifetime) {
     heartbeat.set_store_problem(refusal.reason);
@@ -302,6 +305,7 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
 }
 
 void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
+  if (message.heartbeat().incarnation() != 0) release_gate_.RecordHeartbeat(sender);
   if (message.has_replica_message()) {
     proto::ReplicaMessage body;
     if (!body.ParseFromString(message.replica_message())) return;
@@ -312,8 +316,8 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
     });
   } else if (message.has_tenant_log()) {
-    asio::post(io_context_, [this, message = std::move(message)] {
-      tenant_log_->HandleLog(message.tenant_log());
+    asio::post(io_context_, [this, sender, message = std::move(message)] {
+      evidence_collector_->HandleTenantLog(sender, message.tenant_log());
     });
   } else if (!message.has_heartbeat() ||
              !balancer_->HandleSwitchHeartbeat(sender, message.heartbeat())) {
@@ -355,6 +359,11 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return host_->runner().HandleHeadAnnouncement(message.head_announcement());
     case proto::ReplicaMessage::kEvents:
       return host_->event_log().AddEvents(message.events());
+    case proto::ReplicaMessage::kFleetFileRequest:
+    case proto::ReplicaMessage::kFleetFileReport:
+      return asio::post(io_context_, [this, message = std::move(message)] {
+        evidence_collector_->HandleReplicaMessage(message);
+      });
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }

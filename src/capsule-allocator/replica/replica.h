@@ -14,6 +14,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/file.h"
@@ -27,6 +28,7 @@
 #include "replica/member_report_exchange.h"
 #include "replica/orphan_collector.h"
 #include "replica/policy_reconciler.h"
+#include "replica/release_gate.h"
 
 namespace capsule::replica {
 
@@ -38,6 +40,8 @@ struct ReplicaOptions {
   uint32_t store_quota_mib = store::kDefaultQuotaMib;
   // See SupervisorOptions.
   bool trust_data_directory = false;
+  // See ReleaseGate.
+  std::set<SwitchId> abandoned_switch_ids;
   // Empty: no restore.
   std::filesystem::path restore_path;
 };
@@ -105,6 +109,7 @@ class Replica {
   std::optional<ReplicaBus> bus_;
   std::optional<MemberReportExchange> member_reports_;
   HeartbeatTable heartbeats_{options_.fleet};
+  ReleaseGate release_gate_{options_.fleet, options_.abandoned_switch_ids};
   int64_t certificate_expiry_unix_s_ = 0;
   std::optional<FleetClock> clock_;
   std::optional<LedgerHost> host_;
@@ -115,6 +120,7 @@ class Replica {
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
   std::optional<TenantChangeLog> tenant_log_;
+  std::optional<EvidenceCollector> evidence_collector_;
   std::optional<TenantDirectory> tenants_;
   std::optional<PolicyReconciler> policy_reconciler_;
   std::optional<MemoryRelay> relay_;

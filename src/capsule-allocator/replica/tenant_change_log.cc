@@ -1,5 +1,7 @@
 #include "replica/tenant_change_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -12,19 +14,32 @@
 namespace capsule::replica {
 namespace {
 
-// The entries of a refill in one tick, so that they delay no other message.
+// The messages of a refill in one tick, so that they delay no other message.
 constexpr size_t kRefillBatchSize = 32;
 
 }  // namespace
+
+ResultTask<TenantChangeLog::Records> ReadTenantRecords(store::StoreClient& store) {
+  const absl::StatusOr<store::KeyRange> range =
+      co_await ReadPrefixThroughLog(store, kTenantKeyPrefix);
+  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+  TenantChangeLog::Records records;
+  for (const auto& [key, value] : range->entries) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(records[GetTenantName(key)],
+                                ParseRecord<proto::TenantRecord>(key, value));
+    if (records.size() % kMaxTenantRecordsPerTurn == 0) co_await YieldToEventLoop();
+  }
+  co_return records;
+}
 
 Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord record,
                                            TimePoint deadline) {
   proto::TenantLogEntry entry;
   entry.set_name(std::move(name));
   *entry.mutable_record() = std::move(record);
-  const std::function<Task<Holders>()> read = [this] { return ChooseHolders(); };
-  const auto holders = co_await holder_read_.Get(read);
-  SendEntry(entry, *holders);
+  const std::function<Task<Selection>()> read = [this] { return ChooseHolders(); };
+  const auto selection = co_await holder_read_.Get(read);
+  SendEntry(entry, selection->holders);
 
   const absl::Status confirmation = host_.CheckConfirmation();
   // The record is committed, so the error must be an unknown outcome.
@@ -34,7 +49,8 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   barrier.mutable_report_barrier();
   barrier.set_fails_while_waiting(true);
   *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
-  for (const Holder& holder : *holders) barrier.add_tenant_log_switch_ids(holder.switch_id);
+  for (const Holder& holder : selection->holders)
+    barrier.add_tenant_log_switch_ids(holder.switch_id);
   for (Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);;) {
     const absl::Status status = (co_await router_.Call(barrier, deadline)).status();
     if (!absl::IsFailedPrecondition(status)) co_return status;
@@ -47,25 +63,30 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   }
 }
 
-Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
+Task<TenantChangeLog::Selection> TenantChangeLog::ChooseHolders() {
   proto::LedgerRequest request = MakeStatusRequest();
   request.set_switch_sample_count(kTenantLogCopyCount);
   const auto response = co_await router_.Call(request, Clock::now() + kStatusTimeout);
-  Holders holders;
+  Selection selection;
+  Holders& holders = selection.holders;
   if (response.ok()) {
     for (const proto::SwitchStatus& status : response->cell_status().switches()) {
       const absl::StatusOr<Address> address = Address::Parse(status.spec().node_address());
       if (address.ok()) holders.insert({status.spec().id(), *address, status.incarnation()});
     }
   }
-  if (!holders.empty()) co_return holders;
+  if (!holders.empty()) {
+    const auto& addresses = response->registered_node_addresses();
+    selection.registered_node_addresses.assign(addresses.begin(), addresses.end());
+    co_return selection;
+  }
   // No leader answers during a failover.
   const size_t copy_count = std::min(kTenantLogCopyCount, fleet_.switches.size());
   for (size_t index = 0; index < copy_count; ++index) {
     const SwitchConfig& config = fleet_.switches[index * fleet_.switches.size() / copy_count];
     holders.insert({config.id, config.node_address, 0});
   }
-  co_return holders;
+  co_return selection;
 }
 
 proto::NodeMessage TenantChangeLog::MakeEntryMessage(const proto::TenantLogEntry& entry) const {
@@ -81,63 +102,81 @@ void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holder
   for (const Holder& holder : holders) bus_.SendToNode(holder.node_address, message);
 }
 
-Task<void> TenantChangeLog::RefillForever(store::StoreClient& store) {
-  for (Holders filled;;) {
-    co_await SleepFor(kTenantLogRefillInterval * fleet_.cell_count);
-    if (!host_.CheckConfirmation().ok() || host_.GetLeader().replica_id != bus_.own_id()) {
-      filled.clear();
+Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock& clock) {
+  Selection filled;
+  for (bool is_leading = false;;) {
+    // No recovery has evidence before the first announcement.
+    const bool is_urgent = is_leading && filled.holders.empty();
+    co_await SleepFor(is_urgent ? allocator::kTickInterval : kTenantLogRefillInterval);
+    const LeaderHint leader = host_.GetLeader();
+    is_leading = leader.replica_id == bus_.own_id();
+    if (!is_leading || !host_.CheckConfirmation().ok()) {
+      filled = {};
       continue;
     }
-    Holders holders = co_await ChooseHolders();
+    Selection selection = co_await ChooseHolders();
+    if (selection == filled || selection.registered_node_addresses.empty()) continue;
     Holders unfilled;
-    std::ranges::set_difference(holders, filled, std::inserter(unfilled, unfilled.end()));
+    std::ranges::set_difference(selection.holders, filled.holders,
+                                std::inserter(unfilled, unfilled.end()));
     const absl::Status status = co_await SendStoredRecords(store, unfilled);
-    if (status.ok()) filled = std::move(holders);
+    if (!status.ok()) continue;
+    co_await AnnounceHolders(selection, leader.term, clock);
+    filled = std::move(selection);
   }
 }
 
 Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store, Holders holders) {
   if (holders.empty()) co_return absl::OkStatus();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const store::KeyRange range,
-                              co_await ReadPrefixThroughLog(store, kTenantKeyPrefix));
-  for (size_t count = 0; const auto& [key, value] : range.entries) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(Records records, co_await ReadTenantRecords(store));
+  for (size_t count = 0; auto& [name, record] : records) {
+    if (record.change_unix_us() == 0) continue;
     proto::TenantLogEntry entry;
-    entry.set_name(GetTenantName(key));
-    CAPSULE_CO_ASSIGN_OR_RETURN(*entry.mutable_record(),
-                                ParseRecord<proto::TenantRecord>(key, value));
+    entry.set_name(name);
+    *entry.mutable_record() = std::move(record);
     entry.mutable_record()->clear_requests();
-    if (entry.record().change_unix_us() == 0) continue;
     SendEntry(entry, holders);
     if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
   }
   co_return absl::OkStatus();
 }
 
-Task<TenantChangeLog::Records> TenantChangeLog::Read(std::set<Address> node_addresses) {
-  const uint64_t call_id = GenerateRandomUint64();
-  const PendingRead& read = reads_[call_id];
+Task<void> TenantChangeLog::AnnounceHolders(Selection selection, uint64_t term, FleetClock& clock) {
   proto::NodeMessage message;
-  message.set_read_tenant_log(call_id);
-  for (const Address address : node_addresses) bus_.SendToNode(address, message);
-  const TimePoint deadline = Clock::now() + kTenantLogReadTimeout;
-  while (read.answer_count < node_addresses.size() && Clock::now() < deadline) {
-    co_await SleepFor(allocator::kTickInterval);
+  proto::TenantLogHolders& announcement = *message.mutable_tenant_log_holders();
+  announcement.set_term(term);
+  announcement.set_number(++announcement_count_);
+  // A recovery raises the term above its own time in seconds.
+  announcement.set_unix_time_ms(
+      std::max(clock.GetTimeMs(), (static_cast<int64_t>(term) - 1) * 1000));
+  std::vector<std::string>& addresses = selection.registered_node_addresses;
+  announcement.mutable_registered_node_addresses()->Assign(addresses.begin(), addresses.end());
+  std::vector<SwitchId> holder_ids;
+  for (const Holder& holder : selection.holders) {
+    proto::Peer& peer = *announcement.add_holders();
+    peer.set_switch_id(holder.switch_id);
+    peer.set_incarnation(holder.incarnation);
+    peer.set_node_address(holder.node_address.ToString());
+    holder_ids.push_back(holder.switch_id);
+    std::erase(addresses, peer.node_address());
   }
-  auto node = reads_.extract(call_id);
-  co_return std::move(node.mapped().records);
+  for (const Holder& holder : selection.holders) bus_.SendToNode(holder.node_address, message);
+  spdlog::info("the switches {} hold the tenant changes", fmt::join(holder_ids, ", "));
+  announcement.clear_registered_node_addresses();
+  for (size_t count = 0; const std::string& text : addresses) {
+    if (const auto address = Address::Parse(text); address.ok()) bus_.SendToNode(*address, message);
+    if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
+  }
 }
 
-void TenantChangeLog::HandleLog(const proto::TenantLog& log) {
-  const auto read = reads_.find(log.call_id());
-  if (read == reads_.end()) return;
-  ++read->second.answer_count;
+void TenantChangeLog::MergeEntries(const proto::TenantLog& log, Records& records) const {
   for (const std::string& bytes : log.entries()) {
     const std::string mac = bytes.substr(0, kMacBytes);
     const std::string body = bytes.substr(mac.size());
     proto::TenantLogEntry entry;
     if (!AreEqualInConstantTime(mac, ComputeEntryMac(body)) || !entry.ParseFromString(body))
       continue;
-    proto::TenantRecord& newest = read->second.records[entry.name()];
+    proto::TenantRecord& newest = records[entry.name()];
     proto::RequestHistory history = std::move(*newest.mutable_requests());
     if (entry.record().has_last_request()) {
       requests::HistoryEntry request = entry.record().last_request();

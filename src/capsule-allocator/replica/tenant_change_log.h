@@ -2,17 +2,23 @@
 //
 // A restored or rolled-back store brings back deleted tenants, lifts suspensions and lacks new
 // tenants. A recovery undoes that with the copies. They have a MAC under the credential key, so a
-// switch can lose an entry but cannot forge one.
+// switch can lose an entry but cannot forge one. Every switch is told who holds the copies, so that
+// a recovery knows whose answers it needs.
 #pragma once
 
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "replica/fleet_clock.h"
 #include "replica/ledger_router.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
+
+// The stored records, by tenant name.
+ResultTask<std::map<std::string, proto::TenantRecord>> ReadTenantRecords(store::StoreClient& store);
 
 // Main thread only.
 class TenantChangeLog {
@@ -27,22 +33,15 @@ class TenantChangeLog {
   // Sends the committed `record`. Returns once its loss from the store would be noticed.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
-  // Returns the newest record of each name on the switches at `node_addresses` that answer in
-  // time. Its `requests` has the results that follow from all copies.
-  Task<Records> Read(std::set<Address> node_addresses);
+  // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
+  // from all copies.
+  void MergeEntries(const proto::TenantLog& log, Records& records) const;
 
-  // While this replica leads  a confirmed ledger, sends the stored records to each holder that
-  // is new or has restarted.
-  Task<void> RefillForever(store::StoreClient& store);
-
-  void HandleLog(const proto::TenantLog& log);
+  // While this replica leads a confirmed ledger, sends the stored records to each holder that
+  // is new or has restarted, and then announces the holders.
+  Task<void> RefillForever(store::StoreClient& store, FleetClock& clock);
 
  private:
-  struct PendingRead {
-    Records records;
-    size_t answer_count = 0;
-  };
-
   // A switch that gets the copies.
   struct Holder {
     uint32_t switch_id = 0;
@@ -53,8 +52,17 @@ class TenantChangeLog {
   };
   using Holders = std::set<Holder>;
 
-  // Registered switches that are up, evenly spaced and so in different racks.
-  Task<Holders> ChooseHolders();
+  struct Selection {
+    // Registered switches that are up, evenly spaced and so in different racks.
+    Holders holders;
+    // Empty if `holders` is a guess from the fleet file.
+    std::vector<std::string> registered_node_addresses;
+
+    bool operator==(const Selection&) const = default;
+  };
+
+  Task<Selection> ChooseHolders();
+  Task<void> AnnounceHolders(Selection selection, uint64_t term, FleetClock& clock);
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);
   proto::NodeMessage MakeEntryMessage(const proto::TenantLogEntry& entry) const;
   void SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const;
@@ -65,9 +73,8 @@ class TenantChangeLog {
   const ReplicaBus& bus_;
   const LedgerHost& host_;
   LedgerRouter& router_;
-  SharedRead<Holders> holder_read_;
-  // By call ID.
-  std::map<uint64_t, PendingRead> reads_;
+  SharedRead<Selection> holder_read_;
+  uint64_t announcement_count_ = 0;
 };
 
 }  // namespace capsule::replica

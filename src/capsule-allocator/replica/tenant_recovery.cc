@@ -7,6 +7,7 @@
 #include "allocator_limits/limits.h"
 #include "ledger/ledger_format.h"
 #include "replica/credentials.h"
+#include "replica/tenant_change_log.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
 #include "requests/request_id.h"
@@ -14,27 +15,35 @@
 namespace capsule::replica {
 namespace {
 
-constexpr size_t kRevocationBatchSize = 100;
+constexpr size_t kRewriteBatchSize = 100;
 
-// By key.
-using CredentialNonces = absl::flat_hash_map<std::string, uint64_t>;
+// Gets a key and its record. Returns false if that needs no change.
+using RecordRewrite = std::function<bool(const std::string&, proto::TenantRecord&)>;
+
+// Returns the FleetRecord of the halt, which it reads unless `fence` has it.
+ResultTask<proto::FleetRecord> LoadFence(store::StoreClient& store, HaltFence& fence,
+                                         TimePoint deadline) {
+  const std::string key = allocator::GetFleetRecordKey();
+  if (fence.cell_record) co_return ParseRecord<proto::FleetRecord>(key, fence.cell_record->value);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
+                              ParseRecord<proto::FleetRecord>(key, value.value_or("")));
+  if (record.recovery_sequence() > fence.observed_sequence) {
+    fence.has_recovered = true;
+    co_return absl::CancelledError("another call has recovered the ledger");
+  }
+  if (record.halt_reason().empty()) {
+    co_return absl::UnavailableError("the ledger has not stored its halt yet; retry");
+  }
+  fence.cell_record = {key, value.value_or("")};
+  co_return record;
+}
 
 // Returns false if the write conflicted or its outcome is unknown.
 ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction transaction,
                                   HaltFence& fence, TimePoint deadline) {
   if (!fence.cell_record) {
-    const std::string key = allocator::GetFleetRecordKey();
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                                ParseRecord<proto::FleetRecord>(key, value.value_or("")));
-    if (record.recovery_sequence() > fence.observed_sequence) {
-      fence.has_recovered = true;
-      co_return absl::CancelledError("another call has recovered the ledger");
-    }
-    if (record.halt_reason().empty()) {
-      co_return absl::UnavailableError("the ledger has not stored its halt yet; retry");
-    }
-    fence.cell_record = {key, value.value_or("")};
+    CAPSULE_CO_RETURN_IF_ERROR((co_await LoadFence(store, fence, deadline)).status());
   }
   transaction.preconditions.push_back(*fence.cell_record);
   const store::CommitResult result = co_await Commit(store, transaction);
@@ -43,17 +52,15 @@ ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction 
   co_return false;
 }
 
-// Gives a new nonce to each record of `range` that still has the one in `old_nonces`, which gets
-// the records that it lacks. Returns false if `range` is outdated.
-ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange& range,
-                               CredentialNonces& old_nonces, HaltFence& fence, TimePoint deadline) {
+// Returns false if `range` is outdated.
+ResultTask<bool> RewriteRange(store::StoreClient& store, const store::KeyRange& range,
+                              const RecordRewrite& rewrite, HaltFence& fence, TimePoint deadline) {
   std::vector<store::Transaction> batches;
   size_t byte_count = 0;
   for (const auto& [key, value] : range.entries) {
     CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::TenantRecord>(key, value));
-    const uint64_t nonce = record.credential_nonce();
-    if (old_nonces.try_emplace(key, nonce).first->second != nonce) continue;
-    if (batches.empty() || batches.back().puts.size() > kRevocationBatchSize ||
+    if (!rewrite(key, record)) continue;
+    if (batches.empty() || batches.back().puts.size() > kRewriteBatchSize ||
         byte_count > store::kMaxBatchBytes) {
       batches.push_back({key, value, MakeInvalidation(std::nullopt), {}});
       byte_count = 0;
@@ -61,8 +68,6 @@ ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange&
       batches.back().preconditions.push_back({key, value});
     }
     byte_count += 2 * value.size();
-    record.set_credential_nonce(RotateNonce(nonce));
-    if (record.has_tenant()) record.set_recovery_count(record.recovery_count() + 1);
     batches.back().puts.push_back({key, record.SerializeAsString()});
   }
   for (store::Transaction& batch : batches) {
@@ -74,6 +79,34 @@ ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange&
   co_return true;
 }
 
+// After a conflict `rewrite` gets every record again.
+Task<absl::Status> RewriteRecords(store::StoreClient& store, const RecordRewrite& rewrite,
+                                  HaltFence& fence, TimePoint deadline) {
+  for (bool is_complete = false; !is_complete;) {
+    const absl::StatusOr<store::KeyRange> range =
+        co_await ReadPrefixThroughLog(store, kTenantKeyPrefix);
+    if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+    CAPSULE_CO_ASSIGN_OR_RETURN(is_complete,
+                                co_await RewriteRange(store, *range, rewrite, fence, deadline));
+  }
+  co_return absl::OkStatus();
+}
+
+// Counts one gap for each halt, however many calls try to end it.
+Task<absl::Status> CountUsageGaps(store::StoreClient& store, HaltFence& fence, TimePoint deadline) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto fleet, co_await LoadFence(store, fence, deadline));
+  const RecordRewrite count_gap = [&fleet](const std::string&, proto::TenantRecord& record) {
+    if (!record.has_tenant() || (record.has_counted_recovery_sequence() &&
+                                 record.counted_recovery_sequence() == fleet.recovery_sequence())) {
+      return false;
+    }
+    record.set_recovery_count(record.recovery_count() + 1);
+    record.set_counted_recovery_sequence(fleet.recovery_sequence());
+    return true;
+  };
+  co_return co_await RewriteRecords(store, count_gap, fence, deadline);
+}
+
 }  // namespace
 
 ResultTask<TenantRecordsByName> TenantDirectory::PrepareReplay(uint32_t max_lost_id,
@@ -83,15 +116,7 @@ ResultTask<TenantRecordsByName> TenantDirectory::PrepareReplay(uint32_t max_lost
   const uint32_t min_id = std::max<uint32_t>(max_lost_id, absl::ToUnixSeconds(absl::Now()));
   const absl::StatusOr<uint32_t> unused_id = co_await TakeTenantId(min_id, deadline);
   CAPSULE_CO_RETURN_IF_ERROR(unused_id.status());
-  const absl::StatusOr<store::KeyRange> range =
-      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
-  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  TenantRecordsByName records;
-  for (const auto& [key, value] : range->entries) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(records[GetTenantName(key)],
-                                ParseRecord<proto::TenantRecord>(key, value));
-  }
-  co_return records;
+  co_return co_await ReadTenantRecords(store_);
 }
 
 ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto::TenantRecord copy,
@@ -143,6 +168,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
 
 Task<absl::Status> TenantDirectory::RecordLostResults(int64_t time_ms, HaltFence& fence,
                                                       TimePoint deadline) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CountUsageGaps(store_, fence, deadline));
   for (bool is_committed = false; !is_committed;) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
                                 co_await ReadKeyUntil(store_, kRecoveryKey, deadline));
@@ -168,14 +194,14 @@ Task<absl::Status> TenantDirectory::CheckResultIsNotLost(const TenantChange& cha
 }
 
 Task<absl::Status> TenantDirectory::RevokeAllCredentials(HaltFence& fence, TimePoint deadline) {
-  CredentialNonces old_nonces;
-  for (bool is_complete = false; !is_complete;) {
-    const absl::StatusOr<store::KeyRange> range =
-        co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
-    if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-    CAPSULE_CO_ASSIGN_OR_RETURN(
-        is_complete, co_await ReplaceNonces(store_, *range, old_nonces, fence, deadline));
-  }
+  // By key. Another call, or an earlier pass, has revoked a credential whose nonce has changed.
+  absl::flat_hash_map<std::string, uint64_t> old_nonces;
+  const RecordRewrite revoke = [&old_nonces](const std::string& key, proto::TenantRecord& record) {
+    const uint64_t nonce = record.credential_nonce();
+    record.set_credential_nonce(RotateNonce(nonce));
+    return old_nonces.try_emplace(key, nonce).first->second == nonce;
+  };
+  CAPSULE_CO_RETURN_IF_ERROR(co_await RewriteRecords(store_, revoke, fence, deadline));
   co_await SleepFor(kTenantCacheLeaseWait);
   co_return absl::OkStatus();
 }

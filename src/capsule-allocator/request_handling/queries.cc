@@ -226,11 +226,12 @@ proto::SwitchStatus DescribeSwitch(LedgerState& state, const proto::SwitchRecord
 }
 
 proto::LedgerResponse SampleSwitches(LedgerState& state, size_t max_count) {
+  proto::LedgerResponse response;
   std::vector<const proto::SwitchRecord*> records;
   for (const auto& [switch_id, record] : state.switches()) {
+    response.add_registered_node_addresses(record.spec().node_address());
     if (GetReportedState(state, record) == proto::SWITCH_STATE_UP) records.push_back(&record);
   }
-  proto::LedgerResponse response;
   const size_t count = std::min(max_count, records.size());
   for (size_t index = 0; index < count; ++index) {
     *response.mutable_cell_status()->add_switches() =

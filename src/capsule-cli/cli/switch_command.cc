@@ -311,17 +311,19 @@ absl::Status Verify(Context& context) {
       "the switches could not all be shown to match the ledger; see `capsule status`");
 }
 
-absl::Status Recover(Context& context, bool keep_credentials) {
+absl::Status Recover(Context& context, bool keep_credentials, const RecoveryOverrides& overrides) {
   context.SetDefaultTimeout(kRecoverFleetTimeout);
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<uint32_t> cells,
-                           client->RecoverFleet(keep_credentials));
+                           client->RecoverFleet(keep_credentials, overrides));
   context.PrintResult({{"recovered_cells", cells}},
                       cells.empty() ? "no cell is halted"
                                     : fmt::format("recovered cells {}", fmt::join(cells, ", ")));
   if (cells.empty()) return absl::OkStatus();
-  context.PrintProgress(
-      "Check `capsule tenant list`: it lacks the changes that no running switch remembers.");
+  if (overrides.accept_lost_tenant_changes) {
+    context.PrintProgress(
+        "Check `capsule tenant list`: it lacks the changes that no running switch remembers.");
+  }
   if (!keep_credentials) {
     context.PrintProgress(
         "Every tenant's credential is revoked. Write the new ones with `capsule tenant "
@@ -359,8 +361,16 @@ void AddLedgerCommands(CLI::App& app, Context& context) {
   auto keep_credentials = std::make_shared<bool>(false);
   recover.add_flag("--keep-credentials", *keep_credentials,
                    "Only if no rotation or deletion of a tenant can be lost");
-  context.SetAction(recover,
-                    [&context, keep_credentials] { return Recover(context, *keep_credentials); });
+  auto overrides = std::make_shared<RecoveryOverrides>();
+  recover.add_flag("--accept-lost-tenant-changes", overrides->accept_lost_tenant_changes,
+                   "Go on although a deleted tenant may return, or a suspension be lifted");
+  recover.add_flag("--accept-unlisted-switches", overrides->accept_unlisted_switches,
+                   "Go on although a switch that the fleet file lacks may serve earlier epochs");
+  recover.add_flag("--confirm-clock", overrides->confirm_clock,
+                   "Go on although no switch remembers the time. A slow clock reuses IDs");
+  context.SetAction(recover, [&context, keep_credentials, overrides] {
+    return Recover(context, *keep_credentials, *overrides);
+  });
 }
 
 }  // namespace capsule::cli

@@ -62,6 +62,8 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
       return HandleInspect(sender, message.inspect().call_id());
     case proto::NodeMessage::kTenantLogEntry:
       return tenant_log_.AddEntry(message);
+    case proto::NodeMessage::kTenantLogHolders:
+      return tenant_log_.SetHolders(now, message.tenant_log_holders());
     case proto::NodeMessage::kReadTenantLog:
       return SendTenantLog(sender, message.read_tenant_log());
     default:
@@ -203,7 +205,8 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
 void SwitchCore::SendTenantLog(Address recipient, uint64_t call_id) {
   proto::TenantLog& log = *context_.effects.AddMessage(recipient).mutable_tenant_log();
   log.set_call_id(call_id);
-  tenant_log_.CopyEntries(log);
+  log.set_incarnation(context_.incarnation);
+  tenant_log_.CopyTo(context_.now, log);
 }
 
 AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {

@@ -2,10 +2,13 @@
 // again, so the order of arrival says nothing about their age.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "base/timing.h"
 #include "capsule/node.pb.h"
 #include "switch_limits/limits.h"
 
@@ -15,16 +18,36 @@ class TenantLog {
  public:
   void AddEntry(const proto::NodeMessage& message) {
     entries_.emplace(message.tenant_change_unix_us(), message.tenant_log_entry());
-    if (entries_.size() > kMaxTenantLogEntries) entries_.erase(entries_.begin());
+    if (entries_.size() <= kMaxTenantLogEntries) return;
+    max_evicted_unix_us_ = std::max(max_evicted_unix_us_, entries_.begin()->first);
+    entries_.erase(entries_.begin());
   }
 
-  void CopyEntries(proto::TenantLog& log) const {
+  void SetHolders(TimePoint now, const proto::TenantLogHolders& holders) {
+    if (holders_ && std::pair(holders.term(), holders.number()) <
+                        std::pair(holders_->term(), holders_->number())) {
+      return;
+    }
+    holders_ = holders;
+    holders_time_ = now;
+  }
+
+  void CopyTo(TimePoint now, proto::TenantLog& log) const {
     for (const auto& [unix_us, bytes] : entries_) log.add_entries(bytes);
+    log.set_max_evicted_unix_us(max_evicted_unix_us_);
+    if (!holders_) return;
+    *log.mutable_holders() = *holders_;
+    log.mutable_holders()->set_unix_time_ms(holders_->unix_time_ms() +
+                                            (now - holders_time_) / std::chrono::milliseconds(1));
   }
 
  private:
   // By the time of the change.
-  std::set<std::pair<uint64_t, std::string>> entries_;
+  std::set<std::pair<int64_t, std::string>> entries_;
+  int64_t max_evicted_unix_us_ = 0;
+  std::optional<proto::TenantLogHolders> holders_;
+  // When `holders_` arrived.
+  TimePoint holders_time_;
 };
 
 }  // namespace capsule::control

@@ -55,6 +55,7 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kMemoryCommand:
     case NodeMessage::kInspect:
     case NodeMessage::kTenantLogEntry:
+    case NodeMessage::kTenantLogHolders:
     case NodeMessage::kReadTenantLog:
     case NodeMessage::kConnectBack:
       return {.from_allocator = true};

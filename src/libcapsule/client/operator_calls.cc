@@ -106,9 +106,13 @@ absl::StatusOr<VerifyReport> Client::VerifyFleet() {
   return ConvertResponse(impl_->Call(rpc::kVerifyFleet, proto::Empty()));
 }
 
-absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet(bool keep_credentials) {
+absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet(bool keep_credentials,
+                                                           const RecoveryOverrides& overrides) {
   proto::RecoverFleetRequest request;
   request.set_keep_credentials(keep_credentials);
+  request.set_accept_lost_tenant_changes(overrides.accept_lost_tenant_changes);
+  request.set_accept_unlisted_switches(overrides.accept_unlisted_switches);
+  request.set_confirm_clock(overrides.confirm_clock);
   CAPSULE_ASSIGN_OR_RETURN(const auto result, impl_->Call(rpc::kRecoverFleet, request));
   return std::vector(result.recovered_cells().begin(), result.recovered_cells().end());
 }

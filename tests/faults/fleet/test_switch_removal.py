@@ -72,7 +72,7 @@ def test_refused_rack_removal_leaves_no_switch_draining():
     # A recovery fences a switch only by its confirmation.
     fleet.kill("s1")
     restore_backup(fleet)
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", "--accept-lost-tenant-changes")
     wait_until(lambda: fleet.run_cli("switch", "list")["switches"][1]["state"] == "up")
 
     output = fleet.try_cli("rack", "remove", 0)

@@ -17,6 +17,22 @@ ETCD_PEER_PORT = 7404
 MEMBER_SOCKET_NAME = "etcd-socket:0"
 
 
+# For a recovery after every switch has restarted.
+RESTART_OVERRIDES = ("--accept-lost-tenant-changes", "--confirm-clock")
+
+
+def poll_for_tenant_log_holders(fleet, expected_ids):
+    """Returns whether `expected_ids` come to be the last holders that a leader has announced."""
+
+    def is_announced():
+        paths = fleet.directory.glob("a*.log")
+        lines = sorted(line for path in paths for line in path.read_text().splitlines())
+        lists = re.findall(r"the switches (.*) hold the tenant changes", "\n".join(lines))
+        return lists[-1:] == [", ".join(map(str, expected_ids))]
+
+    return poll_until(is_announced, 10)
+
+
 def try_backup(fleet, name="ledger.backup"):
     return fleet.run_program("capsule-allocator", "--fleet", fleet.fleet_path, "--backup", name)
 

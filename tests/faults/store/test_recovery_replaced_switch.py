@@ -18,7 +18,9 @@ from harness import (
 )
 from harness.network import add_filter_rules, add_nft_rules
 from harness.store import (
+    RESTART_OVERRIDES,
     list_halt_reasons,
+    poll_for_tenant_log_holders,
     restore_backup,
     save_backup,
     try_backup,
@@ -52,6 +54,8 @@ def add_switch(fleet, switch_id):
     fleet.start(f"s{switch_id}")
     fleet.run_cli("switch", "add", switch_id, "--fleet", fleet.fleet_path)
     fleet.wait_until_ready()
+    switches = fleet.run_cli("switch", "list")["switches"]
+    poll_for_tenant_log_holders(fleet, sorted(switch["id"] for switch in switches))
 
 
 def check_rack_serves(fleet, expected_ip):
@@ -89,7 +93,7 @@ def test_recovery_registers_the_new_data_address(is_running):
     fleet.kill(*stopped_nodes)
 
     restore_backup(fleet)
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", *([] if is_running else ["--accept-lost-tenant-changes"]))
     fleet.start(*stopped_nodes)
 
     check_rack_serves(fleet, "127.77.3.4")
@@ -150,7 +154,7 @@ def test_recovery_registers_the_new_data_address_of_a_switch_that_starts_after_i
     fleet.kill("s4")
 
     restore_backup(fleet)
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", "--accept-lost-tenant-changes")
     report_exit(fleet, fleet.fleet_path)
     wait_until(lambda: any("recovery_finished" in fleet.read_log(a) for a in fleet.allocators))
     fleet.start("s4")
@@ -210,7 +214,7 @@ def test_no_epoch_serves_until_the_switches_that_the_fleet_file_lacks_are_empty(
     # The former switches keep granting leases to each other.
     add_filter_rules("ip saddr 127.77.1.0/24 ip daddr 127.77.2.0/24 drop")
 
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", *RESTART_OVERRIDES)
 
     api, channel = fleet.connect_api(), capsule.Channel()
     result = api.try_call("GetAllocation", allocation_id=earlier.id, timeout_s=4)
@@ -314,7 +318,7 @@ def test_recovery_keeps_an_address_that_is_newer_than_the_allocator(field):
     start_etcd(fleet, "copy")
     wait_until(lambda: any(list_halt_reasons(fleet)), 60)
 
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", "--accept-lost-tenant-changes")
     report_exit(fleet, fleet.fleet_path)
     time.sleep(0.5)
     fleet.start("s4")

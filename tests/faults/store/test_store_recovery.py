@@ -20,11 +20,13 @@ from harness import (
     wait_until,
 )
 from harness.store import (
+    RESTART_OVERRIDES,
     copy_disk,
     is_ready,
     list_halt_reasons,
     move_disks_aside,
     poll_for_allocations,
+    poll_for_tenant_log_holders,
     replace_disk,
     restart_allocators_in_turn,
     restore_backup,
@@ -110,10 +112,10 @@ def test_tenant_that_was_created_again_keeps_the_allocations_of_a_newer_backup()
     fleet.kill(*fleet.allocators)
     restart_switches(fleet, *fleet.switches)
     restore_backup(fleet, "older.backup")
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", *RESTART_OVERRIDES)
     fleet.create_tenant("acme")
     restore_backup(fleet, "newer.backup")
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", *RESTART_OVERRIDES)
     check_promise(poll_for_allocations(fleet, ["counter"]), "the allocation was deleted")
 
 
@@ -148,7 +150,7 @@ def test_restore_reuses_no_id_of_a_cell_that_the_backup_lacks():
     fleet.kill(*fleet.allocators)
     restart_switches(fleet, *fleet.switches)
     restore_backup(fleet)
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", *RESTART_OVERRIDES)
     fleet.wait_until_ready()
     later_id = fleet.run_cli("alloc", "create", "later", "--rack", 4)["id"]
     check_promise(later_id > earlier_id, f"ID {later_id} follows {earlier_id}")
@@ -183,6 +185,7 @@ def test_recovery_repeats_tenant_changes_after_every_switch_was_replaced():
     fleet.kill("s1")
     save_backup(fleet)
     fleet.run_cli("tenant", "delete", "deleted")
+    poll_for_tenant_log_holders(fleet, [2])
     restore_backup(fleet)
     fleet.run_cli("recover")
     check_promise(not fleet.run_cli("tenant", "list")["tenants"], "the deleted tenant is back")
@@ -223,7 +226,7 @@ def test_recovery_covers_a_cell_that_has_not_noticed_the_rollback():
         replace_disk(fleet, node, f"{node}.old")
     fleet.start(*fleet.allocators)
     wait_until(lambda: any(list_halt_reasons(fleet)), 60)
-    cells = fleet.run_cli("recover")["recovered_cells"]
+    cells = fleet.run_cli("recover", "--accept-lost-tenant-changes")["recovered_cells"]
     check_promise(cells == [0, 1], f"only cells {cells} were recovered")
     fleet.wait_until_ready()
     assert fleet.run_cli("alloc", "create", "--rack", 2)["id"] > earlier_ids[1]

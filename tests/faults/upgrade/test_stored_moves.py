@@ -14,7 +14,7 @@ import pytest
 from google.protobuf.json_format import MessageToDict
 from harness import Fleet, wait_until
 from harness.processes import is_stopped
-from harness.store import list_halt_reasons, run_etcdctl
+from harness.store import RESTART_OVERRIDES, list_halt_reasons, run_etcdctl
 
 import capsule
 
@@ -161,6 +161,6 @@ def test_backup(path):
     fleet.start("a1", arguments=["--restore", path])
     fleet.start(*fleet.switches)
     wait_until(lambda: any(list_halt_reasons(fleet)), 60)
-    fleet.run_cli("recover", "--keep-credentials", timeout_s=60)
+    fleet.run_cli("recover", "--keep-credentials", *RESTART_OVERRIDES, timeout_s=60)
     check_records(fleet, path.parent, is_recovered=True)
     check_use(fleet, path.parent, has_results=False)

@@ -16,6 +16,7 @@ from harness import (
     BINARY_DIRECTORY,
     INCREMENT,
     Fleet,
+    check_promise,
     make_request_id,
     run_in_background,
     wait_until,
@@ -336,3 +337,29 @@ def test_allocator_waits_while_a_switch_of_0_2_0_runs_and_can_be_downgraded():
     fleet.start("a1")
     wait_until(lambda: is_ready(fleet, "a1"), 60)
     assert fleet.connect_api().get_allocation(allocation.id).epoch == allocation.epoch
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True], ids=["returns", "abandoned"])
+def test_allocators_wait_for_the_release_of_a_silent_switch(is_abandoned):
+    fleet = start_previous_fleet(3)
+    allocation = create_filled_allocation(fleet.connect_api(), 1 if is_abandoned else 3)
+    fleet.kill(*fleet.allocators)
+    fleet.partition(["s3"], fleet.allocators)
+    fleet.binary_directory = BINARY_DIRECTORY
+    fleet.start(*fleet.allocators)
+
+    def is_upgraded():
+        return "the store is ready" in fleet.read_log("a1").rpartition("allocator starting")[2]
+
+    # The second warning is logged 5 s after the first.
+    option = "--upgrade-without-switches 3`"
+    wait_until(lambda: is_upgraded() or fleet.read_log("a1").count(option) >= 2, 60)
+    check_promise(not is_upgraded(), "the store was upgraded while a switch was silent")
+    assert option in json.dumps(fleet.try_cli("status"))
+    if is_abandoned:
+        fleet.terminate("a2")
+        fleet.start("a2", arguments=["--upgrade-without-switches", 3])
+    else:
+        fleet.heal_partitions()
+    wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
+    assert read_contents(fleet.connect_api())[allocation.id][0] == allocation.epoch

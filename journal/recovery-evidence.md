@@ -1,0 +1,28 @@
+# The evidence of a recovery
+
+A recovery took silence for evidence in three places: it replayed whichever tenant logs had arrived after 2 s (B822, J5), trusted one fleet file (J2),
+and trusted the wall clock (J3). The store cannot say whose answers are needed, because it has lost exactly those writes.
+
+| Whose tenant log is needed | Verdict |
+|---|---|
+| Any one switch's | Rejected: copies are sent without a confirmation, so each holder can be the only one with a change |
+| Every switch's | Rejected: a large fleet always has a dead switch, so operators would always pass the override. It also misses a restart, which answers with an empty log |
+| Those of the holders that the leader has announced last | Chosen. The announcement names their incarnations, and goes to every switch, so that a silent set of holders is noticed |
+
+| Where a switch keeps the announcement | Verdict |
+|---|---|
+| As an entry of its log, which a switch of 0.3.0 would accept | Rejected: 16,384 changes evict it, and with a higher key it would evict them |
+| In a field of its own | Chosen. A recovery needs the overrides while every switch runs 0.3.0 |
+
+**Another history.** After a power loss, the units start allocators on empty disks, and the restarted switches confirm that empty store. Its leader announces
+holders with complete, empty logs. A random ID of the history in the store would show that, but it needs a new key and a rule for backups without it. The logs
+already hold a copy of every stored tenant record, so a record without a copy shows it too, and that check was chosen. It misses a backup without any tenant.
+
+**The list of switches.** Equal fleet files prove nothing if all are outdated, so the holders also get the registered addresses. With that list, a silent
+allocator need not block a recovery.
+
+**The time.** The leader hears only the switches of the backup. The announcement therefore has the time, which each switch advances on its monotonic clock.
+
+**Cost.** The leader reads a sample of its switches every 100 ms, instead of every 250 ms for each cell, and the sample has every node address. Each change of the
+holders or the registered switches sends one small message to every switch, 32 in a tick. A restore after a power loss needs two options, and a
+refusal for a silent switch takes 10 s.
