@@ -1,5 +1,7 @@
-capsule_add_test(relay_test SOURCES agent_test.cc frame_codec_test.cc link_monitor_test.cc
-                 link_test.cc pacer_test.cc relay_test.cc segment_stream_test.cc DEPENDS capsule_agent)
+capsule_add_test(relay_test
+  SOURCES agent_test.cc frame_codec_test.cc link_connector_test.cc link_monitor_test.cc
+          link_pacer_test.cc link_test.cc relay_test.cc segment_stream_test.cc
+  DEPENDS capsule_agent)
 target_link_options(relay_test PRIVATE -Wl,--wrap=send)
 capsule_add_test(gateway_test LABEL threads SOURCES gateway_test.cc
                  DEPENDS capsule_dataplane)

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "lane/unix_socket.h"
 #include "relay/limits.h"
 #include "relay/tunnel.h"
 #include "wire/udp_socket.h"
@@ -42,12 +43,19 @@ class OwnRelayTest : public testing::Test {
     return false;
   }
 
+  std::optional<EndReason> AwaitEndReason() {
+    ServeUntilReadable(tenant_.get());
+    return lane::PeekMessage<EndReason>(tenant_);
+  }
+
   const FileDescriptor listener_{socket(AF_INET, SOCK_STREAM, 0)};
   std::unique_ptr<wire::UdpSocket> udp_socket_;
   LaneRequest request_{.ticket = {.secret = {3, 4}}, .generation = 2};
   FileDescriptor tenant_;
   TimePoint now_ = Clock::now();
-  Relay relay_{Relay::Kind::kInProcess};
+  std::optional<EndReason> reported_reason_;
+  Relay relay_{Relay::Kind::kInProcess,
+               [this](Word, EndReason reason, size_t) { reported_reason_ = reason; }};
 };
 
 TEST_F(OwnRelayTest, AsksForATunnelAtOnceIfTcpIsRefused) {
@@ -60,14 +68,32 @@ TEST_F(OwnRelayTest, AsksForATunnelAtOnceIfTcpIsRefused) {
   EXPECT_TRUE(std::ranges::equal(datagram.body, std::as_bytes(std::span(request_.ticket.secret))));
 }
 
-TEST_F(OwnRelayTest, EndsTheRequestAtOnceIfBothProtocolsAreRefused) {
+TEST_F(OwnRelayTest, KeepsTryingUntilItsTimeoutIfBothProtocolsAreRefused) {
   // A socket that is connected to itself takes no datagram of another, and keeps the port in use.
   const sockaddr_in address = udp_socket_->local_address().ToSockaddr();
   ASSERT_EQ(connect(udp_socket_->descriptor(), reinterpret_cast<const sockaddr*>(&address),
                     sizeof(address)),
             0);
   RequestLane();
-  EXPECT_TRUE(ServeUntilReadable(tenant_.get()));
+  pollfd request{tenant_.get(), POLLIN, 0};
+  for (const TimePoint end = now_ + kLinkTimeout; now_ < end; now_ += kLinkCheckInterval) {
+    relay_.ServeTurn(now_);
+    ASSERT_EQ(poll(&request, 1, /*timeout=*/1), 0);
+  }
+  EXPECT_EQ(AwaitEndReason(), EndReason::kNoGreeting);
+}
+
+TEST_F(OwnRelayTest, SendsNothingToASwitchOfAnotherVersion) {
+  ASSERT_EQ(listen(listener_.get(), 1), 0);
+  RequestLane();
+  ASSERT_TRUE(ServeUntilReadable(listener_.get()));
+  Link link(Side::kSwitch, FileDescriptor(accept(listener_.get(), nullptr, nullptr)));
+  link.AddRecord(RecordType::kGreeting, /*stream_id=*/0, kGreetingWord - (Word{1} << 32));
+  link.SendNow();
+  EXPECT_EQ(AwaitEndReason(), EndReason::kOtherVersion);
+  EXPECT_EQ(reported_reason_, EndReason::kOtherVersion);
+  char byte = 0;
+  EXPECT_EQ(recv(link.descriptor(), &byte, sizeof(byte), 0), 0);
 }
 
 TEST_F(OwnRelayTest, SendsHeartbeatsOnALinkWithoutStreams) {

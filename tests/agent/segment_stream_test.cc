@@ -38,8 +38,9 @@ class SegmentStreamTest : public testing::Test {
       transmission_count_ += body.empty() ? 0 : 1;
       if (random_() % 100 < loss_percent_) return;
       do {
-        packets_.emplace(now_ + std::chrono::milliseconds(random_() % (max_delay_ms_ + 1)),
-                         Packet{&other, header, {body.begin(), body.end()}});
+        packets_.emplace(
+            now_ + min_delay_ + std::chrono::milliseconds(random_() % (max_delay_ms_ + 1)),
+            Packet{&other, header, {body.begin(), body.end()}});
       } while (random_() % 100 < duplicate_percent_);
     });
   }
@@ -49,7 +50,7 @@ class SegmentStreamTest : public testing::Test {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += std::chrono::milliseconds(1)) {
       while (!packets_.empty() && packets_.begin()->first <= now_) {
         const Packet packet = std::move(packets_.extract(packets_.begin()).mapped());
-        packet.receiver->stream.Receive(packet.header, packet.body);
+        packet.receiver->stream.Receive(packet.header, packet.body, now_);
       }
       ServePeer(relay_, switch_);
       ServePeer(switch_, relay_);
@@ -61,6 +62,8 @@ class SegmentStreamTest : public testing::Test {
   uint64_t segment_count_ = 2000;
   uint32_t loss_percent_ = 0;
   uint32_t duplicate_percent_ = 0;
+  Duration min_delay_{};
+  // Added at random.
   uint32_t max_delay_ms_ = 0;
   uint64_t transmission_count_ = 0;
   std::mt19937 random_{1};
@@ -88,6 +91,13 @@ TEST_F(SegmentStreamTest, RepeatsLittleMoreThanTheLostSegments) {
   EXPECT_LT(transmission_count_, 2 * segment_count_ * 11 / 10);
 }
 
+TEST_F(SegmentStreamTest, FillsItsWindowAtALongRoundTrip) {
+  min_delay_ = std::chrono::milliseconds(100);
+  const uint64_t round_trip_count = segment_count_ / SegmentStream::kMaxWindow + 10;
+  EXPECT_TRUE(RunFor(static_cast<int64_t>(round_trip_count) * 2 * min_delay_));
+  EXPECT_LT(transmission_count_, 2 * segment_count_ * 11 / 10);
+}
+
 TEST_F(SegmentStreamTest, BacksOffWhileNothingArrives) {
   loss_percent_ = 100;
   EXPECT_FALSE(RunFor(std::chrono::seconds(2)));
@@ -110,7 +120,7 @@ TEST_F(SegmentStreamTest, ContinuesAfterAStalledReaderAlthoughItsAcknowledgement
 TEST_F(SegmentStreamTest, IgnoresNumbersOutsideItsWindows) {
   RunFor(std::chrono::milliseconds(10));
   for (const uint32_t number : {100'000U, UINT32_MAX})
-    relay_.stream.Receive({number, number, UINT64_MAX}, std::vector<std::byte>(8));
+    relay_.stream.Receive({number, number, UINT64_MAX}, std::vector<std::byte>(8), now_);
   EXPECT_TRUE(RunFor(std::chrono::seconds(1)));
 }
 

@@ -5,6 +5,9 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <functional>
+#include <thread>
+
 #include "lane/unix_socket.h"
 
 namespace capsule::agent {
@@ -42,14 +45,19 @@ absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(const Options& options) {
   FileDescriptor listener = lane::ListenAt(options.socket_path);
   if (!listener.is_open())
     return MakeErrnoError("cannot listen at {}", options.socket_path.string());
-  return std::unique_ptr<Agent>(new Agent(std::move(listener), options));
+  std::unique_ptr<Agent> agent(new Agent(std::move(listener), options));
+  while (agent->threads_.size() < options.thread_count) {
+    auto thread =
+        relay::RelayThread::Start(relay::Relay::Kind::kAgent, options.busy_poll_duration,
+                                  std::bind_front(&LinkLog::ReportEnd, &agent->link_log_));
+    if (!thread.ok()) return thread.status();
+    agent->threads_.push_back(*std::move(thread));
+  }
+  return agent;
 }
 
 Agent::Agent(FileDescriptor listener, const Options& options)
-    : options_(options), listener_(std::move(listener)), max_lane_count_(GetMaxLaneCount()) {
-  while (threads_.size() < options.thread_count)
-    threads_.emplace_back(relay::Relay::Kind::kAgent, options.busy_poll_duration);
-}
+    : options_(options), listener_(std::move(listener)), max_lane_count_(GetMaxLaneCount()) {}
 
 Agent::~Agent() { unlink(options_.socket_path.c_str()); }
 
@@ -113,7 +121,7 @@ void Agent::HandleRequest(PendingClient pending) {
   if (thread_indexes_.size() == kMaxRememberedSwitchCount) thread_indexes_.clear();
   const auto [entry, is_new] = thread_indexes_.try_emplace(
       client.request.switch_address, thread_indexes_.size() % threads_.size());
-  threads_[entry->second].AddClient(std::move(client));
+  threads_[entry->second]->AddClient(std::move(client));
 }
 
 void Agent::Discard(relay::LaneClient client) {

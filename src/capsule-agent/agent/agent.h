@@ -6,10 +6,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
-#include <deque>
 #include <filesystem>
 #include <stop_token>
 
+#include "agent/link_log.h"
 #include "lane/socket_directory.h"
 #include "relay/reach_proof.h"
 #include "relay/relay_thread.h"
@@ -59,7 +59,8 @@ class Agent {
   std::vector<PendingClient> pending_clients_;
   // By packed address. The switches are dealt to the threads in turn.
   absl::flat_hash_map<Word, uint32_t> thread_indexes_;
-  std::deque<relay::RelayThread> threads_;
+  LinkLog link_log_;
+  std::vector<std::unique_ptr<relay::RelayThread>> threads_;
   relay::ReleaseQueue release_queue_;
 };
 

@@ -155,6 +155,8 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint64_t> relay_start;
   // Set by the switch's gateway, in the ring to the switch: the source of the lane's present link.
   std::atomic<uint32_t> link_ip;
+  // The host agent raises it while it runs.
+  std::atomic<uint32_t> relay_heartbeat_count;
 };
 
 struct LaneMemory {

@@ -43,6 +43,22 @@ struct LaneGrant {
   uint64_t signature = 0;
 };
 
+// The relay's last message, without descriptors: why it no longer carries the lane.
+enum class EndReason : uint8_t {
+  // By the switch, or by the tenant itself.
+  kStreamEnded,
+  kLinkClosed,
+  // The switch answers by UDP, and the link delivers nothing.
+  kLinkBroken,
+  // Neither does.
+  kLinkSilent,
+  kNoGreeting,
+  // The greeting has another version than kGreetingWord.
+  kOtherVersion,
+  // The relay lacks descriptors or memory.
+  kNoResources,
+};
+
 // Every memory file of a lane has the same layout, so that one can replace another.
 inline uint32_t GetOffsetIndex(const lane::Ticket& ticket) { return ticket.secret[0] % 256; }
 
@@ -100,7 +116,7 @@ struct Acceptance {
   uint64_t signature;
 };
 
-// See pacer.h.
+// See link_pacer.h.
 struct Heartbeat {
   static constexpr uint32_t kMaxHoldUs = (1U << 31) - 1;
   // Counts the sender's heartbeats, from 1.

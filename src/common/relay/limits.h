@@ -12,8 +12,8 @@ namespace capsule::relay {
 
 // For the greeting, and for the acknowledgement of any byte.
 inline constexpr Duration kLinkTimeout = std::chrono::seconds(2);
-// TCP repeats a lost handshake only after 1 s. A relay connects again after this time without a
-// greeting, and doubles it.
+// TCP repeats a lost handshake only after 1 s. After this time without a greeting the agent
+// connects again, and a tenant's own relay probes the switch. It then doubles.
 inline constexpr Duration kFirstConnectTimeout = std::chrono::milliseconds(25);
 // A relay closes a link that has had no lane for this long.
 inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(2);
@@ -27,6 +27,9 @@ inline constexpr Duration kMaxProbeTimeout = std::chrono::milliseconds(200);
 inline constexpr int kBrokenLinkAnswerCount = 3;
 // A link ends after this silence, even if the switch answers no probe.
 inline constexpr Duration kMaxLinkSilence = std::chrono::seconds(10);
+// A path may drop large packets silently. The agent uses small ones for a switch whose last two
+// links have broken, each within this time of the next event.
+inline constexpr Duration kBrokenLinkMemory = std::chrono::seconds(60);
 
 // ---- Pacing ----
 
@@ -57,9 +60,12 @@ inline constexpr Duration kMaxReleaseInterval = std::chrono::milliseconds(4);
 
 // ---- Tunnels ----
 
-// It doubles up to this many times.
+// The timeout is this much longer than the round trip, or more if that varies. It doubles up to
+// this many times.
 inline constexpr Duration kTunnelRetransmissionTimeout = std::chrono::milliseconds(10);
 inline constexpr int kMaxTunnelBackoffCount = 4;
+// A relay that uses a tunnel tries TCP this often.
+inline constexpr Duration kTcpTrialInterval = std::chrono::seconds(2);
 // The relay repeats its request meanwhile, so a new attempt would only lose a slow answer.
 inline constexpr Duration kTunnelConnectTimeout = std::chrono::milliseconds(500);
 // A relay that ends waits this long for the switch to acknowledge its last bytes.
@@ -68,9 +74,11 @@ inline constexpr Duration kTunnelLingerTimeout = std::chrono::milliseconds(200);
 // ---- Relay ----
 
 // The agent restarts each watchdog this often, with kWatchdogTimeout.
-inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kWatchdogInterval = std::chrono::milliseconds(40);
 // A busy hypervisor stops a thread for 100 ms or more, and every lane's move would add to its load.
-inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(300);
+inline constexpr Duration kWatchdogTimeout = std::chrono::milliseconds(200);
+// The tenant then gives the agent this time, because the whole host may have been stopped.
+inline constexpr Duration kStallConfirmationTimeout = 3 * kWatchdogInterval;
 // A lane that its own process relays looks for the agent this often.
 inline constexpr Duration kAgentSearchInterval = std::chrono::seconds(1);
 // A secret of the agent is valid for one to two of these.
@@ -78,6 +86,10 @@ inline constexpr Duration kReachSecretInterval = kLinkTimeout;
 // A lane ends after this many failed requests to its own process's relay in a row. Each takes up to
 // kLinkTimeout.
 inline constexpr int kMaxThreadRequestCount = 5;
+// A lane whose process lacks a thread or descriptors for a relay asks the agent and tries again,
+// with the first interval. It ends after the second time, and its owner then uses UDP.
+inline constexpr Duration kResourceRetryInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kResourceTimeout = std::chrono::seconds(1);
 // A relay polls only after an interval with this many frames.
 inline constexpr Duration kPollingRateInterval = std::chrono::milliseconds(10);
 inline constexpr size_t kMinPollingFrameCount = 1000;

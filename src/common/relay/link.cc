@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kTenantQuantumWords = 4096;
 // The kernel's queue of unsent bytes is first in, first out, so it is kept short.
 constexpr int kMaxUnsentBytes = 64 << 10;
+// Without the headers of IP and TCP. The kernel subtracts the options.
+constexpr int kSmallSegmentBytes = 1280 - 40;
 constexpr int kKeepaliveIntervalS = 5;
 // The socket does not signal that it has room again.
 constexpr Duration kFullSocketRetryInterval = std::chrono::microseconds(200);
@@ -48,8 +50,10 @@ FileDescriptor OpenLinkSocket() {
   return result;
 }
 
-FileDescriptor ConnectLinkSocket(Word address) {
+FileDescriptor ConnectLinkSocket(Word address, SegmentSize segment_size) {
   FileDescriptor result = OpenLinkSocket();
+  if (segment_size == SegmentSize::kSmall)
+    setsockopt(result.get(), IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes, sizeof(int));
   const sockaddr_in name = wire::UnpackAddress(address).ToSockaddr();
   std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
   return result;

@@ -13,15 +13,17 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "relay/link_pacer.h"
 #include "relay/mirrored_lane.h"
-#include "relay/pacer.h"
 
 namespace capsule::relay {
 
 // Returns a nonblocking TCP socket with the options of a link. Accepted sockets inherit them.
 FileDescriptor OpenLinkSocket();
+// With kSmall, the packets of both directions pass a path with an MTU of 1,280 bytes.
+enum class SegmentSize : uint8_t { kInterface, kSmall };
 // `address` is a result of wire::PackAddress. A failure to connect makes the socket readable.
-FileDescriptor ConnectLinkSocket(Word address);
+FileDescriptor ConnectLinkSocket(Word address, SegmentSize segment_size = SegmentSize::kInterface);
 
 // Returns nothing unless `body` has the size of a `Value`.
 template <typename Value>
@@ -63,7 +65,7 @@ class Link {
     AddRecord(type, stream_id, std::span<const std::byte>(std::as_bytes(std::span(&body, 1))));
   }
 
-  // Reads the socket once. `handle_record` gets the types that neither MirroredLane nor Pacer
+  // Reads the socket once. `handle_record` gets the types that neither MirroredLane nor LinkPacer
   // takes. Returns the number of records.
   size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record);
   // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
@@ -117,7 +119,7 @@ class Link {
 
   FileDescriptor socket_;
   const std::function<TimePoint()> read_clock_;
-  Pacer pacer_;
+  LinkPacer pacer_;
   // Until then the link sends no heartbeat of its own, which a peer without lanes does not expect.
   bool has_had_lane_ = false;
   bool has_failed_ = false;

@@ -8,40 +8,25 @@
 #include "lane/doorbell.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
-#include "relay/link_monitor.h"
 #include "relay/reach_proof.h"
-#include "relay/tunnel.h"
 
 namespace capsule::relay {
 namespace {
 
 // Input waits for at most this many sends.
 constexpr size_t kSendsPerTurn = 2;
-// A tenant's own relay tries TCP this often, and then a tunnel and TCP in turn.
-constexpr int kFirstTcpAttemptCount = 2;
 
 }  // namespace
 
 struct Relay::SwitchLink {
-  SwitchLink(Word address, TimePoint deadline) : address(address), deadline(deadline) {}
+  Word address() const { return connection.switch_address(); }
 
-  Link link{Side::kTenant, FileDescriptor()};
-  const Word address;
-  // The peer gets no byte before it has proved to be a switch.
-  bool has_greeting = false;
-  // For the greeting, and afterwards for the next stream.
-  TimePoint deadline;
-  // Of the present attempt to connect.
-  TimePoint connect_deadline;
-  Duration connect_timeout = kFirstConnectTimeout / 2;
-  // Before the next tunnel.
-  int remaining_tcp_attempt_count = kFirstTcpAttemptCount;
-  // Null while the link uses TCP.
-  std::unique_ptr<TunnelClient> tunnel;
-  LinkMonitor monitor;
+  SwitchConnection connection;
+  // An open link ends then, unless it has a stream.
+  TimePoint idle_deadline;
   uint32_t last_stream_id = 0;
-  std::optional<ReachSecret> sent_secret;
-  absl::flat_hash_map<uint32_t, Stream*> streams;
+  std::optional<ReachSecret> sent_secret = std::nullopt;
+  absl::flat_hash_map<uint32_t, Stream*> streams = {};
 };
 
 struct Relay::Stream {
@@ -65,7 +50,10 @@ struct Relay::Stream {
   lane::RingPosition output_position;
 };
 
-Relay::Relay(Kind kind) : kind_(kind), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+Relay::Relay(Kind kind, LinkEndHandler handle_link_end)
+    : kind_(kind),
+      handle_link_end_(std::move(handle_link_end)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   Watch(prober_.descriptor(), EPOLLIN);
 }
 
@@ -73,18 +61,16 @@ Relay::~Relay() {
   ReadEvents(Clock::now());
   for (const auto& link : links_) {
     // A tenant that still writes cannot delay the end.
-    for (uint32_t count = 0; link->has_greeting && count < lane::kChunkCount; ++count) {
-      if (link->link.SendNow() == 0) break;
+    for (uint32_t count = 0; link->connection.is_open() && count < lane::kChunkCount; ++count) {
+      if (link->connection.link().SendNow() == 0) break;
     }
   }
   RemoveClosingStreams();
   for (const auto& link : links_) {
-    if (link->has_greeting) link->link.SendNow();
+    if (link->connection.is_open()) link->connection.link().SendNow();
   }
   const TimePoint deadline = Clock::now() + kTunnelLingerTimeout;
-  for (const auto& link : links_) {
-    if (link->has_greeting && link->tunnel != nullptr) link->tunnel->Linger(deadline);
-  }
+  for (const auto& link : links_) link->connection.Linger(deadline);
 }
 
 bool Relay::Watch(int descriptor, uint32_t events) const {
@@ -92,60 +78,31 @@ bool Relay::Watch(int descriptor, uint32_t events) const {
   return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-Relay::SwitchLink& Relay::GetLink(Word switch_address, TimePoint now) {
-  const auto found = std::ranges::find(links_, switch_address, &SwitchLink::address);
+Relay::SwitchLink& Relay::GetLink(const LaneClient& client, TimePoint now) {
+  const Word address = client.request.switch_address;
+  const auto found = std::ranges::find(links_, address, &SwitchLink::address);
   if (found != links_.end()) return **found;
-  SwitchLink& link =
-      *links_.emplace_back(std::make_unique<SwitchLink>(switch_address, now + kLinkTimeout));
-  Connect(link, now);
-  return link;
-}
-
-void Relay::Connect(SwitchLink& link, TimePoint now) {
-  UnwatchLink(link);
-  link.tunnel.reset();
-  if (kind_ == Kind::kInProcess &&
-      (link.link.has_failed() || link.remaining_tcp_attempt_count-- == 0)) {
-    OpenTunnel(link, now);
-    link.connect_deadline = now + kTunnelConnectTimeout;
-  } else {
-    link.link.ReplaceSocket(ConnectLinkSocket(link.address));
-    link.connect_deadline = now + (link.connect_timeout *= 2);
-  }
-  next_check_time_ = std::min(next_check_time_, link.connect_deadline);
-  const int descriptor = link.link.descriptor();
-  if (Watch(descriptor, EPOLLIN)) links_by_descriptor_[descriptor] = &link;
-}
-
-void Relay::OpenTunnel(SwitchLink& link, TimePoint now) {
-  // A firewall may refuse one of the two protocols. If both are refused, the switch has ended.
-  TunnelClient::Options options{link.address, {}, /*closes_if_unreachable=*/link.link.has_failed()};
-  for (const auto& [id, stream] : link.streams)
-    options.secrets.push_back(stream->client.request.ticket.secret);
-  FileDescriptor socket;
-  link.tunnel = std::make_unique<TunnelClient>(std::move(options), socket, now);
-  link.link.ReplaceSocket(std::move(socket));
-  link.remaining_tcp_attempt_count = 1;
-  Watch(link.tunnel->descriptor(), EPOLLIN);
-}
-
-// A forked process may hold the descriptor open, so closing it would not end its events.
-void Relay::UnwatchLink(const SwitchLink& link) {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link.link.descriptor(), nullptr);
-  links_by_descriptor_.erase(link.link.descriptor());
-  if (link.tunnel != nullptr)
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link.tunnel->descriptor(), nullptr);
+  const auto history = break_histories_.find(address);
+  const bool keeps_breaking = history != break_histories_.end() && history->second.count > 1 &&
+                              now < history->second.last_time + kBrokenLinkMemory;
+  const SwitchConnection::Options options{
+      address, /*may_use_tunnel=*/kind_ == Kind::kInProcess,
+      keeps_breaking ? SegmentSize::kSmall : client.segment_size};
+  next_check_time_ = now;
+  return *links_.emplace_back(
+      new SwitchLink{{options, epoll_, prober_, now}, now + kLinkIdleTimeout});
 }
 
 void Relay::AddClient(LaneClient client, TimePoint now) {
   const int descriptor = client.connection.get();
   if (!Watch(descriptor, EPOLLHUP | EPOLLONESHOT))
-    return release_queue_.Add(std::make_shared<LaneClient>(std::move(client)));
-  SwitchLink& link = GetLink(client.request.switch_address, now);
+    return ReleaseFiles(std::make_shared<LaneClient>(std::move(client)));
+  SwitchLink& link = GetLink(client, now);
   Stream& stream = *(streams_[descriptor] = std::make_shared<Stream>(std::move(client), link));
   if (stream.client.required_secret) return ChallengeTenant(stream, now);
   link.streams[stream.lane.stream_id()] = &stream;
-  link.link.AddRecord(RecordType::kOpen, stream.lane.stream_id(), stream.client.request);
+  link.connection.link().AddRecord(RecordType::kOpen, stream.lane.stream_id(),
+                                   stream.client.request);
 }
 
 // The stream never joins its link, so no event of the link reaches the tenant.
@@ -154,8 +111,8 @@ void Relay::ChallengeTenant(Stream& stream, TimePoint now) {
   SwitchLink& link = *std::exchange(stream.link, nullptr);
   const ReachSecret& secret = *stream.client.required_secret;
   if (std::exchange(link.sent_secret, secret) != secret)
-    link.link.AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
-  if (link.has_greeting) link.deadline = now + kLinkIdleTimeout;
+    link.connection.link().AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
+  link.idle_deadline = now + kLinkIdleTimeout;
   lane::SendMessage(stream.client.connection, ComputeChallenge(secret));
 }
 
@@ -165,23 +122,26 @@ size_t Relay::ServeTurn(TimePoint now) {
        ++count) {
     if (++next_link_index_ >= links_.size()) next_link_index_ = 0;
     SwitchLink& link = *links_[next_link_index_];
-    const size_t sent_count = link.has_greeting ? link.link.Send(now) : 0;
+    const size_t sent_count = link.connection.Send(now);
     frame_count += sent_count;
     send_count += sent_count > 0 ? 1 : 0;
   }
   if (!closing_streams_.empty()) RemoveClosingStreams();
   watchdogs_.RestartDueWatchdogs(now);
-  if (now >= next_check_time_) {
-    next_check_time_ = now + kLinkCheckInterval;
-    CheckLinks(now);
+  if (now >= next_check_time_) CheckLinks(now);
+  if (kind_ == Kind::kInProcess) {
+    for (const auto& link : links_) link->connection.ServeTunnel(now);
+  } else if (now >= next_heartbeat_time_) {
+    CountHeartbeat(now);
   }
-  if (kind_ == Kind::kInProcess) ServeTunnels(now);
   return frame_count;
 }
 
-void Relay::ServeTunnels(TimePoint now) {
-  for (const auto& link : links_) {
-    if (link->tunnel != nullptr) link->tunnel->Serve(now);
+void Relay::CountHeartbeat(TimePoint now) {
+  next_heartbeat_time_ = now + kWatchdogInterval;
+  for (const auto& [descriptor, stream] : streams_) {
+    if (stream->lane.mapping().is_mapped())
+      ++stream->lane.mapping().memory().to_switch_control.relay_heartbeat_count;
   }
 }
 
@@ -194,13 +154,10 @@ size_t Relay::ReadEvents(TimePoint now) {
     if (const auto entry = links_by_descriptor_.find(descriptor);
         entry != links_by_descriptor_.end()) {
       SwitchLink& link = *entry->second;
-      link.monitor.RecordInput();
-      record_count += link.link.Receive(receive_buffer_, [&](RecordHeader header, auto body) {
+      record_count += link.connection.Receive(receive_buffer_, [&](RecordHeader header, auto body) {
         return HandleRecord(link, header, body);
       });
-      if (!link.link.has_failed()) continue;
-      UnwatchLink(link);
-      next_check_time_ = now;
+      if (link.connection.link().has_failed()) next_check_time_ = now;
     } else if (descriptor == prober_.descriptor()) {
       ReadProbeAnswers(now);
     } else if ((event.events & EPOLLHUP) != 0) {
@@ -215,10 +172,6 @@ size_t Relay::ReadEvents(TimePoint now) {
 }
 
 bool Relay::HandleRecord(SwitchLink& link, RecordHeader header, std::span<const Word> body) {
-  if (!link.has_greeting) {
-    return link.has_greeting =
-               header.type == RecordType::kGreeting && ParseBody<Word>(body) == kGreetingWord;
-  }
   const std::optional<Acceptance> acceptance = ParseBody<Acceptance>(body);
   if (header.type != (acceptance ? RecordType::kAccept : RecordType::kEnd)) return false;
   const auto entry = link.streams.find(header.stream_id);
@@ -236,7 +189,7 @@ void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
   const LaneRequest& request = stream.client.request;
   const FileDescriptor file = lane::CreateLaneFile();
   lane::Mapping mapping(file, GetOffsetIndex(request.ticket));
-  if (!mapping.is_mapped()) return EndStream(stream);
+  if (!mapping.is_mapped()) return EndStream(stream, EndReason::kNoResources);
   mapping.Prefault();
   stream.lane.SetMemory(std::move(mapping), lane::CreateDoorbell(), acceptance.tenant_id);
   stream.output_position = acceptance.position;
@@ -249,7 +202,7 @@ void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
       !lane::SendMessage(stream.client.connection,
                          LaneGrant{request.generation, acceptance.signature},
                          {file.get(), doorbell, stream.watchdog->get()})) {
-    return EndStream(stream);
+    return EndStream(stream, EndReason::kNoResources);
   }
   stream.state = Stream::State::kGranted;
   if (kind_ == Kind::kInProcess) stream.watchdog.reset();
@@ -265,9 +218,9 @@ void Relay::CheckStart(Stream& stream) {
   stream.lane.SetInputPosition(
       {static_cast<uint32_t>(start.frame_number), static_cast<uint32_t>(start.line)});
   stream.lane.StartOutput(stream.output_position);
-  stream.link->link.AddRecord(RecordType::kStart, stream.lane.stream_id(),
-                              stream.lane.input_position());
-  stream.link->link.AddLane(stream.lane);
+  stream.link->connection.link().AddRecord(RecordType::kStart, stream.lane.stream_id(),
+                                           stream.lane.input_position());
+  stream.link->connection.link().AddLane(stream.lane);
 }
 
 void Relay::HandleHangup(Stream& stream) {
@@ -285,85 +238,89 @@ void Relay::RemoveClosingStreams() {
   });
 }
 
-void Relay::EndStream(Stream& stream) {
+void Relay::EndStream(Stream& stream, EndReason reason) {
   if (std::exchange(stream.state, Stream::State::kEnded) == Stream::State::kEnded) return;
   SwitchLink& link = *std::exchange(stream.link, nullptr);
-  link.link.RemoveLane(stream.lane);
-  link.link.AddRecord(RecordType::kEnd, stream.lane.stream_id());
+  link.connection.link().RemoveLane(stream.lane);
+  link.connection.link().AddRecord(RecordType::kEnd, stream.lane.stream_id());
   link.streams.erase(stream.lane.stream_id());
   granted_streams_.erase(stream.lane.doorbell().get());
   // The tenant needs the memory until it hangs up.
-  lane::SendMessage(stream.client.connection, RecordType::kEnd);
+  lane::SendMessage(stream.client.connection, reason);
 }
 
 void Relay::RemoveStream(Stream& stream) {
   const int descriptor = stream.client.connection.get();
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream.lane.doorbell().get(), nullptr);
-  release_queue_.Add(std::move(streams_.extract(descriptor).mapped()));
+  ReleaseFiles(std::move(streams_.extract(descriptor).mapped()));
+}
+
+void Relay::ReleaseFiles(std::shared_ptr<void> owner) {
+  if (kind_ == Kind::kAgent) release_queue_.Add(std::move(owner));
 }
 
 void Relay::ReadProbeAnswers(TimePoint now) {
-  prober_.ReadAnswers([&](Word switch_address) {
+  prober_.ReadAnswers(now, [&](Word switch_address, Duration round_trip_time) {
     const auto link = std::ranges::find(links_, switch_address, &SwitchLink::address);
     if (link == links_.end()) return;
-    (*link)->monitor.RecordProbeAnswer();
+    (*link)->connection.RecordProbeAnswer(round_trip_time);
     next_check_time_ = now;
   });
 }
 
 void Relay::CheckLinks(TimePoint now) {
+  next_check_time_ = now + kLinkCheckInterval;
   std::erase_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
-    if (link->has_greeting ? CheckOpenLink(*link, now) : CheckConnectingLink(*link, now)) {
-      return false;
-    }
-    while (!link->streams.empty()) EndStream(*link->streams.begin()->second);
-    UnwatchLink(*link);
-    return true;
+    const std::optional<EndReason> reason = CheckLink(*link, now);
+    if (reason) EndLink(*link, *reason, now);
+    return reason.has_value();
   });
 }
 
-bool Relay::CheckConnectingLink(SwitchLink& link, TimePoint now) {
-  const bool has_failed = link.link.has_failed();
-  if (now >= link.deadline || (has_failed && (kind_ == Kind::kAgent || link.tunnel != nullptr)))
-    return false;
-  if (has_failed || now >= link.connect_deadline) Connect(link, now);
-  next_check_time_ = std::min(next_check_time_, link.connect_deadline);
-  return true;
+std::optional<EndReason> Relay::CheckLink(SwitchLink& link, TimePoint now) {
+  SwitchConnection& connection = link.connection;
+  if (!link.streams.empty()) link.idle_deadline = now + kLinkIdleTimeout;
+  if (connection.is_open() && now >= link.idle_deadline) return EndReason::kLinkClosed;
+  const auto get_secrets = [&] {
+    std::vector<TicketSecret> secrets;
+    for (const auto& [id, stream] : link.streams)
+      secrets.push_back(stream->client.request.ticket.secret);
+    return secrets;
+  };
+  // A lane that leaves the agent's broken link must not find the idle link of its own relay, and
+  // wait for that to break too.
+  const bool is_monitored = !link.streams.empty() || kind_ == Kind::kInProcess;
+  const int descriptor = connection.link().descriptor();
+  const std::optional<EndReason> reason = connection.Check(is_monitored, get_secrets, now);
+  if (connection.link().descriptor() != descriptor) {
+    links_by_descriptor_.erase(descriptor);
+    links_by_descriptor_[connection.link().descriptor()] = &link;
+  }
+  next_check_time_ = std::min(next_check_time_, connection.check_time());
+  return reason;
 }
 
-bool Relay::CheckOpenLink(SwitchLink& link, TimePoint now) {
-  if (!link.streams.empty()) link.deadline = now + kLinkIdleTimeout;
-  if (link.link.has_failed() || now >= link.deadline) return false;
-  // A lane that leaves the agent's stalled link must not find the idle link of its own relay, and
-  // wait for that to stall too.
-  if (link.streams.empty() && kind_ == Kind::kAgent) return true;
-  switch (link.monitor.Check(link.link.round_trip_time(), now)) {
-    case LinkMonitor::Action::kNone:
-      break;
-    case LinkMonitor::Action::kSendProbe:
-      prober_.SendProbe(link.address);
-      [[fallthrough]];
-    case LinkMonitor::Action::kSendHeartbeat:
-      link.link.RequestEcho();
-      break;
-    case LinkMonitor::Action::kEndBrokenLink:
-    case LinkMonitor::Action::kEndSilentLink:
-      return false;
-  }
-  next_check_time_ = std::min(next_check_time_, link.monitor.check_time());
-  return true;
+void Relay::EndLink(SwitchLink& link, EndReason reason, TimePoint now) {
+  if (handle_link_end_) handle_link_end_(link.address(), reason, link.streams.size());
+  while (!link.streams.empty()) EndStream(*link.streams.begin()->second, reason);
+  links_by_descriptor_.erase(link.connection.link().descriptor());
+  if (reason != EndReason::kLinkBroken) return;
+  absl::erase_if(break_histories_, [&](const auto& entry) {
+    return now >= entry.second.last_time + kBrokenLinkMemory;
+  });
+  BreakHistory& history = break_histories_[link.address()];
+  history = {now, history.count + 1};
 }
 
 TimePoint Relay::PrepareToSleep() {
-  for (const auto& link : links_) link->link.RequestDoorbells();
+  for (const auto& link : links_) link->connection.link().RequestDoorbells();
   lane::FenceRings();
   TimePoint wake_time = std::min(watchdogs_.GetNextRestartTime(),
                                  links_.empty() ? TimePoint::max() : next_check_time_);
-  for (const auto& link : links_) {
-    if (link->has_greeting) wake_time = std::min(wake_time, link->link.GetSendTime());
-    if (link->tunnel != nullptr) wake_time = std::min(wake_time, link->tunnel->GetSendTime());
-  }
+  if (kind_ == Kind::kAgent && !streams_.empty())
+    wake_time = std::min(wake_time, next_heartbeat_time_);
+  for (const auto& link : links_) wake_time = std::min(wake_time, link->connection.GetSendTime());
   return wake_time;
 }
 

@@ -4,12 +4,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "relay/link.h"
 #include "relay/release_queue.h"
-#include "relay/switch_prober.h"
+#include "relay/switch_connection.h"
 #include "relay/watchdog.h"
 
 namespace capsule::relay {
@@ -23,6 +24,8 @@ struct LaneClient {
   // Set if the tenant has yet to prove that it can reach the switch. The switch then gets this
   // instead of the request, and the tenant gets its challenge.
   std::optional<ReachSecret> required_secret = std::nullopt;
+  // For a new link. Only a tenant's own relay takes it from the tenant.
+  SegmentSize segment_size = SegmentSize::kInterface;
 };
 
 // No method blocks. Not thread-safe.
@@ -31,7 +34,10 @@ class Relay {
   // The agent keeps each lane's watchdog timer from expiring.
   enum class Kind : uint8_t { kAgent, kInProcess };
 
-  explicit Relay(Kind kind);
+  // Called on the relay's thread. `lane_count` includes the requests for lanes.
+  using LinkEndHandler = std::function<void(Word switch_address, EndReason, size_t lane_count)>;
+
+  explicit Relay(Kind kind, LinkEndHandler handle_link_end = nullptr);
   // Sends the frames that the rings hold, as far as the sockets take them.
   ~Relay();
 
@@ -43,16 +49,19 @@ class Relay {
   // readable.
   TimePoint PrepareToSleep();
   int descriptor() const { return epoll_.get(); }
+  // False if the process lacked them.
+  bool has_descriptors() const { return epoll_.is_open() && prober_.descriptor() >= 0; }
 
  private:
   struct SwitchLink;
   struct Stream;
 
-  SwitchLink& GetLink(Word switch_address, TimePoint now);
-  void Connect(SwitchLink& link, TimePoint now);
-  void OpenTunnel(SwitchLink& link, TimePoint now);
-  void ServeTunnels(TimePoint now);
-  void UnwatchLink(const SwitchLink& link);
+  struct BreakHistory {
+    TimePoint last_time;
+    int count = 0;
+  };
+
+  SwitchLink& GetLink(const LaneClient& client, TimePoint now);
   bool Watch(int descriptor, uint32_t events) const;
   void ChallengeTenant(Stream& stream, TimePoint now);
   size_t ReadEvents(TimePoint now);
@@ -62,17 +71,23 @@ class Relay {
   void CheckStart(Stream& stream);
   void HandleHangup(Stream& stream);
   // Takes the stream off its link, and tells the tenant.
-  void EndStream(Stream& stream);
+  void EndStream(Stream& stream, EndReason reason = EndReason::kStreamEnded);
   void RemoveStream(Stream& stream);
   void RemoveClosingStreams();
+  // A tenant's own relay shares its files with nobody else, and needs no thread to close them.
+  void ReleaseFiles(std::shared_ptr<void> owner);
   void ReadProbeAnswers(TimePoint now);
   void CheckLinks(TimePoint now);
-  // These two return false if the link must end.
-  bool CheckConnectingLink(SwitchLink& link, TimePoint now);
-  bool CheckOpenLink(SwitchLink& link, TimePoint now);
+  // Returns the reason if the link must end.
+  std::optional<EndReason> CheckLink(SwitchLink& link, TimePoint now);
+  void EndLink(SwitchLink& link, EndReason reason, TimePoint now);
+  // Shows the tenants that the agent runs.
+  void CountHeartbeat(TimePoint now);
 
   const Kind kind_;
+  const LinkEndHandler handle_link_end_;
   const FileDescriptor epoll_;
+  const SwitchProber prober_;
   std::vector<std::unique_ptr<SwitchLink>> links_;
   // By the descriptor of the socket.
   absl::flat_hash_map<int, SwitchLink*> links_by_descriptor_;
@@ -84,7 +99,9 @@ class Relay {
   std::vector<Stream*> closing_streams_;
   size_t next_link_index_ = 0;
   TimePoint next_check_time_;
-  SwitchProber prober_;
+  TimePoint next_heartbeat_time_;
+  // By the address of the switch: its links that broke within kBrokenLinkMemory of each other.
+  absl::flat_hash_map<Word, BreakHistory> break_histories_;
   Link::ReceiveBuffer receive_buffer_;
   ReleaseQueue release_queue_;
   WatchdogSet watchdogs_{release_queue_};

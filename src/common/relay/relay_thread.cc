@@ -3,27 +3,35 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
-#include <csignal>
+#include <thread>
 
+#include "base/status.h"
 #include "relay/limits.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::relay {
 
-RelayThread::RelayThread(Relay::Kind kind, Duration busy_poll_duration)
-    : wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  sigset_t signals;
-  sigset_t previous_signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_SETMASK, &signals, &previous_signals);
-  thread_ = std::thread([=, this] { Run(kind, busy_poll_duration); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+RelayThread::RelayThread() : wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+absl::StatusOr<std::unique_ptr<RelayThread>> RelayThread::Start(
+    Relay::Kind kind, Duration busy_poll_duration, Relay::LinkEndHandler handle_link_end) {
+  std::unique_ptr<RelayThread> result(new RelayThread());
+  auto relay = std::make_unique<Relay>(kind, std::move(handle_link_end));
+  if (!result->wakeup_.is_open() || !relay->has_descriptors())
+    return MakeError(absl::StatusCode::kResourceExhausted, "a relay thread lacks descriptors");
+  absl::StatusOr<Thread> thread = Thread::Start(
+      "capsule-relay", [self = result.get(), relay = std::move(relay), busy_poll_duration] {
+        self->Run(*relay, busy_poll_duration);
+      });
+  if (!thread.ok()) return thread.status();
+  result->thread_ = *std::move(thread);
+  return result;
 }
 
 RelayThread::~RelayThread() {
   is_stopping_ = true;
   eventfd_write(wakeup_.get(), 1);
-  thread_.join();
+  thread_.Join();
 }
 
 void RelayThread::AddClient(LaneClient client) {
@@ -39,9 +47,7 @@ void RelayThread::TakeClients(Relay& relay, TimePoint now) {
   for (LaneClient& client : std::exchange(clients_, {})) relay.AddClient(std::move(client), now);
 }
 
-void RelayThread::Run(Relay::Kind kind, Duration busy_poll_duration) {
-  pthread_setname_np(pthread_self(), "capsule-relay");
-  Relay relay(kind);
+void RelayThread::Run(Relay& relay, Duration busy_poll_duration) {
   TimePoint interval_end;
   TimePoint frame_time;
   size_t interval_frame_count = 0;

@@ -1,11 +1,14 @@
 // Runs a Relay on a thread of its own.
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <atomic>
+#include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
+#include "base/thread.h"
 #include "relay/relay.h"
 
 namespace capsule::relay {
@@ -14,14 +17,18 @@ namespace capsule::relay {
 class RelayThread {
  public:
   // Under load the thread polls for `busy_poll_duration` after each frame, yielding its core. It
-  // handles no signal.
-  RelayThread(Relay::Kind kind, Duration busy_poll_duration);
+  // handles no signal. Fails if the process lacks a thread or descriptors.
+  static absl::StatusOr<std::unique_ptr<RelayThread>> Start(
+      Relay::Kind kind, Duration busy_poll_duration,
+      Relay::LinkEndHandler handle_link_end = nullptr);
   ~RelayThread();
 
   void AddClient(LaneClient client);
 
  private:
-  void Run(Relay::Kind kind, Duration busy_poll_duration);
+  RelayThread();
+
+  void Run(Relay& relay, Duration busy_poll_duration);
   void TakeClients(Relay& relay, TimePoint now);
 
   const FileDescriptor wakeup_;
@@ -30,7 +37,7 @@ class RelayThread {
   std::mutex mutex_;
   // `mutex_` guards it.
   std::vector<LaneClient> clients_;
-  std::thread thread_;
+  Thread thread_;
 };
 
 }  // namespace capsule::relay

@@ -1,13 +1,13 @@
 #include "relay/relayed_lane.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <bit>
 
 #include "base/fork.h"
-#include "base/thread_instance.h"
 #include "lane/socket_directory.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
@@ -26,25 +26,49 @@ FileDescriptor SendAgentRequest(const AgentRequest& request) {
   return lane::ConnectAndSend(lane::GetAgentSocketPath(), request);
 }
 
-// Leaves any other message in the socket.
-std::optional<Challenge> PeekChallenge(const FileDescriptor& connection) {
-  Challenge challenge{};
-  const ssize_t size = recv(connection.get(), &challenge, sizeof(challenge), MSG_PEEK | MSG_TRUNC);
-  return size == sizeof(challenge) ? std::optional(challenge) : std::nullopt;
+// Returns nothing unless the next message has the size of a `Value`. The message stays.
+template <typename Value>
+std::optional<Value> PeekValue(const FileDescriptor& connection) {
+  Value value{};
+  const ssize_t size = recv(connection.get(), &value, sizeof(value), MSG_PEEK | MSG_TRUNC);
+  return size == sizeof(value) ? std::optional(value) : std::nullopt;
 }
 
-// One for each thread, whose network namespace it inherits.
-std::shared_ptr<RelayThread> GetRelayThread() {
+// A thread inherits the network namespace and the cores of its creator. So callers share one if
+// they agree in both. `socket` must be the caller's. Returns null if resources are lacking.
+std::shared_ptr<RelayThread> GetRelayThread(const FileDescriptor& socket) {
   struct SharedThread {
+    uint64_t namespace_cookie = 0;
+    cpu_set_t cores = {};
     std::weak_ptr<RelayThread> thread;
     ProcessOwner owner;
   };
-  SharedThread& shared = ThreadInstance<SharedThread>::GetObject();
-  auto thread = shared.owner.IsInherited() ? nullptr : shared.thread.lock();
-  if (thread == nullptr) {
-    thread = std::make_shared<RelayThread>(Relay::Kind::kInProcess, Duration::zero());
-    shared = {thread, {}};
+  static constinit ForkSafeMutex mutex;
+  static constinit std::vector<SharedThread>* threads = nullptr;
+
+  SharedThread caller;
+  socklen_t size = sizeof(caller.namespace_cookie);
+  // Before Linux 5.14 a thread stands for its namespace.
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &caller.namespace_cookie, &size) != 0)
+    caller.namespace_cookie = gettid();
+  sched_getaffinity(0, sizeof(caller.cores), &caller.cores);
+
+  const std::scoped_lock lock(mutex);
+  if (threads == nullptr) threads = new std::vector<SharedThread>;
+  std::erase_if(*threads, [](const SharedThread& shared) {
+    return shared.owner.IsInherited() || shared.thread.expired();
+  });
+  for (const SharedThread& shared : *threads) {
+    if (shared.namespace_cookie != caller.namespace_cookie ||
+        !CPU_EQUAL(&shared.cores, &caller.cores)) {
+      continue;
+    }
+    if (auto thread = shared.thread.lock()) return thread;
   }
+  const std::shared_ptr<RelayThread> thread =
+      RelayThread::Start(Relay::Kind::kInProcess, Duration::zero()).value_or(nullptr);
+  caller.thread = thread;
+  threads->push_back(std::move(caller));
   return thread;
 }
 
@@ -52,6 +76,8 @@ std::shared_ptr<RelayThread> GetRelayThread() {
 
 std::unique_ptr<RelayedLane> RelayedLane::Connect(const lane::VerifiedOffer& offer,
                                                   const FileDescriptor& epoll) {
+  // Its own relay could not continue the lane.
+  if (!lane::CreateLaneFile().is_open()) return nullptr;
   std::unique_ptr<RelayedLane> lane(new RelayedLane(offer, epoll));
   lane->StartNextRequest();
   lane->connection_ = SendAgentRequest({lane->request_});
@@ -70,6 +96,11 @@ RelayedLane::~RelayedLane() {
   Disconnect();
 }
 
+void RelayedLane::Watch(const FileDescriptor& descriptor, uint32_t events) const {
+  epoll_event event{events, {.fd = descriptor.get()}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event);
+}
+
 void RelayedLane::Unwatch(const FileDescriptor& descriptor) const {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr);
 }
@@ -81,8 +112,7 @@ void RelayedLane::ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor r
   Unwatch(descriptor);
   shutdown(descriptor.get(), SHUT_RDWR);
   std::swap(descriptor, replacement);
-  epoll_event event{events, {.fd = descriptor.get()}};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event);
+  Watch(descriptor, events);
 }
 
 RelayedLane::AttachResult RelayedLane::Attach() { return ContinueRequest(connection_, {}); }
@@ -92,7 +122,7 @@ RelayedLane::AttachResult RelayedLane::ContinueRequest(FileDescriptor& connectio
   // A message that arrived between the two reads below would be taken for a grant.
   if (!IsReadable(connection)) return AttachResult::kPending;
   if (!challenge_) {
-    challenge_ = PeekChallenge(connection);
+    challenge_ = PeekValue<Challenge>(connection);
     if (!challenge_) return AdoptGrant(connection, read_position);
     ReplaceDescriptor(connection, ConnectLinkSocket(request_.switch_address), EPOLLIN);
   } else if (const std::optional<ReachSecret> secret = FetchReachSecret(connection, *challenge_)) {
@@ -138,7 +168,7 @@ void RelayedLane::AdoptWatchdog(FileDescriptor watchdog) {
     return ReplaceDescriptor(watchdog_, std::move(watchdog), EPOLLIN);
   ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
   // The registration outlives the descriptor, so an earlier lane may have left the same one.
-  epoll_event event{EPOLLIN | EPOLLONESHOT, {.fd = kAgentStallEvent}};
+  epoll_event event{EPOLLIN | EPOLLET, {.fd = kAgentStallEvent}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, watchdog.get(), &event) != 0)
     epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, watchdog.get(), &event);
 }
@@ -152,48 +182,97 @@ bool RelayedLane::IsInterrupted() const {
   return state_ >= State::kAwaitingAgent || IsReadable(connection_);
 }
 
+uint32_t RelayedLane::GetAgentHeartbeatCount() const {
+  return mapping_.memory().to_switch_control.relay_heartbeat_count;
+}
+
+bool RelayedLane::StartTimer(Duration timeout) {
+  ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
+  ReplaceDescriptor(watchdog_, std::move(*StartWatchdog(timeout)), EPOLLIN);
+  return watchdog_.is_open();
+}
+
+bool RelayedLane::HandleAgentStall() {
+  if (state_ != State::kOnAgent) return true;
+  state_ = State::kSuspectingAgent;
+  agent_heartbeat_count_ = GetAgentHeartbeatCount();
+  return StartTimer(kStallConfirmationTimeout) || AskThread();
+}
+
+bool RelayedLane::StayIfAgentHasResumed() {
+  // Between two heartbeats the agent has restarted its watchdog, which can expire again.
+  if (GetAgentHeartbeatCount() - agent_heartbeat_count_ < 2) return false;
+  ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
+  Watch(connection_, EPOLLIN);
+  state_ = State::kOnAgent;
+  resource_deadline_.reset();
+  return true;
+}
+
 bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
-  const AttachResult result = pending_connection_.is_open()
-                                  ? ContinueRequest(pending_connection_, read_position)
-                                  : AttachResult::kPending;
-  if (result == AttachResult::kAttached) {
-    Unwatch(pending_connection_);
-    ReplaceDescriptor(connection_, std::exchange(pending_connection_, FileDescriptor()), EPOLLIN);
-    state_ = state_ == State::kAwaitingThread ? State::kInProcess : State::kOnAgent;
-    if (state_ == State::kOnAgent) relay_thread_.reset();
-    failed_request_count_ = 0;
-    return true;
+  if (!IsReadable(pending_connection_)) return CheckRelay();
+  const std::optional<EndReason> reason = PeekValue<EndReason>(pending_connection_);
+  const AttachResult result = ContinueRequest(pending_connection_, read_position);
+  if (result == AttachResult::kPending) return CheckRelay();
+  if (result == AttachResult::kFailed) return HandleFailedRequest(reason);
+  Unwatch(pending_connection_);
+  ReplaceDescriptor(connection_, std::exchange(pending_connection_, FileDescriptor()), EPOLLIN);
+  state_ = state_ == State::kAwaitingThread ? State::kInProcess : State::kOnAgent;
+  if (state_ == State::kOnAgent) {
+    relay_thread_.reset();
+    segment_size_ = SegmentSize::kInterface;
   }
-  if (result == AttachResult::kFailed) {
-    if (state_ == State::kAwaitingThread)
-      return ++failed_request_count_ < kMaxThreadRequestCount && AskThread();
-    if (state_ == State::kAwaitingAgent) return AskThread();
+  failed_request_count_ = 0;
+  resource_deadline_.reset();
+  return true;
+}
+
+bool RelayedLane::HandleFailedRequest(std::optional<EndReason> reason) {
+  if (state_ == State::kAwaitingAgent) return AskThread();
+  if (state_ == State::kAskingAgent) {
     ReplaceDescriptor(pending_connection_, FileDescriptor(), 0);
     state_ = State::kInProcess;
+    return CheckRelay();
   }
+  if (reason.value_or(EndReason::kNoResources) == EndReason::kNoResources) return AwaitResources();
+  return ++failed_request_count_ < kMaxThreadRequestCount && AskThread();
+}
+
+bool RelayedLane::CheckRelay() {
   const bool has_expired = IsReadable(watchdog_);
   switch (state_) {
     case State::kOnAgent:
       return !IsReadable(connection_) || AskThread();
+    case State::kSuspectingAgent:
+      if (IsReadable(connection_)) return AskThread();
+      return !has_expired || StayIfAgentHasResumed() || AskThread();
     case State::kInProcess:
       if (IsReadable(connection_)) return AskThread();
       if (has_expired) AskAgent();
       return true;
     case State::kAskingAgent:
-      // The switch cuts the thread off when it accepts the agent, whose grant then follows.
       if (IsReadable(connection_)) {
+        // The switch cuts the thread off when it accepts the agent, whose grant then follows.
+        if (PeekValue<EndReason>(connection_) != EndReason::kStreamEnded) return AskThread();
         state_ = State::kAwaitingAgent;
         Unwatch(connection_);
-      } else if (has_expired && challenge_) {
+        RestartWatchdog(watchdog_, kWatchdogTimeout);
+      } else if (has_expired) {
+        RestartWatchdog(watchdog_, kAgentSearchInterval);
         // The switch never answers if the agent's secret does not reach it.
-        AskAgent();
+        if (challenge_) AskAgent();
       }
-      RestartWatchdog(watchdog_,
-                      state_ == State::kAwaitingAgent ? kWatchdogTimeout : kAgentSearchInterval);
       return true;
     case State::kAwaitingAgent:
       return !has_expired || AskThread();
     case State::kAwaitingThread:
+      break;
+    case State::kAwaitingResources:
+      if (!has_expired) return true;
+      if (!IsReadable(connection_)) return StayIfAgentHasResumed() || AskThread();
+      AskAgent();
+      if (!pending_connection_.is_open()) return AskThread();
+      state_ = State::kAwaitingAgent;
       break;
   }
   return true;
@@ -207,17 +286,31 @@ void RelayedLane::AskAgent() {
 }
 
 bool RelayedLane::AskThread() {
+  if (PeekValue<EndReason>(connection_) == EndReason::kLinkBroken)
+    segment_size_ = SegmentSize::kSmall;
+  Unwatch(connection_);
+  ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
   std::array<int, 2> pair = {};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()) != 0)
-    return false;
-  state_ = State::kAwaitingThread;
-  Unwatch(connection_);
-  Unwatch(watchdog_);
+    return AwaitResources();
   StartNextRequest();
   ReplaceDescriptor(pending_connection_, FileDescriptor(pair[0]), EPOLLIN);
-  if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread();
-  relay_thread_->AddClient({FileDescriptor(pair[1]), request_});
+  LaneClient client{
+      .connection = FileDescriptor(pair[1]), .request = request_, .segment_size = segment_size_};
+  if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread(pending_connection_);
+  if (relay_thread_ == nullptr) return AwaitResources();
+  state_ = State::kAwaitingThread;
+  relay_thread_->AddClient(std::move(client));
   return true;
+}
+
+bool RelayedLane::AwaitResources() {
+  state_ = State::kAwaitingResources;
+  ReplaceDescriptor(pending_connection_, FileDescriptor(), 0);
+  relay_thread_.reset();
+  const TimePoint now = Clock::now();
+  if (!resource_deadline_) resource_deadline_ = now + kResourceTimeout;
+  return now < *resource_deadline_ && StartTimer(kResourceRetryInterval);
 }
 
 }  // namespace capsule::relay

@@ -20,8 +20,9 @@ class RelayedLane final : public lane::TenantLane {
   // open, so a lane needs no more descriptors than a local one.
   static constexpr int kAgentStallEvent = -2;
 
-  // Returns null if this host has no agent. The lane keeps `epoll`, which must outlive it, up to
-  // date with its descriptors, except for the first connection and the first doorbell.
+  // Returns null if this host has no agent, or if this process may create no memory file. The lane
+  // keeps `epoll`, which must outlive it, up to date with its descriptors, except for the first
+  // connection and the first doorbell.
   static std::unique_ptr<RelayedLane> Connect(const lane::VerifiedOffer& offer,
                                               const FileDescriptor& epoll);
   ~RelayedLane() override;
@@ -29,13 +30,15 @@ class RelayedLane final : public lane::TenantLane {
   AttachResult Attach() override;
   bool HasControlDescriptor(int descriptor) const override;
   bool HandleControlEvent(lane::RingPosition read_position) override;
-  bool HandleAgentStall() override { return state_ != State::kOnAgent || AskThread(); }
+  bool HandleAgentStall() override;
   bool IsInterrupted() const override;
   bool is_relayed() const override { return true; }
 
  private:
   enum class State : uint8_t {
     kOnAgent,
+    // Its watchdog has expired. The lane stays if the agent runs before `watchdog_` expires too.
+    kSuspectingAgent,
     kInProcess,
     // As kInProcess, and `pending_connection_` asks the agent.
     kAskingAgent,
@@ -43,6 +46,8 @@ class RelayedLane final : public lane::TenantLane {
     kAwaitingAgent,
     // The relay has failed, and `pending_connection_` asks the thread.
     kAwaitingThread,
+    // The relay has failed, and the process lacks resources for its own until `watchdog_` expires.
+    kAwaitingResources,
   };
 
   RelayedLane(const lane::VerifiedOffer& offer, const FileDescriptor& epoll)
@@ -59,10 +64,20 @@ class RelayedLane final : public lane::TenantLane {
   AttachResult AdoptGrant(const FileDescriptor& connection, lane::RingPosition read_position);
   void AdoptWatchdog(FileDescriptor watchdog);
   void AskAgent();
-  // Returns false if a resource is lacking.
+  // These return false if the lane has ended.
   bool AskThread();
+  bool AwaitResources();
+  bool HandleFailedRequest(std::optional<EndReason> reason);
+  // For the events of `connection_` and `watchdog_`.
+  bool CheckRelay();
+  // Replaces `watchdog_`. Returns false if the process lacks a descriptor.
+  bool StartTimer(Duration timeout);
+  // Requires that the agent has stalled, and has not ended the lane.
+  bool StayIfAgentHasResumed();
+  uint32_t GetAgentHeartbeatCount() const;
   // Also moves the registration with the epoll instance.
   void ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor replacement, uint32_t events);
+  void Watch(const FileDescriptor& descriptor, uint32_t events) const;
   void Unwatch(const FileDescriptor& descriptor) const;
 
   const FileDescriptor& epoll_;
@@ -73,10 +88,16 @@ class RelayedLane final : public lane::TenantLane {
   State state_ = State::kOnAgent;
   // Those to the thread since the last grant.
   int failed_request_count_ = 0;
-  // That of the relay thread. Closed in State::kOnAgent.
+  // Since the last grant: when the lane ends if resources are still lacking.
+  std::optional<TimePoint> resource_deadline_;
+  // Small once a link has broken, until the agent has the lane again.
+  SegmentSize segment_size_ = SegmentSize::kInterface;
+  // At the start of State::kSuspectingAgent.
+  uint32_t agent_heartbeat_count_ = 0;
+  // The timer of every state but State::kOnAgent.
   FileDescriptor watchdog_;
   FileDescriptor pending_connection_;
-  // Shared by the lanes that have moved on one thread. Null in State::kOnAgent.
+  // Shared with other lanes that have moved. Null in State::kOnAgent.
   std::shared_ptr<RelayThread> relay_thread_;
 };
 

@@ -6,12 +6,25 @@
 #include "relay/limits.h"
 
 namespace capsule::relay {
+namespace {
+
+uint32_t GetSegmentTimeUs(TimePoint now) {
+  return now.time_since_epoch() / std::chrono::microseconds(1) | 1;
+}
+
+}  // namespace
 
 void SegmentStream::Send(TimePoint now, Sender send) {
+  const auto make_header = [&](uint32_t number) {
+    return SegmentHeader{number, consumed_count_, received_mask_, GetSegmentTimeUs(now),
+                         std::exchange(echoed_time_us_, 0)};
+  };
   if (now >= retransmission_time_) {
     retransmission_time_ = TimePoint::max();
     timeout_count_ = std::min(timeout_count_ + 1, kMaxTunnelBackoffCount);
     window_ = kMinWindow;
+    // The first timeout precedes any measurement, and shows no congestion.
+    if (round_trip_time_) recovery_number_ = transmission_count_;
     // Also the received ones, because the acknowledgement of their consumption may be lost.
     for (Segment& segment : output_) segment = {std::move(segment.body)};
   }
@@ -20,11 +33,20 @@ void SegmentStream::Send(TimePoint now, Sender send) {
     if (segment.transmission_number != 0 || segment.is_received) continue;
     segment.transmission_number = ++transmission_count_;
     owes_acknowledgement_ = false;
-    send({first_output_number_ + index, consumed_count_, received_mask_}, segment.body);
+    send(make_header(first_output_number_ + index), segment.body);
   }
-  if (std::exchange(owes_acknowledgement_, false)) send({0, consumed_count_, received_mask_}, {});
-  if (HasOutput() && retransmission_time_ == TimePoint::max())
-    retransmission_time_ = now + kTunnelRetransmissionTimeout * (1 << timeout_count_);
+  if (std::exchange(owes_acknowledgement_, false)) send(make_header(0), {});
+  if (!HasOutput() || retransmission_time_ != TimePoint::max()) return;
+  const Duration timeout = round_trip_time_.value_or(Duration()) +
+                           std::max(4 * round_trip_variation_, kTunnelRetransmissionTimeout);
+  retransmission_time_ = now + std::min(timeout * (1 << timeout_count_), kLinkTimeout / 2);
+}
+
+void SegmentStream::UpdateRoundTripTime(Duration sample) {
+  if (!round_trip_time_) round_trip_time_ = sample;
+  round_trip_variation_ +=
+      (std::chrono::abs(sample - *round_trip_time_) - round_trip_variation_) / 4;
+  *round_trip_time_ += (sample - *round_trip_time_) / 8;
 }
 
 void SegmentStream::ApplyAcknowledgement(const SegmentHeader& header) {
@@ -38,7 +60,8 @@ void SegmentStream::ApplyAcknowledgement(const SegmentHeader& header) {
       continue;
     if (std::exchange(segment.is_received, true)) continue;
     latest_received_number = std::max(latest_received_number, segment.transmission_number);
-    window_ = std::min<float>(window_ + 1 / window_, kMaxWindow);
+    // It doubles in each round trip until the first loss.
+    window_ = std::min<float>(window_ + (recovery_number_ == 0 ? 1 : 1 / window_), kMaxWindow);
   }
   for (Segment& segment : output_) {
     if (segment.is_received || segment.transmission_number >= latest_received_number) continue;
@@ -53,9 +76,13 @@ void SegmentStream::ApplyAcknowledgement(const SegmentHeader& header) {
   retransmission_time_ = TimePoint::max();
 }
 
-void SegmentStream::Receive(const SegmentHeader& header, std::span<const std::byte> body) {
+void SegmentStream::Receive(const SegmentHeader& header, std::span<const std::byte> body,
+                            TimePoint now) {
+  const std::chrono::microseconds sample(GetSegmentTimeUs(now) - header.echoed_time_us);
+  if (header.echoed_time_us != 0 && sample < kLinkTimeout) UpdateRoundTripTime(sample);
   ApplyAcknowledgement(header);
   if (body.empty()) return;
+  echoed_time_us_ = header.time_us;
   owes_acknowledgement_ = true;
   const uint32_t offset = header.number - consumed_count_;
   if (offset >= kMaxWindow) return;

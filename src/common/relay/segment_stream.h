@@ -11,6 +11,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,10 @@ struct SegmentHeader {
   uint32_t consumed_count = 0;
   // Bit n: it holds the segment with the number consumed_count + n.
   uint64_t received_mask = 0;
+  // The sender's clock in microseconds, modulo 2^32. Never 0 with a body.
+  uint32_t time_us = 0;
+  // That of the last segment that has arrived since the sender's previous datagram, or 0.
+  uint32_t echoed_time_us = 0;
 };
 
 // Does not trust the peer. Not thread-safe.
@@ -51,7 +56,7 @@ class SegmentStream {
 
   // ---- Input ----
 
-  void Receive(const SegmentHeader& header, std::span<const std::byte> body);
+  void Receive(const SegmentHeader& header, std::span<const std::byte> body, TimePoint now);
   // Empty unless the next segment has arrived.
   std::span<const std::byte> PeekInput() const { return input_[consumed_count_ % kMaxWindow]; }
   void ConsumeInput();
@@ -68,6 +73,7 @@ class SegmentStream {
 
   uint32_t GetWindow() const { return static_cast<uint32_t>(window_); }
   void ApplyAcknowledgement(const SegmentHeader& header);
+  void UpdateRoundTripTime(Duration sample);
 
   std::deque<Segment> output_;
   // Of the first of those.
@@ -80,11 +86,15 @@ class SegmentStream {
   // Since the peer last consumed a segment.
   int timeout_count_ = 0;
   TimePoint retransmission_time_ = TimePoint::max();
+  // Smoothed, as in RFC 6298.
+  std::optional<Duration> round_trip_time_;
+  Duration round_trip_variation_{};
 
   // By number, modulo kMaxWindow.
   std::array<std::vector<std::byte>, kMaxWindow> input_;
   uint32_t consumed_count_ = 0;
   uint64_t received_mask_ = 0;
+  uint32_t echoed_time_us_ = 0;
   bool owes_acknowledgement_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/file.h"
+#include "base/timing.h"
 #include "capsule/program.h"
 
 namespace capsule::relay {
@@ -12,18 +13,20 @@ namespace capsule::relay {
 // No method blocks. Not thread-safe.
 class SwitchProber {
  public:
+  using AnswerHandler = absl::FunctionRef<void(Word switch_address, Duration round_trip_time)>;
+
   SwitchProber();
 
   // `switch_address` is a result of wire::PackAddress.
-  void SendProbe(Word switch_address) const;
-  // Reads a bounded number of datagrams, and passes on the address of each switch that answered.
-  void ReadAnswers(absl::FunctionRef<void(Word switch_address)> handle_answer) const;
+  void SendProbe(Word switch_address, TimePoint now) const;
+  // Reads a bounded number of datagrams.
+  void ReadAnswers(TimePoint now, AnswerHandler handle_answer) const;
   int descriptor() const { return socket_.get(); }
 
  private:
   const FileDescriptor socket_;
-  // A probe's ID is the switch's address under this mask, because the answer of a host with several
-  // addresses may have another source.
+  // A probe's ID is its time and the switch's address, under this mask. The answer of a host with
+  // several addresses may have another source.
   const uint64_t id_mask_;
 };
 

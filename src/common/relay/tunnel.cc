@@ -41,7 +41,7 @@ Tunnel::Tunnel(FileDescriptor& link_socket, TimePoint now) : receive_time_(now) 
 
 void Tunnel::Receive(const TunnelDatagram& datagram, TimePoint now) {
   receive_time_ = now;
-  stream_.Receive(datagram.header.segment, datagram.body);
+  stream_.Receive(datagram.header.segment, datagram.body, now);
 }
 
 void Tunnel::Send(TunnelHeader header, TimePoint now, Sender send) {
@@ -88,18 +88,10 @@ TunnelClient::TunnelClient(Options options, FileDescriptor& link_socket, TimePoi
       connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
 }
 
-void TunnelClient::SendDatagram(std::span<const std::byte> datagram) {
-  if (send(socket_.get(), datagram.data(), datagram.size(), 0) < 0 && errno == ECONNREFUSED &&
-      options_.closes_if_unreachable) {
-    tunnel_.Close();
-  }
-}
-
 void TunnelClient::ReceiveDatagrams(TimePoint now) {
   std::array<std::byte, kMaxDatagramBytes> bytes;
   for (uint32_t count = 0; count < 2 * SegmentStream::kMaxWindow; ++count) {
     const ssize_t size = recv(socket_.get(), bytes.data(), bytes.size(), 0);
-    if (size < 0 && errno == ECONNREFUSED && options_.closes_if_unreachable) tunnel_.Close();
     if (size < 0) return;
     const auto datagram = ParseTunnelDatagram(std::span(bytes).first(size));
     if (!datagram || datagram->header.relay_id != header_.relay_id) continue;
@@ -110,7 +102,9 @@ void TunnelClient::ReceiveDatagrams(TimePoint now) {
 }
 
 void TunnelClient::Serve(TimePoint now) {
-  const auto send = [this](std::span<const std::byte> datagram) { SendDatagram(datagram); };
+  const auto send = [this](std::span<const std::byte> datagram) {
+    ::send(socket_.get(), datagram.data(), datagram.size(), 0);
+  };
   ReceiveDatagrams(now);
   if (header_.type == TunnelHeader::Type::kSegment) {
     tunnel_.RecordLinkOutput();

@@ -34,7 +34,7 @@ struct TunnelHeader {
   uint64_t switch_id = 0;
   SegmentHeader segment{};
 };
-static_assert(sizeof(TunnelHeader) == 40);
+static_assert(sizeof(TunnelHeader) == 48);
 
 inline constexpr size_t kMaxTunnelBodyBytes = kMaxDatagramBytes - sizeof(TunnelHeader);
 
@@ -78,7 +78,8 @@ class Tunnel {
   bool is_closed_ = false;
 };
 
-// The relay's end, with a UDP socket of its own. No method but Linger blocks. Not thread-safe.
+// The relay's end, with a UDP socket of its own. It ignores ICMP errors, which a firewall can send.
+// No method but Linger blocks. Not thread-safe.
 class TunnelClient {
  public:
   struct Options {
@@ -86,8 +87,6 @@ class TunnelClient {
     Word switch_address = 0;
     // Those that fit a datagram are used.
     std::vector<TicketSecret> secrets;
-    // Whether an ICMP error closes the tunnel.
-    bool closes_if_unreachable = false;
   };
 
   // Sets `link_socket` as Tunnel does.
@@ -102,7 +101,6 @@ class TunnelClient {
 
  private:
   void ReceiveDatagrams(TimePoint now);
-  void SendDatagram(std::span<const std::byte> datagram);
 
   const Options options_;
   const FileDescriptor socket_;

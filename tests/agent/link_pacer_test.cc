@@ -1,5 +1,5 @@
 // The links of one host on a simulated network, whose two directions are queues that all share.
-#include "relay/pacer.h"
+#include "relay/link_pacer.h"
 
 #include <gtest/gtest.h>
 
@@ -68,12 +68,12 @@ class SimulatedHost {
 
  private:
   struct End {
-    Pacer pacer;
+    LinkPacer pacer;
     // The start times of those that wait.
     std::deque<TimePoint> frames;
   };
   struct SimulatedLink {
-    std::array<End, 2> ends = {{{Pacer(Side::kTenant), {}}, {Pacer(Side::kSwitch), {}}}};
+    std::array<End, 2> ends = {{{LinkPacer(Side::kTenant), {}}, {LinkPacer(Side::kSwitch), {}}}};
   };
   struct Packet {
     TimePoint arrival_time;
@@ -132,12 +132,12 @@ class SimulatedHost {
   Results results_;
 };
 
-TEST(PacerTest, SendsAtOnceOnAnIdlePath) {
+TEST(LinkPacerTest, SendsAtOnceOnAnIdlePath) {
   SimulatedHost host(48, {.round_trip_time = milliseconds(2)});
   EXPECT_LT(host.Run(seconds(1), 5000).GetLatencyMs(0.99), 2.2);
 }
 
-TEST(PacerTest, KeepsAFewPacketsOfEachLinkQueuedWhateverThePacketRate) {
+TEST(LinkPacerTest, KeepsAFewPacketsOfEachLinkQueuedWhateverThePacketRate) {
   for (const size_t link_count : {4, 48, 400}) {
     for (const size_t packets_per_s : {10'000, 90'000}) {
       SCOPED_TRACE(testing::Message() << link_count << " links, " << packets_per_s << " packets/s");
@@ -156,7 +156,7 @@ TEST(PacerTest, KeepsAFewPacketsOfEachLinkQueuedWhateverThePacketRate) {
   }
 }
 
-TEST(PacerTest, StalledPathGetsFewPacketsAndLatencyIsNormalSoonAfter) {
+TEST(LinkPacerTest, StalledPathGetsFewPacketsAndLatencyIsNormalSoonAfter) {
   SimulatedHost host(48, {.packets_per_s = 30'000, .round_trip_time = milliseconds(2)});
   const double normal_ms = host.Run(seconds(1), 300'000).GetLatencyMs(0.99);
   host.Stall(milliseconds(500));
@@ -165,7 +165,7 @@ TEST(PacerTest, StalledPathGetsFewPacketsAndLatencyIsNormalSoonAfter) {
   EXPECT_LT(host.Run(milliseconds(200), 300'000).GetLatencyMs(0.99), 1.5 * normal_ms);
 }
 
-TEST(PacerTest, FloodFillsASlowPathButNotItsQueue) {
+TEST(LinkPacerTest, FloodFillsASlowPathButNotItsQueue) {
   for (const double bytes_per_s : {125e3, 1.25e6, 12.5e6}) {
     SCOPED_TRACE(bytes_per_s);
     SimulatedHost host(1, {.bytes_per_s = bytes_per_s});
@@ -179,7 +179,7 @@ TEST(PacerTest, FloodFillsASlowPathButNotItsQueue) {
   }
 }
 
-TEST(PacerTest, CarriesTheLoadAfterARouteBecomesLonger) {
+TEST(LinkPacerTest, CarriesTheLoadAfterARouteBecomesLonger) {
   SimulatedHost host(4, {});
   host.Run(seconds(1), 100'000);
   host.set_path({.round_trip_time = milliseconds(200)});
@@ -189,14 +189,14 @@ TEST(PacerTest, CarriesTheLoadAfterARouteBecomesLonger) {
   EXPECT_LT(results.GetLatencyMs(0.5), 2 * 200);
 }
 
-TEST(PacerTest, RefusesTheEchoOfAHeartbeatThatItHasNotSent) {
-  Pacer pacer(Side::kSwitch);
+TEST(LinkPacerTest, RefusesTheEchoOfAHeartbeatThatItHasNotSent) {
+  LinkPacer pacer(Side::kSwitch);
   EXPECT_TRUE(pacer.RecordHeartbeat({1, /*echoed_number=*/0, 0, 0}, {}));
   EXPECT_FALSE(pacer.RecordHeartbeat({2, /*echoed_number=*/1, 0, 0}, {}));
 }
 
-TEST(PacerTest, KeepsABoundedHistoryForAPeerThatEchoesNothing) {
-  Pacer pacer(Side::kSwitch);
+TEST(LinkPacerTest, KeepsABoundedHistoryForAPeerThatEchoesNothing) {
+  LinkPacer pacer(Side::kSwitch);
   int heartbeat_count = 0;
   for (int count = 0; count < 10'000; ++count) heartbeat_count += pacer.RecordSend(8, {}) ? 1 : 0;
   EXPECT_LE(heartbeat_count, 1024);

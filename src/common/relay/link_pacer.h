@@ -19,11 +19,11 @@
 namespace capsule::relay {
 
 // Does not trust the peer. Not thread-safe.
-class Pacer {
+class LinkPacer {
  public:
   // The relay sets the rhythm, and the switch sends after each of its sends. So replies do not wait
   // for a second interval, and they carry TCP's acknowledgements.
-  explicit Pacer(Side side) : side_(side) {}
+  explicit LinkPacer(Side side) : side_(side) {}
 
   // The earliest time of the next send.
   TimePoint send_time() const { return send_time_; }

@@ -1,4 +1,4 @@
-#include "relay/pacer.h"
+#include "relay/link_pacer.h"
 
 #include <algorithm>
 
@@ -23,7 +23,7 @@ constexpr double kMaxWindowGain = 4;
 
 }  // namespace
 
-Duration Pacer::GetInterval() const {
+Duration LinkPacer::GetInterval() const {
   const Duration queueing_delay =
       round_trip_time_ - std::min(round_trip_time_, min_round_trip_time_);
   const Duration interval =
@@ -32,11 +32,11 @@ Duration Pacer::GetInterval() const {
   return std::clamp(interval, kMinSendInterval, kMaxSendInterval);
 }
 
-size_t Pacer::GetFullSendBytes() const {
+size_t LinkPacer::GetFullSendBytes() const {
   return std::min(window_ / kFullSendsPerWindow, kMaxFullSendBytes);
 }
 
-size_t Pacer::GetAvailableBytes() const {
+size_t LinkPacer::GetAvailableBytes() const {
   const size_t in_flight_byte_count = GetInFlightBytes();
   // A send that the window cut short would wait for the interval although it has a backlog.
   const bool has_room =
@@ -45,12 +45,12 @@ size_t Pacer::GetAvailableBytes() const {
   return has_room ? GetFullSendBytes() : 0;
 }
 
-bool Pacer::NeedsHeartbeat() const {
+bool LinkPacer::NeedsHeartbeat() const {
   return unechoed_sends_.size() < kMaxHeartbeatCount &&
          (owes_echo_ || must_request_echo_ || (!has_requested_echo_ && GetAvailableBytes() == 0));
 }
 
-std::optional<Heartbeat> Pacer::RecordSend(size_t byte_count, TimePoint now) {
+std::optional<Heartbeat> LinkPacer::RecordSend(size_t byte_count, TimePoint now) {
   const Duration interval = GetInterval() * (side_ == Side::kSwitch ? 2 : 1);
   token_time_ = std::clamp(token_time_, now - kMaxSendBurst * interval, now) + interval;
   const bool is_full = byte_count >= GetFullSendBytes();
@@ -72,7 +72,7 @@ std::optional<Heartbeat> Pacer::RecordSend(size_t byte_count, TimePoint now) {
                    has_requested_echo_};
 }
 
-bool Pacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
+bool LinkPacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
   const uint16_t remaining_count = sent_number_ - heartbeat.echoed_number;
   if (remaining_count > unechoed_sends_.size()) return false;
   const bool was_blocked = GetAvailableBytes() == 0;
@@ -98,14 +98,14 @@ bool Pacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
   return true;
 }
 
-void Pacer::UpdateRoundTripTime(Duration sample) {
+void LinkPacer::UpdateRoundTripTime(Duration sample) {
   min_round_trip_time_ = std::min(min_round_trip_time_, sample);
   // A stalled thread or host gives one long sample, which says little about the path.
   round_trip_time_ += (std::min(sample, 2 * round_trip_time_) - round_trip_time_) / 4;
   round_trip_time_ = std::max(round_trip_time_, min_round_trip_time_);
 }
 
-void Pacer::UpdateWindow(const UnechoedSend& send, Duration sample, TimePoint now) {
+void LinkPacer::UpdateWindow(const UnechoedSend& send, Duration sample, TimePoint now) {
   base_round_trip_time_ = std::min(base_round_trip_time_, sample);
   const Duration allowed_time = 4 * base_round_trip_time_ + kMaxQueueingDelay;
   // What the path delivers in `allowed_time`, if the bytes in flight took `duration`.
