@@ -20,7 +20,7 @@ Bypasses and their replies were 96% of the UDP packets, and kept the collapse go
 ## The design
 
 The prober already has a round trip to each switch, which includes no endpoint and no queue of the channel. It publishes a `PathDelay` in each route, and every fixed time became a minimum.
-[client.md](../docs/client.md) has the rules. A switch on the client's host has no delay, so nothing changes there.
+[client.md](../docs/client.md#slow-paths) has the rules. A switch on the client's host has no delay, so nothing changes there.
 
 | Option | Verdict |
 |---|---|

@@ -195,7 +195,7 @@ class Allocation {
   // True in a child process that got the handle through fork. It then sends no capsules and gets no
   // updates: open the allocation again, with a new Client.
   bool IsInherited() const;
-  // False while the handle is lost, has no switch, or its switch left the latest probe unanswered.
+  // False while the handle is lost, has no switch, or its switch has stopped answering probes.
   // A service that can work without its switch then need not wait for it. Lock-free.
   bool IsSwitchAvailable() const;
   // Where a switch has redirected the handle, unless GetInfo().switch_address is that already.

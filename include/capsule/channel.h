@@ -129,7 +129,7 @@ struct ChannelOptions {
   // A switch's batch is sent when it has this many capsules. 1: one datagram and send for each.
   uint32_t max_batch = 64;
   // Poll sends a partial batch once its first capsule has waited this long. While earlier ones are
-  // unanswered, a congested network can delay it by up to 50 ms.
+  // unanswered, a congested network can delay it by up to 100 ms.
   std::chrono::microseconds max_fill_delay{0};
   // How long an attempt waits for its reply. None starts later than this after the first.
   std::chrono::milliseconds timeout{1000};

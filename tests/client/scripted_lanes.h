@@ -94,10 +94,11 @@ class ScriptedLane {
     return replies;
   }
 
-  void Reply(const LaneRequest& request, ReplyStatus status,
-             const std::vector<Word>& results = {}) {
+  void Reply(const LaneRequest& request, ReplyStatus status, const std::vector<Word>& results = {},
+             uint8_t flags = 0) {
     ASSERT_TRUE(writer_.HasRoom());
     writer_.GetFrameAs<lane::ReplyFrame>().reply = {
+        .flags = flags,
         .result_count = static_cast<uint8_t>(results.size()),
         .status = status,
         .request_id = request.request_id,

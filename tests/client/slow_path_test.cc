@@ -1,6 +1,7 @@
 // A path that is slow, and not interrupted, starts no fallback and gets fewer packets.
 #include <deque>
 
+#include "client/destination.h"
 #include "client/prober.h"
 #include "client/scripted_lanes.h"
 #include "client/switch_paths.h"
@@ -53,6 +54,33 @@ TEST(SwitchPathsTest, OnlyAQueueSpacesSendsAndADeadSwitchFollowsTheOthers) {
   EXPECT_EQ(paths.GetDelay(kRemoteSwitch).GetSendInterval(), 10ms);
 }
 
+TEST(SwitchPathsTest, LostProbesCountAsAQueue) {
+  SwitchPaths paths;
+  RunProbeRounds(paths, 8, 1ms);
+  for (int count = 0; count < 8; ++count) {
+    paths.RecordRoundTrip(kRemoteSwitch, 1ms, /*wait=*/41ms);
+    paths.FinishRound();
+  }
+  EXPECT_EQ(paths.GetDelay(kRemoteSwitch).GetSendInterval(), 40ms);
+}
+
+TEST(SetUpWindowTest, GrowsWithTimeAndSlowlyBehindAQueue) {
+  const TimePoint start{1h};
+  Destination destination(/*packed_address=*/1);
+  destination.PrepareSend(start);
+  destination.sender_id = 1;
+  destination.LimitWindowForSetUp(start);
+  const auto get_window = [&](Duration elapsed) {
+    destination.PrepareSend(start + elapsed);
+    return destination.GetFreeWindow();
+  };
+  EXPECT_EQ(get_window(0ms), 2);
+  EXPECT_EQ(get_window(800ms), 8);
+  destination.path_delay.queue_delay_us = 50'000;
+  EXPECT_EQ(get_window(2700ms), 8);
+  EXPECT_EQ(get_window(20s), CongestionWindow::kInitialSize);
+}
+
 class SlowPathTest : public testing::Test {
  protected:
   // Polls the channel for `duration`, and calls `step` about once in each millisecond.
@@ -86,7 +114,7 @@ class SlowPathTest : public testing::Test {
   AllocationRegistry registry_{[](const Notice&) {}};
   const std::shared_ptr<AllocationTracker> tracker_ = registry_.Open(MakeInfo());
   const Allocation allocation_{tracker_};
-  const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 60s}).value();
+  std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 60s}).value();
 };
 
 TEST_F(SlowPathTest, QueueOfALaneThatAnswersIsNotBypassedUntilItStops) {
@@ -134,7 +162,7 @@ TEST_F(SlowPathTest, QueueDelayMergesDatagramsButFlushSendsAtOnce) {
   node_.Connect(*channel_);
   SetPathDelay(500ms, 50ms);
   const TimePoint start = Clock::now();
-  RunChannel(200ms, [&] { channel_->Submit(allocation_, program_, {}); });
+  RunChannel(200ms, [&] { ASSERT_TRUE(channel_->Submit(allocation_, program_, {})); });
   EXPECT_LE(channel_->GetCounters().batches, 3 + (Clock::now() - start) / 50ms);
   channel_->Flush();
   EXPECT_EQ(channel_->GetCounters().sent, channel_->GetCounters().submitted);
@@ -145,12 +173,69 @@ TEST_F(SlowPathTest, QueueDelayMergesBypasses) {
   const TimePoint start = Clock::now();
   size_t send_count = 0;
   RunChannel(200ms, [&] {
-    channel_->Submit(allocation_, program_, {.bypass = Bypass::kAlways});
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {.bypass = Bypass::kAlways}));
     send_count += CountBypassDatagrams() > 0 ? 1 : 0;
   });
   EXPECT_GT(send_count, 0);
   // With one retransmission for each 200 ms.
   EXPECT_LE(send_count, 3 + (Clock::now() - start) / 40ms);
+}
+
+TEST_F(SlowPathTest, FlushSendsAPacedBypass) {
+  SetPathDelay(500ms, 100ms);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {.bypass = Bypass::kAlways}));
+    channel_->Flush();
+    EXPECT_EQ(CountBypassDatagrams(), 1);
+  }
+}
+
+TEST_F(SlowPathTest, ReadsBypassInAWindow) {
+  SetPathDelay(500ms, {});
+  tracker_->MarkSilent(node_.address(), /*epoch=*/1);
+  for (int count = 0; count < 1000; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, read_));
+  channel_->Flush();
+  const size_t count = CountBypassDatagrams();
+  EXPECT_GT(count, 0);
+  EXPECT_LT(count, 10);
+}
+
+TEST_F(SlowPathTest, CapsulesBehindAFullWindowChangeToANewLane) {
+  channel_ = Channel::Open({.max_batch = 1, .timeout = 60s}).value();
+  const auto secret = AwaitLaneRequest(node_, *channel_, allocation_);
+  SetPathDelay(500ms, {});
+  for (int count = 0; count < 100; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  const std::vector<ReceivedRequest> requests = node_.Receive();
+  ASSERT_EQ(requests.size(), CongestionWindow::kInitialSize);
+  ASSERT_TRUE(lane_.Connect(node_, {kLoopback.ip, channel_->GetLocalAddress().port},
+                            lane::Role::kChannel, lane::MakeChannelKey(secret),
+                            [&] { channel_->Poll(); }));
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  node_.Reply(requests[0], ReplyStatus::kOk);
+  size_t count = requests.size();
+  EXPECT_TRUE(WaitUntil([&] {
+    channel_->Poll();
+    return (count += lane_.ReadCapsules().size()) == 101;
+  }));
+}
+
+TEST_F(SlowPathTest, HeldCapsulesExpireWhileOthersTimeOut) {
+  channel_ = Channel::Open({.timeout = 200ms}).value();
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  const Program forward = Program::Assemble("forward 0").value();
+  for (int count = 0; count < 20'000; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, forward, {}));
+  // The endpoint answers so steadily that it never counts as dead, but only one of each batch.
+  const TimePoint start = Clock::now();
+  while (channel_->GetPendingCount() > 0 && Clock::now() < start + 10s) {
+    const std::vector<capsule::LaneRequest> requests = lane_.ReadCapsules();
+    if (!requests.empty()) lane_.Reply(requests[0], ReplyStatus::kOk, {}, wire::kEndpointFlag);
+    channel_->Poll();
+    std::this_thread::sleep_for(5ms);
+  }
+  EXPECT_LT(Clock::now() - start, 3s);
 }
 
 TEST_F(SlowPathTest, SilentEndpointGetsOneRetransmissionAtATime) {

@@ -66,11 +66,12 @@ void Admission::ReleaseHeldCapsules(TimePoint now) {
     RecordShortage(*flow, now);
     // Without a switch they reach no endpoint's queue, or they bypass it in order to reach one.
     const bool releases_all = !flow->IsCurrent() || !flow->route.IsSwitchAvailable();
-    while (!slot_indexes.empty() &&
-           (releases_all || flow->CountInFlight() < flow->credits.limit())) {
+    for (; !slot_indexes.empty(); slot_indexes.pop_front()) {
+      if (!capsules_.ExpireQueuedCapsule(slot_indexes.front(), now)) {
+        if (!releases_all && flow->CountInFlight() >= flow->credits.limit()) break;
+        dispatcher_.Dispatch(slot_indexes.front());
+      }
       --flow->held_count;
-      dispatcher_.Dispatch(slot_indexes.front());
-      slot_indexes.pop_front();
     }
     if (slot_indexes.empty()) return true;
     next_deadline_ = std::min(next_deadline_, flow->credits.GetIntervalEnd());

@@ -26,7 +26,7 @@ class Admission {
     return CheckLimits(flow, program, request);
   }
 
-  // Keeps the capsule, whose timeout does not run, until its flow has a credit.
+  // Keeps the capsule until its flow has a credit. Its timeout runs only if others time out.
   void Hold(uint32_t slot_index);
   bool HasHeldCapsules() const { return !held_slots_.empty(); }
   // Dispatches the held capsules that have a credit.

@@ -74,18 +74,19 @@ void BypassTransport::RemoveCompletedEntries(bool visits_all, TimePoint now) {
     if (entry.last_send_time != TimePoint() && now < entry.deadline) {
       TimePoint& time = queue_->silences[entry.endpoint].answered_send_time;
       time = std::max(time, entry.last_send_time);
+      if (queue_->window < 2 * queue_->entries.size()) ++queue_->window;
     }
     return true;
   };
   std::deque<Entry>& entries = queue_->entries;
   while (!entries.empty() && remove(entries.front())) entries.pop_front();
   if (visits_all) std::erase_if(entries, remove);
+  if (entries.empty()) queue_->window = kInitialCredits;
 }
 
-bool BypassTransport::ScheduleSend(Entry& entry, TimePoint now) {
-  const Duration interval = std::max<Duration>(
-      capsules_.options().retry_interval,
-      capsules_[entry.slot_index].flow->route.GetPathDelay().GetMinRetransmissionTimeout());
+bool BypassTransport::ScheduleSend(Entry& entry, PathDelay delay, TimePoint now) {
+  const Duration interval =
+      std::max<Duration>(capsules_.options().retry_interval, delay.GetMinRetransmissionTimeout());
   if (entry.last_send_time != TimePoint()) {
     Silence& silence = queue_->silences[entry.endpoint];
     if (silence.answered_send_time < entry.last_send_time) {
@@ -102,8 +103,8 @@ void BypassTransport::RunTimers(TimePoint now) {
   if (now < GetNextDeadline()) return;
   std::deque<Entry>& entries = queue_->entries;
   const bool is_check_due = queue_->check_time <= now;
-  const size_t unsent_count =
-      queue_->first_send_time <= now ? std::exchange(queue_->unsent_count, 0) : 0;
+  const bool is_send_due = queue_->first_send_time <= now;
+  const size_t unsent_count = is_send_due ? std::exchange(queue_->unsent_count, 0) : 0;
   if (unsent_count > 0) queue_->last_send_time = now;
   RemoveCompletedEntries(/*visits_all=*/is_check_due, now);
   StagedSend send(socket_);
@@ -117,8 +118,12 @@ void BypassTransport::RunTimers(TimePoint now) {
     // The endpoint holds it until the channel has answered, so it stays pending until then.
     const bool awaits_query = !slot.options.expect_reply && !slot.options.idempotent &&
                               !queue_->known_endpoints.contains(entry.endpoint);
-    if (entry.last_send_time == TimePoint() && unsent_count == 0 && !has_expired) continue;
-    if (!has_expired && now >= entry.next_send_time && ScheduleSend(entry, now)) {
+    const PathDelay delay = slot.flow->route.GetPathDelay();
+    const bool is_beyond_window = index >= queue_->window && delay.IsRemote() &&
+                                  slot.options.idempotent && slot.options.expect_reply;
+    if (entry.last_send_time == TimePoint() && !has_expired && (!is_send_due || is_beyond_window))
+      continue;
+    if (!has_expired && now >= entry.next_send_time && ScheduleSend(entry, delay, now)) {
       if (awaits_query && queue_->awaited_endpoints.insert(entry.endpoint).second) {
         queue_->query_deadline = now + kMaxSenderIdWait;
       }

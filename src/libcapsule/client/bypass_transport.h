@@ -10,6 +10,7 @@
 #include <set>
 
 #include "client/dispatcher.h"
+#include "client_limits/limits.h"
 #include "port/socket.h"
 
 namespace capsule::client {
@@ -70,9 +71,12 @@ class BypassTransport {
     // every interface or is behind a NAT.
     std::map<Address, uint64_t> stream_ids;
     uint64_t next_sequence = 1;
-    // In order of sequence. The last `unsent_count` have not been sent. Some may have completed.
+    // In order of sequence. The last `unsent_count` are new. Some may have completed.
     std::deque<Entry> entries;
     size_t unsent_count = 0;
+    // On a remote path, how many entries may have been sent. It grows with each answer, so that a
+    // path that only seemed dead is not flooded.
+    size_t window = kInitialCredits;
     // When those are due, and when the last ones were sent.
     TimePoint first_send_time;
     TimePoint last_send_time;
@@ -90,7 +94,7 @@ class BypassTransport {
   // Forgets the completed entries, and notes which of them were answered.
   void RemoveCompletedEntries(bool visits_all, TimePoint now);
   // Requires now >= entry.next_send_time. Returns false if the entry waits for another interval.
-  bool ScheduleSend(Entry& entry, TimePoint now);
+  bool ScheduleSend(Entry& entry, PathDelay delay, TimePoint now);
   uint64_t GetStreamId(Address endpoint);
   // Returns false if `buffer` is full.
   bool AppendForward(const Entry& entry, wire::SendBuffer& buffer);

@@ -141,7 +141,7 @@ struct alignas(64) CapsuleSlot {
 
   uint32_t generation = 0;
   uint32_t attempt_index = 0;
-  // Of the first attempt, or of the first wait for a switch.
+  // Of the first attempt, or of the first wait for a switch. Before those, of the submission.
   CompactTime start_time;
   Progress progress;
   Options options;

@@ -81,6 +81,7 @@ uint32_t Channel::Impl::AddCapsule(client::Flow& flow, const Program& program,
 [[gnu::noinline]] void Channel::Impl::RouteCapsule(uint32_t slot_index, const Request& request,
                                                    bool is_held) {
   const client::Flow& flow = *capsules_[slot_index].flow;
+  capsules_[slot_index].start_time = client::CompactTime(ReadCoarseClock());
   if (flow.route.owner().IsInherited()) [[unlikely]] {
     capsules_.CompleteWithoutReply(slot_index, Outcome::kInherited);
   } else if (request.bypass != Bypass::kNever && RouteBypassCapsule(slot_index, request)) {
@@ -175,7 +176,7 @@ void Channel::Impl::Flush() {
   ReceiveOneWayAnswers(now);
   const bool has_bypasses =
       bypass_.HasUnsentCapsules() || bypass_gate_.flush_deadline() != TimePoint();
-  if (has_bypasses) bypass_.RunTimers(Clock::now());
+  if (has_bypasses) bypass_.Flush(Clock::now());
   datagrams_.SendBatches(TimePoint::max(), now);
   // Nobody need poll a channel that awaits no reply, but its switch may have offered it a lane, or
   // the relay of a lane may have failed.

@@ -64,9 +64,11 @@ void DatagramTransport::ParkBlockedCapsules(Destination& destination, size_t max
   for (const auto entry : destination.batch.GetFront(count)) {
     const uint32_t slot_index = Batch::GetSlotIndex(entry);
     CapsuleSlot& slot = capsules_[slot_index];
-    // An earlier silence, which has ended, does not count against a capsule that was never sent.
-    if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk &&
-        slot.start_time.Expand(now) < destination.latest_answered_send_time) {
+    if (slot.flow->timeout_time > slot.start_time.Expand(now)) {
+      slot.progress.has_start_time = true;
+    } else if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk &&
+               slot.start_time.Expand(now) < destination.latest_answered_send_time) {
+      // An earlier silence, which has ended, does not count against a capsule that was never sent.
       slot.progress.has_start_time = false;
     }
     dispatcher_.Park(slot_index);

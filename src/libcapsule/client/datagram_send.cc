@@ -1,6 +1,7 @@
 // The send path of a DatagramTransport: batches and the window.
 #include <algorithm>
 
+#include "base/host_addresses.h"
 #include "client/capsule_encoder.h"
 #include "client/datagram_transport.h"
 #include "client_limits/limits.h"
@@ -27,12 +28,13 @@ Destination* DatagramTransport::QueueNewCapsule(uint32_t slot_index, Word switch
   const ChannelOptions& options = capsules_.options();
   Destination& destination = destinations_.GetDestination(switch_address);
   destination.batch.PushBack(Batch::MakeEntry(slot_index, capsules_[slot_index].program));
-  if (destination.is_blocked) return nullptr;
   const size_t size = destination.batch.size();
+  if (size == 1 || destination.is_blocked)
+    destination.path_delay = capsules_[slot_index].flow->route.GetPathDelay();
+  if (destination.is_blocked) return nullptr;
   if (size >= options.max_batch) return &destination;
   if (size == 1) {
     const bool is_due = options.max_fill_delay.count() == 0;
-    destination.path_delay = capsules_[slot_index].flow->route.GetPathDelay();
     SetBatchDeadline(destination,
                      std::max(is_due ? TimePoint() : Clock::now() + options.max_fill_delay,
                               destination.GetEarliestSendTime()));
@@ -89,6 +91,9 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
   const Address address = wire::UnpackAddress(destination.packed_address);
   destination.PrepareSend(now);
   Batch& batch = destination.batch;
+  if (destination.is_blocked) [[unlikely]] {
+    DivertBlockedCapsules(batch, now);
+  }
   while (batch.size() > 0 && destination.GetFreeWindow() > 0) {
     std::span entries = batch.GetFront(batch.size());
     if (entries.size() > 1) {
@@ -121,6 +126,14 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
   }
 }
 
+[[gnu::noinline]] void DatagramTransport::DivertBlockedCapsules(Batch& batch, TimePoint now) {
+  for (; batch.size() > 0; batch.PopFront(1)) {
+    const uint32_t slot_index = Batch::GetSlotIndex(batch.GetFront(1)[0]);
+    if (!capsules_.ExpireQueuedCapsule(slot_index, now) && !dispatcher_.SendInLane(slot_index))
+      return;
+  }
+}
+
 [[gnu::noinline]] void DatagramTransport::SetBlocked(Destination& destination, bool is_blocked,
                                                      TimePoint now) {
   if (is_blocked) ScheduleTimers(destination, GetSilenceDeadline(destination));
@@ -138,12 +151,19 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
   destination.interval_sent_count = 0;
 }
 
+[[gnu::noinline]] bool DatagramTransport::ExpectsRelayedLane(const Destination& destination) {
+  const Address address = wire::UnpackAddress(destination.packed_address);
+  return socket_.lanes().is_enabled() && !IsLocalIp(address.ip) &&
+         port::LaneSet::CanReachSwitch(address);
+}
+
 inline uint32_t DatagramTransport::TrackDatagram(Destination& destination, uint64_t sequence,
                                                  TimePoint now) {
   if (destination.sender_id == 0) [[unlikely]] {
     ++sender_id_request_count_;
     if (!std::exchange(destination.has_requested_sender_id, true)) {
       sender_id_deadline_ = now + kMaxSenderIdWait;
+      if (ExpectsRelayedLane(destination)) destination.LimitWindowForSetUp(now);
     }
   }
   ScheduleTimers(destination, now + GetRetransmissionTimeout(destination));

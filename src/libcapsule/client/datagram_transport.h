@@ -97,15 +97,21 @@ class DatagramTransport {
   void SendDueBatches(TimePoint limit, TimePoint now);
   // Sends as much of the batch as the window allows, and leaves the rest blocked.
   void SendBatch(Destination& destination, StagedSend& send, TimePoint now);
+  // Removes the first capsules while they have expired or have got a lane.
+  void DivertBlockedCapsules(Batch& batch, TimePoint now);
   // Starts an attempt of as many of `entries` as fit one datagram.
   EncodedDatagram EncodeDatagram(Destination& destination, std::span<const Batch::Entry> entries,
                                  wire::RequestWriter::Storage& storage, TimePoint now);
+  // Takes several system calls.
+  bool ExpectsRelayedLane(const Destination& destination);
   uint32_t TrackDatagram(Destination& destination, uint64_t sequence, TimePoint now);
   void SetBlocked(Destination& destination, bool is_blocked, TimePoint now);
 
   static Attempt MakeAttempt(const SentDatagram& datagram) {
     return {datagram.first_send_time, datagram.destination->packed_address, datagram.sender_id != 0,
-            datagram.is_in_flight, /*answer_time=*/{}};
+            datagram.is_in_flight,
+            datagram.destination->path_delay.IsRemote() ? datagram.destination->silence_start_time
+                                                        : TimePoint()};
   }
   static void RecordAnswer(const SentDatagram& datagram, uint8_t flags, TimePoint now) {
     const bool is_resent = (flags & wire::kResentFlag) != 0;

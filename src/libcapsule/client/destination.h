@@ -26,7 +26,8 @@ struct alignas(64) Destination {
   uint32_t GetFreeWindow() const {
     // Without a sender ID they execute nothing, and each takes an entry of the switch's table.
     constexpr uint32_t kWindowWithoutSenderId = 2;
-    const uint32_t size = sender_id == 0 ? kWindowWithoutSenderId : window.size();
+    const uint32_t size =
+        sender_id == 0 ? kWindowWithoutSenderId : std::min(window.size(), set_up_window);
     return size - std::min(size, in_flight_count);
   }
 
@@ -35,6 +36,23 @@ struct alignas(64) Destination {
     if (now - std::exchange(send_time, now) >= kSenderIdIdleTimeout) [[unlikely]] {
       sender_id = 0;
     }
+    if (set_up_window != UINT32_MAX) [[unlikely]] {
+      UpdateSetUpWindow(now);
+    }
+  }
+
+  // Lanes are probably being set up from `start_time` on. If all channels of a host start together,
+  // their datagrams would fill its link, and the set-ups would lose their packets.
+  void LimitWindowForSetUp(TimePoint start_time) {
+    set_up_step_time = start_time;
+    set_up_window = kInitialSetUpWindow;
+  }
+  // The limit doubles with time instead of with answers, in case no lane comes. A queue slows that.
+  void UpdateSetUpWindow(TimePoint now) {
+    const Duration step =
+        path_delay.GetQueueDelay() < kMaxSetUpQueueDelay ? kSetUpWindowStep : kSlowSetUpWindowStep;
+    for (; set_up_window != UINT32_MAX && now >= set_up_step_time + step; set_up_step_time += step)
+      set_up_window = set_up_window < kMaxSetUpWindow ? 2 * set_up_window : UINT32_MAX;
   }
 
   // A partial batch waits until then. A caller without a datagram in flight may not poll again.
@@ -82,6 +100,7 @@ struct alignas(64) Destination {
   Destination* next_open = nullptr;
   // Submit refuses capsules beyond this many in the batch.
   uint32_t max_batch_size = UINT32_MAX;
+  uint32_t set_up_window = UINT32_MAX;
   // Whether the channel's lists of open batches and of running timers have this destination.
   bool is_open = false;
   bool is_timed = false;
@@ -90,7 +109,7 @@ struct alignas(64) Destination {
   // The endpoint replies in a row that came through the switch first. It starts as unknown.
   uint8_t relayed_reply_count = 1;
 
-  // That of the last capsule that opened a batch.
+  // That of a recent capsule.
   PathDelay path_delay;
   // 0 until the switch has issued one, and after it has forgotten it.
   uint64_t sender_id = 0;
@@ -114,6 +133,7 @@ struct alignas(64) Destination {
   // second.
   TimePoint last_probe_time;
   TimePoint next_probe_time;
+  TimePoint set_up_step_time;
   // Lower sequence numbers were sent before the last episode of losses was noticed.
   uint64_t loss_episode_end = 0;
   // While it is blocked: the capsules sent since `interval_start_time`.

@@ -55,6 +55,12 @@ void UpdateTracker(Route& route, uint32_t route_generation, const wire::ReplyVie
   }
 }
 
+bool Dispatcher::SendInLane(uint32_t slot_index) {
+  const Flow& flow = *capsules_[slot_index].flow;
+  return flow.lane != nullptr && flow.route_sequence == flow.route.GetSequence() &&
+         lanes_.SendAttempt(slot_index);
+}
+
 void Dispatcher::Park(uint32_t slot_index, bool may_resend_at_once, bool is_first_denial) {
   CapsuleSlot& slot = capsules_[slot_index];
   const TimePoint now = Clock::now();

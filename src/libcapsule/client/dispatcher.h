@@ -44,6 +44,8 @@ class Dispatcher {
 
   // Queues the next attempt of a capsule, or completes or parks it.
   void Dispatch(uint32_t slot_index);
+  // For a capsule that waits for a datagram. Returns false unless a lane has taken it instead.
+  bool SendInLane(uint32_t slot_index);
   // Schedules another attempt of a capsule that was not executed.
   void Park(uint32_t slot_index, bool may_resend_at_once = false, bool is_first_denial = false);
   // The switch at `source` has not executed the latest attempt, which has ended.

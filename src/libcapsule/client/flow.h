@@ -59,8 +59,11 @@ struct alignas(64) Flow : HotObject {
   // Without `lane`: the capsules until the channel looks for one again, and their last number.
   int32_t lane_request_countdown = 0;
   int32_t lane_request_interval = 0;
+  TimePoint lane_request_time;
   TimePoint udp_end_time;
   Duration udp_duration{};
+  // When a capsule last got no reply within its timeout.
+  TimePoint timeout_time;
 };
 
 // Flows never move.

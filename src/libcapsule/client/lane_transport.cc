@@ -76,6 +76,14 @@ void LaneTransport::FindLane(Flow& flow, const Program& program) {
       std::clamp(2 * interval, kMinCapsulesPerLaneRequest, kMaxCapsulesPerLaneRequest);
   if (interval == 0) return;
   const Address address = wire::UnpackAddress(flow.switch_address);
+  // Each request brings offers to the channel and its endpoints, and the first needs a round trip.
+  const TimePoint now = ReadPollingClock();
+  if (interval > kMinCapsulesPerLaneRequest && flow.route.GetPathDelay().IsRemote() &&
+      now < flow.lane_request_time + kRemoteLaneRequestInterval) {
+    flow.lane_request_interval = interval;
+    return;
+  }
+  flow.lane_request_time = now;
   if (!port::LaneSet::CanReachSwitch(address)) return;
   const auto [secret, is_new] = request_secrets_.try_emplace(flow.switch_address);
   if (is_new) secret->second = wire::IdGenerator().GenerateId();
@@ -117,6 +125,7 @@ void LaneTransport::SendBacklog(ChannelLane& lane, size_t max_parked_count, Time
     }
     lane.backlog.pop_front();
     if (has_room) lane.progress_time = now;
+    if (capsules_.ExpireQueuedCapsule(slot_index, now)) continue;
     if (flow.lane != &lane || flow.route_sequence != flow.route.GetSequence()) {
       dispatcher_.Dispatch(slot_index);
       ++parked_count;

@@ -30,7 +30,7 @@ struct alignas(8) PathDelay {
   // Jitter alone causes no retransmission before this time.
   Duration GetMinRetransmissionTimeout() const {
     constexpr int kQueueDelayCount = 4;
-    return kQueueDelayCount * GetQueueDelay();
+    return std::min(kQueueDelayCount * GetQueueDelay(), kMaxPathTimeout);
   }
 
   bool IsRemote() const { return timeout_us > 0; }

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/polling_clock.h"
 #include "base/words.h"
 #include "wire/send_buffer.h"
 
@@ -41,6 +42,13 @@ PendingCapsules::PendingCapsules(const ChannelOptions& options)
   return true;
 }
 
+bool PendingCapsules::ExpireQueuedCapsule(uint32_t slot_index, TimePoint now) {
+  const CapsuleSlot& slot = slots_[slot_index];
+  if (slot.start_time.Expand(now) + options_.timeout > slot.flow->timeout_time) return false;
+  CompleteWithoutReply(slot_index, Outcome::kUnavailable);
+  return true;
+}
+
 void PendingCapsules::MakeRoomForCompletion() {
   if (std::exchange(has_delivered_, false)) completions_.swap(delivered_completions_);
   if (completed_count_ == completions_.size()) completions_.emplace_back();
@@ -52,6 +60,7 @@ Completion& PendingCapsules::CompleteWithoutReply(uint32_t slot_index, Outcome o
   const CapsuleSlot& slot = slots_[slot_index];
   // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
   const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
+  if (outcome == Outcome::kTimeout) slot.flow->timeout_time = ReadCoarseClock();
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
   completion.status = slot.progress.status;

@@ -102,6 +102,9 @@ class PendingCapsules {
   // `reply` must be in arena().
   void CompleteWithReply(uint32_t slot_index, const wire::ReplyView& reply, TimePoint now);
   Completion& CompleteWithoutReply(uint32_t slot_index, Outcome outcome);
+  // For a capsule in a queue of the channel. A burst may wait there for a slow path, but not for
+  // longer than its timeout while others of its flow time out. Returns whether it has completed.
+  bool ExpireQueuedCapsule(uint32_t slot_index, TimePoint now);
 
   // Of those that the caller has not got.
   uint32_t completed_count() const { return completed_count_; }

@@ -52,6 +52,8 @@ class Prober::Impl {
     // The answer to this probe, if it was a refusal.
     ReplyStatus refusal = ReplyStatus::kOk;
     bool is_answered = false;
+    // The start of the first round since the last answer.
+    TimePoint wait_start_time{};
   };
 
   void Run(const std::stop_token& stop) {
@@ -81,19 +83,23 @@ class Prober::Impl {
   }
 
   void PrepareRound() {
-    absl::flat_hash_map<ProbeKey, uint32_t> miss_counts;
-    for (const Probe& probe : probes_) {
-      if (probe.miss_count == 0) continue;
-      miss_counts[probe.GetKey()] = probe.miss_count;
-    }
     if (earlier_probes_.size() == ProbeRounds::kKeptRoundCount - 1) earlier_probes_.pop_back();
     earlier_probes_.push_front(std::exchange(probes_, {}));
     late_answers_.clear();
+    absl::flat_hash_map<ProbeKey, const Probe*> misses;
+    for (const Probe& probe : earlier_probes_.front()) {
+      if (probe.miss_count > 0) misses[probe.GetKey()] = &probe;
+    }
+    const TimePoint now = Clock::now();
     for (const auto& tracker : registry_.List()) {
       const RouteState route = tracker->GetRoute()->Load();
       if (route.deleted || route.adopted_epoch < route.latest_epoch) continue;
-      const auto previous = miss_counts.find({route.allocation_id, route.adopted_epoch});
-      probes_.push_back({tracker, route, previous == miss_counts.end() ? 1 : previous->second + 1});
+      Probe probe{.tracker = tracker, .route = route, .miss_count = 1, .wait_start_time = now};
+      if (const auto miss = misses.find(probe.GetKey()); miss != misses.end()) {
+        probe.miss_count += miss->second->miss_count;
+        if (!miss->second->is_answered) probe.wait_start_time = miss->second->wait_start_time;
+      }
+      probes_.push_back(std::move(probe));
     }
     std::ranges::sort(probes_, {},
                       [](const Probe& probe) { return probe.route.GetSwitchAddress(); });
@@ -136,7 +142,7 @@ class Prober::Impl {
     Probe& probe =
         (match->age == 0 ? probes_ : earlier_probes_[match->age - 1])[match->probe_index];
     if (source != probe.route.GetSwitchAddress()) return;
-    paths_.RecordRoundTrip(source, match->round_trip);
+    paths_.RecordRoundTrip(source, match->round_trip, Clock::now() - probe.wait_start_time);
     if (match->age > 0) {
       const ReplyStatus status = reply.header->status;
       if (!std::exchange(probe.is_answered, true) &&

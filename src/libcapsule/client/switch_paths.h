@@ -16,10 +16,13 @@ namespace capsule::client {
 // Not thread-safe.
 class SwitchPaths {
  public:
-  void RecordRoundTrip(Address address, Duration round_trip) {
+  // `wait` is the time since the first copy of the first probe without an answer. It includes lost
+  // probes, which are all that a network with short queues shows of its congestion.
+  void RecordRoundTrip(Address address, Duration round_trip, Duration wait = {}) {
     Path& path = GetPath(address);
     if (path.is_local) return;
-    path.sample = std::min(path.sample.value_or(round_trip), round_trip);
+    const Duration sample = std::max(round_trip, wait);
+    path.sample = std::min(path.sample.value_or(sample), sample);
     longest_sample_ = std::max(longest_sample_, round_trip);
   }
 

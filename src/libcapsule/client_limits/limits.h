@@ -50,11 +50,17 @@ inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
 
 // The most that a timeout grows to with the round trip. Below the time of an unreachable notice.
 inline constexpr Duration kMaxPathTimeout = std::chrono::milliseconds(500);
-inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(100);
 
 // ---- Congestion window ----
 
 inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
+// In datagrams, while lanes to another host are set up.
+inline constexpr uint32_t kInitialSetUpWindow = 2;
+inline constexpr Duration kSetUpWindowStep = std::chrono::milliseconds(400);
+inline constexpr uint32_t kMaxSetUpWindow = 128;
+inline constexpr Duration kSlowSetUpWindowStep = std::chrono::seconds(2);
+inline constexpr Duration kMaxSetUpQueueDelay = std::chrono::milliseconds(20);
 
 // ---- Credits ----
 
@@ -74,6 +80,8 @@ inline constexpr uint32_t kMaxUncongestedCount = 256;
 // ---- Lanes ----
 
 inline constexpr Duration kLaneCheckInterval = std::chrono::milliseconds(10);
+// Between the requests for a lane to another host.
+inline constexpr Duration kRemoteLaneRequestInterval = std::chrono::milliseconds(100);
 // A switch does not signal that a full ring has room again.
 inline constexpr Duration kLaneBacklogInterval = std::chrono::microseconds(100);
 // After ReplyStatus::kNeedsUdp. The duration doubles while the answer stays the same.
