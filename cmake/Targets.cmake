@@ -43,15 +43,17 @@ function(capsule_add_executable name)
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS})
 endfunction()
 
-# capsule_add_test(<name> SOURCES ... DEPENDS ... [LABEL unit|threads|cluster])
+# capsule_add_test(<name> SOURCES ... DEPENDS ... [LABEL unit|threads|scale|cluster])
 #
 # `unit` (the default) also runs under ASan and UBSan. `threads` runs under those and TSan, and must
-# not link gRPC. `cluster` starts node processes and counts as two processors. `realtime` must also
+# not link gRPC. `scale` is a unit test that is too large for the sanitizers.
+# `cluster` starts node processes and counts as two processors. `realtime` must also
 # keep up with a clock, and gets cores of its own. The target <label>_tests builds every test with
 # that label.
 set(CAPSULE_REALTIME_PROPERTIES PROCESSORS 10 PROCESSOR_AFFINITY TRUE)
 add_custom_target(unit_tests)
 add_custom_target(threads_tests)
+add_custom_target(scale_tests)
 add_custom_target(cluster_tests)
 add_custom_target(realtime_tests)
 function(capsule_add_test name)

@@ -14,3 +14,9 @@ capsule_add_test(allocator_test
           lease_end_test.cc grantor_sets_test.cc fleet_query_test.cc shard_test.cc
           consolidator_test.cc elastic_test.cc
   DEPENDS capsule_allocator_test_support)
+
+# Too slow for the sanitizers, under which the simulator runs the same jobs.
+capsule_add_test(bounded_work_test
+  SOURCES bounded_work_test.cc fleet_fixture.cc
+  DEPENDS capsule_allocator_test_support
+  LABEL scale)

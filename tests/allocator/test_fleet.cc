@@ -220,21 +220,31 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   if (!replica.authority) return replica.inbox.clear();
   if (replica.is_paused) return;
   const TimePoint start_time = Clock::now();
-  const uint64_t start_work = replica.authority->GetWorkCount();
+  uint64_t work_count = replica.authority->GetWorkCount();
+  uint64_t max_work = 0;
+  const auto finish_event = [&] {
+    const uint64_t start_count = std::exchange(work_count, replica.authority->GetWorkCount());
+    max_work = std::max(max_work, work_count - start_count);
+  };
   replica.has_read_ledger = false;
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
   if (now_.time_since_epoch() % kTickInterval == Duration::zero())
     replica.authority->Tick(replica.now);
-  for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
-  PollWatch(replica);
-  Effects effects = replica.authority->TakeEffects(replica.now);
-  const Duration step_time = Clock::now() - start_time;
-  replica.busy_time += step_time;
-  if (!replica.has_read_ledger &&
-      std::ranges::count(effects.events, "leader_elected", &proto::FleetEvent::kind) == 0) {
-    max_step_work = std::max(max_step_work, replica.authority->GetWorkCount() - start_work);
-    max_step_time = std::max(max_step_time, step_time);
+  finish_event();
+  for (const auto& delivery : std::exchange(replica.inbox, {})) {
+    delivery();
+    finish_event();
   }
+  PollWatch(replica);
+  finish_event();
+  Effects effects = replica.authority->TakeEffects(replica.now);
+  replica.busy_time += Clock::now() - start_time;
+  finish_event();
+  const bool has_loaded =
+      replica.has_read_ledger ||
+      std::ranges::count(effects.events, "leader_elected", &proto::FleetEvent::kind) > 0;
+  uint64_t& maximum = has_loaded ? max_takeover_work : max_event_work;
+  maximum = std::max(maximum, max_work);
   PerformEffects(replica_id, std::move(effects));
   if (now_.time_since_epoch() % kHeartbeatInterval != Duration::zero()) return;
   ShareSteadyTime(replica);

@@ -21,7 +21,7 @@ inline constexpr TimePoint kStartTime{std::chrono::hours(1)};
 inline constexpr Duration kStepDuration = std::chrono::milliseconds(1);
 
 // In the units of a WorkMeter: about 10 ms.
-inline constexpr uint64_t kMaxStepWork = 40'000;
+inline constexpr uint64_t kMaxEventWork = 40'000;
 
 struct FleetShape {
   // Switch IDs count from 1, cell by cell.
@@ -127,10 +127,10 @@ class TestFleet {
   // The highest that a leader has passed to LedgerOptions::advance_fleet_time.
   int64_t min_fleet_time_ms = 0;
   uint64_t transaction_count = 0;
-  // The most that a replica has done in one step, by its WorkMeter and in real time. The steps in
-  // which one reads the whole ledger or begins to lead do not count.
-  uint64_t max_step_work = 0;
-  Duration max_step_time{};
+  // The most that a replica has done for one event, by its WorkMeter. The steps in which one reads
+  // the whole ledger or begins to lead count for the second.
+  uint64_t max_event_work = 0;
+  uint64_t max_takeover_work = 0;
   // Of reads of the whole ledger.
   uint64_t ledger_read_count = 0;
   // Of the keys and values written, and of the batches for watchers.

@@ -131,9 +131,9 @@ SimulationResult RunSimulation(uint64_t seed) {
     RunClosingPhase(world, workload);
   }
 
-  if (world.fleet.max_step_work > allocator::kMaxStepWork) {
-    world.ReportViolation("bounded work: a step of a replica took {} units, over {}",
-                          world.fleet.max_step_work, allocator::kMaxStepWork);
+  if (world.fleet.max_event_work > allocator::kMaxEventWork) {
+    world.ReportViolation("bounded work: an event of a replica took {} units, over {}",
+                          world.fleet.max_event_work, allocator::kMaxEventWork);
   }
 
   SimulationResult result{std::move(world.violations), std::move(world.log),

@@ -104,7 +104,7 @@ class Leader {
   Maintenance maintenance_;
   Consolidator consolidator_;
   SwitchFiller filler_;
-  ElasticSizer elastic_sizer_{context_, state_};
+  ElasticSizer elastic_sizer_{context_, state_, jobs_};
   Administration administration_;
   Verifier verifier_;
   PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_, jobs_};

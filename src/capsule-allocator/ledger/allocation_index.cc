@@ -149,7 +149,14 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
     if (entry->second.empty()) elastic_ids_.erase(entry);
   }
   if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
-  if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
+  if (AwaitsPlacement(record)) {
+    UpdateSet(unplaced_ids_, id, is_added);
+    UpdateSet(unplaced_sizes_, {billed_word_count, id}, is_added);
+    unplaced_word_count_ += is_added ? billed_word_count : -billed_word_count;
+    UpdateSet(switches_.FindOrInsert(record.former_switch_id()).unplaced_ids, id, is_added);
+    if (!record.spec().racks().affinity_group().empty())
+      UpdateSet(unplaced_member_ids_, id, is_added);
+  }
   for (const proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
     if (!IsVisible(record) || replaced.expiry_unix_ms() == 0) continue;
     UpdateSet(token_expiries_, {replaced.expiry_unix_ms(), id}, is_added);

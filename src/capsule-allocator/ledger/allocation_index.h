@@ -36,6 +36,8 @@ class AllocationIndex {
     AllocationIdSet waiting_ids;
     // Switch only: those with a TTL that it is the primary of.
     AllocationIdSet expiring_ids;
+    // Switch only: those of unplaced_ids() whose former switch it is.
+    AllocationIdSet unplaced_ids;
     // For a switch, these two cover the allocations that it is the primary of.
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
@@ -74,6 +76,13 @@ class AllocationIndex {
   // Records with a move.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
+  // The same, each after its granted words.
+  const absl::btree_set<std::pair<uint64_t, AllocationId>>& unplaced_sizes() const {
+    return unplaced_sizes_;
+  }
+  uint64_t unplaced_word_count() const { return unplaced_word_count_; }
+  // Those of them that have an affinity group.
+  const AllocationIdSet& unplaced_member_ids() const { return unplaced_member_ids_; }
   // By the switch that each has, or is moving to. No set is empty.
   const std::map<SwitchId, AllocationIdSet>& elastic_ids() const { return elastic_ids_; }
   // By expiry of the previous token, in Unix milliseconds.
@@ -95,6 +104,9 @@ class AllocationIndex {
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;
+  absl::btree_set<std::pair<uint64_t, AllocationId>> unplaced_sizes_;
+  uint64_t unplaced_word_count_ = 0;
+  AllocationIdSet unplaced_member_ids_;
   std::map<SwitchId, AllocationIdSet> elastic_ids_;
   std::set<std::pair<int64_t, AllocationId>> token_expiries_;
 };

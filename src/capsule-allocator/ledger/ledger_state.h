@@ -118,6 +118,7 @@ class LedgerState {
   // For a residency that is not live: it will never answer a capsule again.
   bool IsFenced(const proto::Residency& residency) const;
   bool IsCommitted(AllocationId id) const { return !uncommitted_counts_.contains(id); }
+  size_t CountUncommittedAllocations() const { return uncommitted_counts_.size(); }
   // The session of a switch whose record is committed. Otherwise null.
   SwitchSession* FindCommittedSession(SwitchId switch_id);
   // Null until the allocation's record is committed and the live `residency` has confirmed it.

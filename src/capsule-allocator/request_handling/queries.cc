@@ -167,10 +167,12 @@ proto::LedgerResponse ListAllocations(LedgerState& state, const proto::LedgerReq
   response.set_sequence(sequence);
   response.set_last_allocation_id(state.GetLastAllocationId());
   proto::AllocationList& list = *response.mutable_allocations();
+  // A page rewrites the lost records that it shows.
+  const size_t max_record_count = kMaxPageRecordCount / (state.HasUnrecordedLosses() ? 4 : 1);
   size_t record_count = 0;
   size_t byte_count = 0;
   for (auto id = ids.upper_bound(request.list().after_id()); id != ids.end(); ++id) {
-    const bool is_page_full = record_count++ == kMaxPageRecordCount || byte_count >= kMaxPageBytes;
+    const bool is_page_full = record_count++ == max_record_count || byte_count >= kMaxPageBytes;
     if (is_page_full && request.list().paged()) {
       list.set_next_after_id(*std::prev(id));
       break;

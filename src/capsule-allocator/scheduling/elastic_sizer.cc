@@ -5,7 +5,6 @@
 
 #include "placement/stage_fit.h"
 #include "scheduling/elastic_reclaim.h"
-#include "scheduling/elastic_shares.h"
 
 namespace capsule::allocator {
 namespace {
@@ -29,15 +28,13 @@ bool IsWorthResizing(const proto::AllocationSpec& spec, uint64_t word_count) {
 }  // namespace
 
 void ElasticSizer::Tick() {
-  if (context_.now < next_visit_time_ || state_.fleet().recovering()) return;
+  if (has_job_ || context_.now < next_visit_time_ || state_.fleet().recovering()) return;
   next_visit_time_ = context_.now + kElasticVisitInterval;
   const auto& elastic_ids = state_.allocations().elastic_ids();
   std::erase_if(switches_, [&](const auto& entry) { return !elastic_ids.contains(entry.first); });
-  for (size_t count = std::min(elastic_ids.size(), kMaxElasticChecksPerVisit); count > 0; --count) {
-    const auto next = elastic_ids.upper_bound(cursor_);
-    cursor_ = (next == elastic_ids.end() ? elastic_ids.begin() : next)->first;
-    if (AcceptsPlacements(state_, cursor_) && VisitSwitch(cursor_, switches_[cursor_])) return;
-  }
+  remaining_check_count_ = std::min(elastic_ids.size(), kMaxElasticChecksPerVisit);
+  has_job_ = remaining_check_count_ > 0;
+  if (has_job_) jobs_.Start([this] { return TakeStep(); });
 }
 
 void ElasticSizer::Resume(AllocationId id) {
@@ -48,67 +45,109 @@ void ElasticSizer::Resume(AllocationId id) {
     StartElasticShrink(state_, *record, pending.mapped());
 }
 
-ElasticSizer::Inputs ElasticSizer::ReadInputs(SwitchId switch_id) const {
-  Inputs inputs{state_.memory().switches().at(switch_id).free_blocks.stage_counts(), {}};
-  for (const AllocationId id : state_.allocations().elastic_ids().at(switch_id)) {
-    if (!state_.memory().HasResident(switch_id, id)) continue;
-    const RecordPointer record = state_.allocations().Find(id);
-    const uint64_t word_count = CountWords(record->spec().tables());
-    const uint64_t desired_count = record->spec().desired_word_count();
-    const bool may_grow = !record->tenant().suspended() && !ExceedsQuota(state_, record->tenant());
-    inputs.word_counts[id] = {word_count,
-                              may_grow ? desired_count : std::min(desired_count, word_count)};
+JobQueue::Step ElasticSizer::TakeStep() {
+  if (state_.IsHalted() || (!visit_ && remaining_check_count_ == 0)) {
+    visit_.reset();
+    has_job_ = false;
+    return JobQueue::Step::kDone;
   }
-  return inputs;
+  if (!visit_) {
+    --remaining_check_count_;
+    BeginVisit();
+  } else if (visit_->phase == Phase::kComputeShares) {
+    context_.work.AddAttempt();
+    if (!visit_->shares.TakeStep()) FinishPhase(*visit_);
+  } else if (visit_->index < visit_->records.size()) {
+    context_.work.AddLookups(4);
+    VisitRecord(*visit_, visit_->index++);
+  } else if (!FinishPhase(*visit_)) {
+    visit_.reset();
+  }
+  return JobQueue::Step::kContinue;
 }
 
-bool ElasticSizer::VisitSwitch(SwitchId switch_id, SwitchState& visited) {
-  const Inputs inputs = ReadInputs(switch_id);
-  if (visited.is_settled && inputs == visited.inputs) return false;
-  const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
-  placement::FreeBlocks free_blocks = host.free_blocks;
-  // The blocks that a change of an elastic allocation is about to free are not in any share yet.
-  bool has_pending_release = false;
-  std::vector<RecordPointer> records;
-  std::vector<ElasticClaim> claims;
-  for (const auto& [id, word_counts] : inputs.word_counts) {
-    const auto earlier = visited.inputs.word_counts.find(id);
-    if (earlier != visited.inputs.word_counts.end() && word_counts.first < earlier->second.first) {
+void ElasticSizer::BeginVisit() {
+  const auto& elastic_ids = state_.allocations().elastic_ids();
+  if (elastic_ids.empty()) return;
+  auto next = elastic_ids.upper_bound(cursor_);
+  if (next == elastic_ids.end()) next = elastic_ids.begin();
+  cursor_ = next->first;
+  if (!AcceptsPlacements(state_, cursor_)) return;
+  const placement::FreeBlocks& free_blocks = state_.memory().switches().at(cursor_).free_blocks;
+  visit_ = Visit{{}, ElasticShares(free_blocks), {free_blocks.stage_counts(), {}}};
+  for (const AllocationId id : next->second) {
+    if (state_.memory().HasResident(cursor_, id))
+      visit_->records.push_back(state_.allocations().Find(id));
+  }
+}
+
+void ElasticSizer::VisitRecord(Visit& visit, size_t index) {
+  const Record& record = *visit.records[index];
+  if (visit.phase == Phase::kReadInputs) {
+    const uint64_t word_count = CountWords(record.spec().tables());
+    const uint64_t desired_count = record.spec().desired_word_count();
+    const bool may_grow = !record.tenant().suspended() && !ExceedsQuota(state_, record.tenant());
+    visit.inputs.claims.push_back(
+        {record.id(), word_count, may_grow ? desired_count : std::min(desired_count, word_count)});
+  } else if (visit.phase == Phase::kAddClaims) {
+    const ClaimInput& input = visit.inputs.claims[index];
+    SwitchState& visited = switches_[cursor_];
+    const auto earlier =
+        std::ranges::lower_bound(visited.inputs.claims, input.id, {}, &ClaimInput::id);
+    if (earlier != visited.inputs.claims.end() && earlier->id == input.id &&
+        input.word_count < earlier->word_count) {
       visited.growth_time = context_.now + kGrowthDelayAfterReclaim;
     }
-    const placement::Resident& resident = host.residents.at(id);
-    for (const placement::BlockId block : resident.retired_blocks) free_blocks.Release(block);
-    has_pending_release |= !resident.retired_blocks.empty();
-    const Record& record = *records.emplace_back(state_.allocations().Find(id));
-    claims.push_back({&record.spec(), record.tenant().id(), word_counts.second, &resident.layout});
+    const proto::Residency& residency =
+        record.move().has_destination() ? record.move().destination() : record.primary();
+    visit.has_pending_release |= !residency.retired_blocks().empty();
+    visit.shares.AddClaim({&record.spec(), record.tenant().id(), input.max_word_count}, residency);
+  } else {
+    ApplyShare(visit, index);
   }
-  const std::vector<uint64_t> shares = ComputeElasticShares(free_blocks, claims);
-  next_visit_time_ += std::ssize(claims) * kVisitIntervalPerClaim;
-  visited.is_settled = true;
-  // Growth follows every shrink, so that it takes the blocks that the shares were computed with.
-  for (const bool is_growth : {false, true}) {
-    const bool may_start = !is_growth || (visited.is_settled && !has_pending_release &&
-                                          context_.now >= visited.growth_time);
-    for (size_t index = 0; index < records.size(); ++index) {
-      const Record& record = *records[index];
-      const uint64_t share = shares[index];
-      if (is_growth != (share > CountWords(record.spec().tables())) ||
-          !IsWorthResizing(record.spec(), share) ||
-          CountWords(MakeElasticTables(record.spec(), share)) ==
-              CountWords(record.spec().tables())) {
-        continue;
-      }
-      if (!may_start || IsBusy(record)) {
-        if (!is_growth) pending_word_counts_[record.id()] = share;
-        visited.is_settled = false;
-      } else if (is_growth ? StartGrowth(record, share)
-                           : StartElasticShrink(state_, record, share)) {
-        visited.is_settled = false;
-      }
-    }
+}
+
+bool ElasticSizer::FinishPhase(Visit& visit) {
+  SwitchState& visited = switches_[cursor_];
+  if (visit.phase == Phase::kReadInputs) {
+    if (visited.is_settled && visit.inputs == visited.inputs) return false;
+    remaining_check_count_ = 0;
+    next_visit_time_ += std::ssize(visit.records) * kVisitIntervalPerClaim;
+  } else if (visit.phase == Phase::kShrink) {
+    visit.may_grow =
+        visit.is_settled && !visit.has_pending_release && context_.now >= visited.growth_time;
+  } else if (visit.phase == Phase::kGrow) {
+    visited.inputs = std::move(visit.inputs);
+    visited.is_settled = visit.is_settled;
+    return false;
   }
-  visited.inputs = ReadInputs(switch_id);
+  visit.phase = static_cast<Phase>(static_cast<uint8_t>(visit.phase) + 1);
+  visit.index = 0;
   return true;
+}
+
+void ElasticSizer::ApplyShare(Visit& visit, size_t index) {
+  const proto::AllocationSpec& spec = visit.records[index]->spec();
+  const uint64_t share = visit.shares.GetWordCount(index);
+  const bool is_growth = visit.phase == Phase::kGrow;
+  ClaimInput& input = visit.inputs.claims[index];
+  const uint64_t word_count = CountWords(spec.tables());
+  if (is_growth != (share > word_count) || !IsWorthResizing(spec, share) ||
+      CountWords(MakeElasticTables(spec, share)) == word_count) {
+    return;
+  }
+  const RecordPointer record = state_.allocations().Find(input.id);
+  const bool is_share_current = record && AcceptsPlacements(state_, cursor_) &&
+                                state_.memory().HasResident(cursor_, input.id) &&
+                                CountWords(record->spec().tables()) == word_count &&
+                                record->spec().desired_word_count() == spec.desired_word_count();
+  if (!is_share_current || (is_growth && !visit.may_grow) || IsBusy(*record)) {
+    if (is_share_current && !is_growth) pending_word_counts_[input.id] = share;
+    visit.is_settled = false;
+  } else if (is_growth ? StartGrowth(*record, share) : StartElasticShrink(state_, *record, share)) {
+    input.word_count = CountWords(state_.allocations().Find(input.id)->spec().tables());
+    visit.is_settled = false;
+  }
 }
 
 bool ElasticSizer::StartGrowth(Record record, uint64_t word_count) {

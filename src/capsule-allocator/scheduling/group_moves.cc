@@ -327,11 +327,11 @@ std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
 void MoveGroupsToReservedRacks(LedgerState& state) {
   std::set<std::pair<uint32_t, std::string>> checked_groups;
   size_t attempt_count = 0;
-  for (const AllocationId id : AllocationIdSet(state.allocations().unplaced_ids())) {
+  for (const AllocationId id : AllocationIdSet(state.allocations().unplaced_member_ids())) {
     const RecordPointer record = state.allocations().Find(id);
     const std::string& group = record->spec().racks().affinity_group();
     const std::optional<uint32_t> rack = FindReservedRack(state.memory(), *record);
-    if (group.empty() || !rack || !checked_groups.emplace(record->tenant().id(), group).second ||
+    if (!rack || !checked_groups.emplace(record->tenant().id(), group).second ||
         !CanAffinityGroupMoveTo(state, *record, *rack)) {
       continue;
     }

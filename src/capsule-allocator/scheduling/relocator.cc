@@ -15,8 +15,12 @@ namespace capsule::allocator {
 namespace {
 
 // For lost allocations, in units of about 0.1 us. A failed attempt costs one for each switch.
+constexpr size_t kLookupCost = 8;
 constexpr size_t kPlacementCost = 512;
 constexpr size_t kMaxPlacementCostPerTick = 256 * kPlacementCost;
+// The largest allocations are placed within this time. For the others, requests wait only if
+// less than a switch of memory would be left.
+constexpr Duration kMinBulkPlacementHold = std::chrono::milliseconds(400);
 
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
@@ -65,13 +69,10 @@ void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   step_budget_ = kMaxRelocationStepsPerTick;
   group_mover_.Tick();
-  if (state_.HasUnrecordedLosses()) {
-    tick_work_.placed_count = 0;
-    return;
-  }
+  if (state_.HasUnrecordedLosses()) return;
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
-       count > 0 && !unplaced_ids.empty(); --count) {
+       count > 0 && !unplaced_ids.empty() && !IsLedgerBehind(); --count) {
     Relocate(TakeLostId(lost_cursor_));
   }
   if (std::exchange(tick_work_, {}).is_interrupted) PlaceLostAllocations();
@@ -79,29 +80,35 @@ void Relocator::Tick() {
     return !state_.draining_switch_ids().contains(entry.first);
   });
   for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
+  EraseEndedSearches();
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
   blocked_affinity_groups_.clear();
   if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
-  absl::erase_if(searches_, [&](const auto& entry) {
-    const RecordPointer record = state_.allocations().Find(entry.first);
-    return !record || !NeedsRelocation(*record);
-  });
+}
+
+void Relocator::EraseEndedSearches() {
+  auto search = searches_.lower_bound(search_cursor_);
+  for (size_t count = 0; count < kMaxPlacementsPerTick && search != searches_.end(); ++count) {
+    const RecordPointer record = state_.allocations().Find(search->first);
+    search = record && NeedsRelocation(*record) ? std::next(search) : searches_.erase(search);
+  }
+  search_cursor_ = search == searches_.end() ? 0 : search->first;
 }
 
 void Relocator::PlaceLostAllocations() {
-  if (state_.fleet().recovering()) return;
+  if (state_.fleet().recovering()) return bulk_start_time_.reset();
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   AllocationId cursor = lost_cursor_;
   size_t failure_count = 0;
   for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
                                            !unplaced_ids.empty() &&
                                            failure_count < kMaxPlacementsPerTick;) {
-    if (tick_work_.cost >= kMaxPlacementCostPerTick) {
+    if (tick_work_.cost >= kMaxPlacementCostPerTick || (bulk_start_time_ && IsLedgerBehind())) {
       tick_work_.is_interrupted = true;
       break;
     }
-    ++tick_work_.cost;
+    tick_work_.cost += kLookupCost;
     if (priority_ids_.empty()) --count;
     const AllocationId id = TakeLostId(cursor);
     const RecordPointer record = state_.allocations().Find(id);
@@ -122,6 +129,12 @@ void Relocator::PlaceLostAllocations() {
       tick_work_.cost += kPlacementCost;
     }
   }
+  const bool has_placed_many = tick_work_.placed_count >= kMaxPlacementsPerTick;
+  if (tick_work_.is_interrupted && (has_placed_many || (bulk_start_time_ && IsLedgerBehind()))) {
+    bulk_start_time_ = bulk_start_time_.value_or(context_.now);
+  } else {
+    bulk_start_time_.reset();
+  }
   if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
     return;
   // The serving member of an affinity group has no reservation in the rack that its lost members
@@ -131,32 +144,38 @@ void Relocator::PlaceLostAllocations() {
 }
 
 bool Relocator::IsPlacingInBulk() const {
-  return tick_work_.is_interrupted && tick_work_.placed_count >= kMaxPlacementsPerTick;
+  if (!bulk_start_time_ || state_.HasUnrecordedLosses()) return false;
+  if (context_.now - *bulk_start_time_ < kMinBulkPlacementHold) return true;
+  uint64_t free_count = 0;
+  for (const auto& [used_count, switch_id] : state_.memory().accepting_switches())
+    free_count += kBlocksPerSwitch - used_count;
+  return free_count < state_.allocations().unplaced_word_count() / kBlockWords + kBlocksPerSwitch;
 }
 
-void Relocator::SortAfterMassLoss() {
-  const AllocationIndex& index = state_.allocations();
-  const size_t count = index.unplaced_ids().size();
+bool Relocator::IsLedgerBehind() const {
+  return state_.allocations().unplaced_ids().size() > kMaxPlacementsPerTick &&
+         state_.CountUncommittedAllocations() >= kMaxTransactionKeys / 2;
+}
+
+void Relocator::DetectMassLoss() {
+  const size_t count = state_.allocations().unplaced_ids().size();
   min_unplaced_count_ = std::min(min_unplaced_count_, count);
-  // The number must double, so that sorting costs little for each loss.
+  // The number must double, so that those which fit nowhere are not tried again for each loss.
   if (count < 2 * min_unplaced_count_ + kMaxPlacementsPerTick) return;
   min_unplaced_count_ = count;
-  untried_ids_by_size_.clear();
-  for (const AllocationId id : index.unplaced_ids())
-    untried_ids_by_size_.emplace_back(CountGrantedWords(index.Find(id)->spec().tables()), id);
-  std::ranges::sort(untried_ids_by_size_);
+  size_cursor_ = {UINT64_MAX, 0};
 }
 
 AllocationId Relocator::TakeLostId(AllocationId& cursor) {
-  SortAfterMassLoss();
+  DetectMassLoss();
   if (!priority_ids_.empty()) return priority_ids_.extract(priority_ids_.begin()).value();
-  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
-  while (!untried_ids_by_size_.empty()) {
-    const AllocationId id = untried_ids_by_size_.back().second;
-    untried_ids_by_size_.pop_back();
-    if (unplaced_ids.contains(id)) return id;
+  const auto& sizes = state_.allocations().unplaced_sizes();
+  if (const auto tried = sizes.lower_bound(size_cursor_); tried != sizes.begin()) {
+    size_cursor_ = *std::prev(tried);
+    return size_cursor_.second;
   }
-  return TakeNextIds(unplaced_ids, cursor, 1).front();
+  size_cursor_ = {};
+  return TakeNextIds(state_.allocations().unplaced_ids(), cursor, 1).front();
 }
 
 void Relocator::Resume(AllocationId id) {
@@ -323,10 +342,9 @@ void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
       !replacement_switch_ids_.try_emplace(former_id, switch_id).second) {
     return;
   }
-  for (const AllocationId id : state_.allocations().unplaced_ids()) {
-    if (id != record.id() && state_.allocations().Find(id)->former_switch_id() == former_id)
-      priority_ids_.insert(id);
-  }
+  const AllocationIdSet& ids = state_.allocations().GetSwitchUsage(former_id).unplaced_ids;
+  priority_ids_.insert(ids.begin(), ids.end());
+  priority_ids_.erase(record.id());
 }
 
 bool Relocator::StartDrainMove(const Record& record, const placement::Demand& demand,

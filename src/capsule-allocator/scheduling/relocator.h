@@ -87,7 +87,11 @@ class Relocator {
   bool NeedsRelocation(const Record& record) const;
   bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
-  void SortAfterMassLoss();
+  void DetectMassLoss();
+  // Many placements wait, and more would delay the commits of other changes.
+  bool IsLedgerBehind() const;
+  // Checks a bounded number.
+  void EraseEndedSearches();
   // Requires that an allocation awaits its placement.
   AllocationId TakeLostId(AllocationId& cursor);
   void Relocate(AllocationId id);
@@ -117,20 +121,24 @@ class Relocator {
   GroupMover group_mover_;
   AllocationId lost_cursor_ = 0;
   PlacementWork tick_work_;
+  // Since then each PlaceLostAllocations has left allocations untried that are likely to fit.
+  std::optional<TimePoint> bulk_start_time_;
   uint64_t seen_admission_count_ = 0;
   // By failed switch: the first switch that one of its allocations has got and that CanReplace it.
   std::map<SwitchId, SwitchId> replacement_switch_ids_;
   // Its other allocations, which are placed before any that could take their room.
   AllocationIdSet priority_ids_;
   // After a loss of many allocations the largest go first, before small ones divide their room.
-  std::vector<std::pair<uint64_t, AllocationId>> untried_ids_by_size_;
-  // The lowest number of unplaced allocations since that was filled.
+  // Those of AllocationIndex::unplaced_sizes() below this have not been tried.
+  std::pair<uint64_t, AllocationId> size_cursor_;
+  // The lowest number of unplaced allocations since that loss.
   size_t min_unplaced_count_ = 0;
   std::map<SwitchId, Drain> drains_;
   // The draining switch of each allocation that was busy in its turn. It moves before its next
   // change.
   std::map<AllocationId, SwitchId> skipped_switch_ids_;
   absl::btree_map<AllocationId, Search> searches_;
+  AllocationId search_cursor_ = 0;
   std::optional<NeighborMove> neighbor_move_;
   // By tenant ID and name: those that no rack had room for since the last cleanup.
   std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;

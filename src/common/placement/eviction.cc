@@ -29,6 +29,10 @@ std::optional<EvictionSeries> SimulateEvictions(const FleetMemory& memory, Switc
   const SwitchMemory& host = memory.switches().at(switch_id);
   const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
   const uint32_t max_free_count = scratch.FindMaxFreeCount(switch_id);
+  const uint32_t needed_count = SumBlocks(demand);
+  const size_t max_evicted_count = kMaxNeighborsTried * host.GetMaxResidentBlockCount();
+  if (host.free_blocks.total_count() + current.blocks().size() + max_evicted_count < needed_count)
+    return std::nullopt;
   std::vector<std::pair<uint32_t, AllocationId>> candidates;
   for (const auto& [id, resident] : host.residents) {
     const uint32_t block_count = resident.CountBlocks();
@@ -43,7 +47,6 @@ std::optional<EvictionSeries> SimulateEvictions(const FleetMemory& memory, Switc
     host.residents.at(id).ForEachBlock([&](BlockId block) { ++counts[GetStage(block)]; });
     return counts;
   };
-  const uint32_t needed_count = SumBlocks(demand);
   std::vector<std::pair<SwitchId, AllocationId>> placements;
   const absl::Cleanup remove_placements = [&] {
     for (const auto& [destination, id] : placements) scratch.RemoveResident(destination, id);

@@ -69,6 +69,10 @@ void FleetMemory::IndexResident(SwitchId switch_id, AllocationId allocation_id,
       unsettled_keys_.erase({switch_id, allocation_id});
     }
   }
+  auto& size_counts = switches_.at(switch_id).resident_counts_by_size;
+  const auto size_count = size_counts.try_emplace(resident.CountBlocks()).first;
+  size_count->second += is_added ? 1 : -1;
+  if (size_count->second == 0) size_counts.erase(size_count);
   if (resident.CountSurplusBlocks() == 0) return;
   FreeBlocks& surplus = surplus_blocks_[switch_id];
   for (size_t array = 0; array < resident.layout.size(); ++array) {

@@ -2,6 +2,7 @@
 // and the planner reads it. No I/O and no randomness.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
@@ -77,8 +78,13 @@ struct SwitchMemory {
   std::optional<uint32_t> indexed_used_count = std::nullopt;
   // The RackFilter::shard_set_id of each resident that has one.
   std::vector<AllocationId> shard_set_ids = {};
+  // How many residents have each number of blocks.
+  absl::btree_map<uint32_t, uint32_t> resident_counts_by_size = {};
 
   bool Accepts(const RackFilter& filter) const;
+  uint32_t GetMaxResidentBlockCount() const {
+    return resident_counts_by_size.empty() ? 0 : resident_counts_by_size.rbegin()->first;
+  }
 };
 
 // The blocks of a switch that no plan can use, and its ID.
@@ -153,7 +159,6 @@ class FleetMemory {
   }
   StageCounts GetStageCounts(const Resident& resident) const;
   Resident CopyResident(SwitchId switch_id, AllocationId allocation_id) const;
-  bool HasSurplusBlocks() const { return !surplus_blocks_.empty(); }
   // For trying out several grants. The residents' blocks stay granted.
   FleetMemory CopyWithoutResidents() const;
 
@@ -178,7 +183,8 @@ class FleetMemory {
  private:
   // `sign` is 1 or -1.
   void AddLoad(SwitchMemory& memory, const Resident& resident, double sign);
-  // Adds the resident to `unsettled_keys_` and `surplus_blocks_`, or removes it.
+  // Adds the resident to `unsettled_keys_`, `surplus_blocks_` and its switch's
+  // `resident_counts_by_size`, or removes it.
   void IndexResident(SwitchId switch_id, AllocationId allocation_id, const Resident& resident,
                      bool is_added);
   // Call it after each change of a switch. It also updates `accepting_switches_`.

@@ -58,7 +58,8 @@ void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& 
   const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
   const uint32_t block_count = SumBlocks(demand);
   const size_t available_count = host.free_blocks.total_count() + current.blocks().size();
-  const uint32_t max_neighbor_count = memory.FindMaxFreeCount(switch_id);
+  const uint32_t max_neighbor_count =
+      std::min(memory.FindMaxFreeCount(switch_id), host.GetMaxResidentBlockCount());
   if (available_count + max_neighbor_count < block_count) return;
   for (const auto& [id, resident] : host.residents) {
     const uint32_t neighbor_count = memory.CountBlocks(resident);

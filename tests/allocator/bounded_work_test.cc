@@ -1,0 +1,207 @@
+// No event of a replica takes work in proportion to the fleet, a tenant or a queue. The fleets are
+// so large that a single pass over their records exceeds the bound.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "allocator/fleet_fixture.h"
+#include "ledger/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr uint32_t kLargeTenantId = 2;
+constexpr uint32_t kFullSwitchCount = 5;
+constexpr size_t kLargeTenantAllocationCount = 45'000;
+static_assert(kLargeTenantAllocationCount > kMaxEventWork);
+
+// One tenant nearly fills the first five switches with small allocations. Another has one
+// allocation on the last.
+class LargeFleet : public RunningFleet {
+ public:
+  explicit LargeFleet(const std::function<void(proto::AllocationSpec&)>& customize = {})
+      : RunningFleet({.switches_per_cell = 2 * kFullSwitchCount + 2,
+                      .switches_per_rack = kFullSwitchCount,
+                      .idle_switch_step_count = 4}),
+        bystander(CreateInRack(2, 1)) {
+    for (SwitchId id = kFullSwitchCount + 1; id <= 2 * kFullSwitchCount; ++id)
+      SetDraining(id, true);
+    std::vector<std::shared_ptr<Call>> calls;
+    while (calls.size() < kLargeTenantAllocationCount) {
+      proto::LedgerRequest request = MakeCreate(1, 1, kLargeTenantId);
+      proto::AllocationSpec& spec = *request.mutable_create()->mutable_spec();
+      for (const uint32_t rack : {0, 1}) spec.mutable_racks()->add_allowed_racks(rack);
+      if (customize) customize(spec);
+      calls.push_back(Submit(std::move(request)));
+      if (calls.size() % 100 == 0) Step();
+    }
+    for (const auto& call : calls) allocations.push_back(Wait(call).change().allocation());
+    for (SwitchId id = kFullSwitchCount + 1; id <= 2 * kFullSwitchCount; ++id)
+      SetDraining(id, false);
+    draw_store_delay = [] { return milliseconds(3); };
+    RunFor(milliseconds(200));
+    max_event_work = 0;
+  }
+
+  ~LargeFleet() {
+    EXPECT_LE(max_event_work, kMaxEventWork);
+    testing::Test::RecordProperty("max_event_work", std::to_string(max_event_work));
+  }
+
+  // Meanwhile it updates the bystander, and expects each update to be prompt.
+  bool RunUpdatesUntil(const std::function<bool()>& predicate) {
+    for (const TimePoint deadline = now() + seconds(20); now() < deadline;
+         RunFor(milliseconds(20))) {
+      if (predicate()) return true;
+      const TimePoint start_time = now();
+      // As a replica does.
+      RunUntil([&] { return !GetReplica(*FindLeader()).authority->IsSaturated(); });
+      proto::LedgerRequest update = MakeUpdate(bystander);
+      update.mutable_update()->set_metadata("updated");
+      RunChange(update);
+      EXPECT_LE((now() - start_time) / milliseconds(1), 500);
+    }
+    return false;
+  }
+
+  bool AreAllWatched(const std::function<bool(const proto::Allocation&)>& predicate) {
+    return std::ranges::all_of(allocations, [&](const proto::Allocation& allocation) {
+      return predicate(watched_allocations.at(allocation.id()));
+    });
+  }
+
+  void KillFullSwitches() {
+    for (SwitchId id = 1; id <= kFullSwitchCount; ++id) KillSupervisedSwitch(id);
+  }
+
+  const proto::Allocation bystander;
+  std::vector<proto::Allocation> allocations;
+
+ private:
+  void SetDraining(SwitchId id, bool is_draining) {
+    proto::LedgerRequest request =
+        MakeSwitchChange(is_draining ? proto::ChangeSwitchRequest::ACTION_DRAIN
+                                     : proto::ChangeSwitchRequest::ACTION_ADD,
+                         id);
+    request.mutable_change_switch()->set_skip_fill(true);
+    EXPECT_OK(GetStatus(Run(request)));
+  }
+};
+
+proto::LedgerRequest MakeLargeTenantSuspension() {
+  proto::LedgerRequest request = MakeOperatorRequest();
+  *request.mutable_tenant() = MakeTenant(kLargeTenantId);
+  request.mutable_tenant()->set_suspended(true);
+  request.set_tenant_revision(2);
+  request.mutable_apply_tenant();
+  return request;
+}
+
+bool IsInSecondEpoch(const proto::Allocation& allocation) { return allocation.epoch() == 2; }
+
+bool ServesSecondEpoch(const proto::Allocation& allocation) {
+  return IsInSecondEpoch(allocation) && allocation.state() == proto::ALLOCATION_STATE_SERVING;
+}
+
+TEST(BoundedWorkTest, ANewLeaderFinishesTheUpdateOfALargeTenant) {
+  LargeFleet fleet;
+  const auto call = fleet.Submit(MakeLargeTenantSuspension());
+  const auto is_rewritten = [&](const proto::Allocation& allocation) {
+    proto::AllocationRecord record;
+    return record.ParseFromString(fleet.store.values.at(GetAllocationKey(allocation.id()))) &&
+           record.tenant().suspended();
+  };
+  ASSERT_TRUE(fleet.RunUpdatesUntil([&] { return is_rewritten(fleet.allocations[10'000]); }));
+  ASSERT_FALSE(call->response);
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  ASSERT_TRUE(fleet.RunUpdatesUntil([&] { return call->response.has_value(); }));
+  EXPECT_OK(GetStatus(*call->response));
+  EXPECT_TRUE(std::ranges::all_of(fleet.allocations, is_rewritten));
+}
+
+TEST(BoundedWorkTest, AMassLossIsAnnouncedBeforeItsRecordsAreRewritten) {
+  LargeFleet fleet;
+  const proto::Allocation neighbor = fleet.CreateInRack(0, 1);
+  const auto is_announced = [&] {
+    return fleet.watched_allocations.at(neighbor.id()).epoch() == 2;
+  };
+  fleet.KillFullSwitches();
+  EXPECT_TRUE(fleet.RunUntil(is_announced, milliseconds(40)));
+  // These are rewritten last.
+  EXPECT_EQ(fleet.Get(fleet.allocations[0]).epoch(), 2);
+  EXPECT_EQ(fleet.RunChange(MakeResize(fleet.allocations[1], {1})).allocation().epoch(), 2);
+  const proto::AllocationList list = [&] {
+    proto::LedgerRequest request = MakeOperatorRequest();
+    request.mutable_list()->set_paged(true);
+    return fleet.Run(request).allocations();
+  }();
+  EXPECT_EQ(std::ranges::count_if(list.allocations(), IsInSecondEpoch),
+            list.allocations_size() - 1);
+  fleet.RunFor(milliseconds(100));
+  EXPECT_TRUE(fleet.AreAllWatched(IsInSecondEpoch));
+  EXPECT_TRUE(fleet.RunUpdatesUntil([&] {
+    // Freed memory starts the placement in bulk.
+    fleet.RunChange(MakeDelete(fleet.CreateInRack(2, 1)));
+    return fleet.AreAllWatched(ServesSecondEpoch);
+  }));
+  EXPECT_EQ(fleet.event_counts["leader_elected"], 1);
+}
+
+TEST(BoundedWorkTest, ANewLeaderFinishesAMassLossWhoseSwitchesHaveRestarted) {
+  LargeFleet fleet;
+  fleet.KillFullSwitches();
+  fleet.RunFor(milliseconds(30));
+  for (SwitchId id = 1; id <= kFullSwitchCount; ++id) fleet.RestartSwitch(id);
+  fleet.RunFor(milliseconds(30));
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  EXPECT_TRUE(fleet.RunUpdatesUntil([&] { return fleet.AreAllWatched(ServesSecondEpoch); }));
+}
+
+TEST(BoundedWorkTest, ManyAllocationsExpireAtOnce) {
+  LargeFleet fleet([](proto::AllocationSpec& spec) { spec.set_ttl_s(3); });
+  EXPECT_TRUE(fleet.RunUpdatesUntil([&] {
+    return fleet.AreAllWatched([](const proto::Allocation& allocation) {
+      return allocation.state() == proto::ALLOCATION_STATE_DELETED;
+    });
+  }));
+}
+
+TEST(BoundedWorkTest, RequestsWithoutRoomWaitBesideManyElasticAllocations) {
+  LargeFleet fleet([](proto::AllocationSpec& spec) {
+    spec.mutable_tables(0)->set_policy(proto::RESIZE_POLICY_KEYED);
+    spec.set_max_word_count(2 * kBlockWords);
+  });
+  for (size_t index = 0; index < 5000; ++index) {
+    proto::LedgerRequest request = MakeUpdate(fleet.allocations[index]);
+    request.mutable_update()->set_desired_word_count(2 * kBlockWords);
+    fleet.Submit(request);
+    if (index % 100 == 0) fleet.Step();
+  }
+  const TimePoint grown_time = fleet.now() + seconds(3);
+  EXPECT_TRUE(fleet.RunUpdatesUntil([&] { return fleet.now() >= grown_time; }));
+  std::vector<std::shared_ptr<Call>> calls;
+  for (uint32_t tenant_id = 10; tenant_id < 50; ++tenant_id) {
+    proto::LedgerRequest request = MakeCreate(kStageWords, kStageCount, tenant_id);
+    request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(0);
+    request.mutable_create()->set_queue_timeout_ms(500);
+    calls.push_back(fleet.Submit(request));
+  }
+  for (uint32_t row_count = 0; !calls.back()->response; row_count ^= kBlockWords)
+    fleet.RunChange(MakeResize(fleet.bystander, {row_count + 1}));
+  for (const auto& call : calls)
+    EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kResourceExhausted, "no room"));
+}
+
+// An expected failure for the known issue B950.
+TEST(BoundedWorkTest, ATakeoverVisitsFewRecords) {
+  LargeFleet fleet;
+  fleet.max_takeover_work = 0;
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fleet.max_takeover_work, kMaxEventWork), "max_takeover_work");
+}
+
+}  // namespace
+}  // namespace capsule::allocator
