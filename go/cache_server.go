@@ -15,8 +15,11 @@ import "C"
 
 import (
 	"context"
+	"fmt"
+	"log"
 	"runtime"
 	"runtime/cgo"
+	"runtime/debug"
 	"strings"
 	"time"
 )
@@ -29,7 +32,7 @@ type Item struct {
 }
 
 // Store is the authoritative data of a cache. Its methods may be called concurrently. After an
-// error, a write may still take effect at any later time.
+// error, a write may still take effect at any later time. A panic is logged, and counts as an error.
 type Store interface {
 	Read(key string) (item Item, isFound bool, err error)
 	// Write must fail for an item with a TTL if the store has no expiry.
@@ -84,7 +87,8 @@ func (s *CacheServer) Serve(ctx context.Context, allocation *Allocation, store S
 	})
 }
 
-// Close lets a successor of each origin start at once.
+// Close lets a successor of each origin start at once. The first call waits for the stores, unless a
+// store makes it.
 func (s *CacheServer) Close() error {
 	s.guard.closeOnce(func() { C.capsule_cache_server_destroy(s.handle) })
 	return nil
@@ -96,9 +100,23 @@ func setStoreError(result *C.capsule_store_result, err error) {
 	C.capsule_store_result_set_error(result, texts.add(strings.ReplaceAll(err.Error(), "\x00", " ")))
 }
 
+// recoverStore must be deferred. The store runs on a thread of the library, where the program has no
+// recover of its own. result may be nil.
+func recoverStore(result *C.capsule_store_result) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	log.Printf("capsule: panic in a Store: %v\n%s", value, debug.Stack())
+	if result != nil {
+		setStoreError(result, fmt.Errorf("the store panicked: %v", value))
+	}
+}
+
 //export capsuleReadStore
 func capsuleReadStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
 	result *C.capsule_store_result) {
+	defer recoverStore(result)
 	item, isFound, err := cgo.Handle(store).Value().(Store).Read(C.GoStringN(key, C.int(keySize)))
 	if err != nil {
 		setStoreError(result, err)
@@ -121,6 +139,7 @@ func capsuleReadStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.si
 func capsuleWriteStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
 	value *C.capsule_const_char, valueSize C.size_t, ttlMs C.int64_t,
 	result *C.capsule_store_result) {
+	defer recoverStore(result)
 	target, keyText := cgo.Handle(store).Value().(Store), C.GoStringN(key, C.int(keySize))
 	var err error
 	if value == nil {
@@ -136,6 +155,7 @@ func capsuleWriteStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.s
 
 //export capsuleFenceStore
 func capsuleFenceStore(store C.uintptr_t) C.bool {
+	defer recoverStore(nil)
 	fencing, canFence := cgo.Handle(store).Value().(FencingStore)
 	return C.bool(canFence && fencing.FenceEarlierOrigins())
 }

@@ -41,24 +41,32 @@ func Assemble(source string) (*Program, error) {
 
 // closeGuard keeps a C object from being destroyed while a call uses it.
 type closeGuard struct {
-	mutex    sync.RWMutex
+	// Never held during a call or the destruction, which may wait for a user of the guard.
+	mutex    sync.Mutex
 	isClosed bool
+	calls    sync.WaitGroup
 }
 
 func (g *closeGuard) runIfOpen(call func() error) error {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
+	g.mutex.Lock()
 	if g.isClosed {
+		g.mutex.Unlock()
 		return ErrClosed
 	}
+	g.calls.Add(1)
+	g.mutex.Unlock()
+	defer g.calls.Done()
 	return call()
 }
 
+// closeOnce refuses new calls, waits for the others, and calls destroy. A repeat returns at once.
 func (g *closeGuard) closeOnce(destroy func()) {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.isClosed {
-		g.isClosed = true
+	wasClosed := g.isClosed
+	g.isClosed = true
+	g.mutex.Unlock()
+	if !wasClosed {
+		g.calls.Wait()
 		destroy()
 	}
 }

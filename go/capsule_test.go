@@ -248,6 +248,51 @@ func TestCacheServesValuesOfEverySize(t *testing.T) {
 	}
 }
 
+// hookedStore calls onRead before each read.
+type hookedStore struct {
+	mapStore
+	onRead func(key string)
+}
+
+func (s *hookedStore) Read(key string) (capsule.Item, bool, error) {
+	s.onRead(key)
+	return s.mapStore.Read(key)
+}
+
+func TestPanicOfAStoreFailsOneRequest(t *testing.T) {
+	cache := openCache(t, &hookedStore{onRead: func(key string) {
+		if key == "panic" {
+			panic("an intended panic")
+		}
+	}})
+	if _, err := cache.Get(background, "panic"); err == nil {
+		t.Error("the panic did not reach the reader")
+	}
+	expectEqual(t, requireValue(cache.Get(background, "absent")).IsFound, false)
+}
+
+func TestStoreCanCloseItsServerDuringAnotherClose(t *testing.T) {
+	client, channel := connect(t)
+	server := requireValue(capsule.StartCacheServer("127.0.0.1:0"))
+	allocation := requireValue(client.CreateAllocation(background, capsule.Spec{
+		Layout: capsule.CacheTables{WordCount: 50000}, Endpoints: []string{server.Address()}}))
+	reading, closed := make(chan struct{}), make(chan error)
+	var once sync.Once
+	requireSuccess(server.Serve(background, allocation, &hookedStore{onRead: func(string) {
+		once.Do(func() { close(reading) })
+		time.Sleep(300 * time.Millisecond)
+		server.Close()
+	}}))
+	go requireValue(channel.OpenCache(allocation)).Get(background, "key")
+	<-reading
+	go func() { closed <- server.Close() }()
+	select {
+	case <-closed:
+	case <-time.After(time.Minute):
+		t.Error("Close did not return")
+	}
+}
+
 func TestHeavyHittersReportAndReset(t *testing.T) {
 	client, channel := connect(t)
 	hitters := requireValue(channel.OpenHeavyHitters(requireValue(client.CreateAllocation(background,
@@ -382,6 +427,22 @@ func TestCloseEndsNotices(t *testing.T) {
 		notice = requireValue(client.WaitForNotice(ctx))
 	}
 	expectEqual(t, notice.AllocationID, open.ID())
+}
+
+func TestCloseEndsWaitForNoticeDuringAnotherCall(t *testing.T) {
+	client := requireValue(capsule.Connect(capsule.ClientOptions{Timeout: 5 * time.Second}))
+	requireValue(exec.Command("capsule", "fault", "pause", "allocator:all").Output())
+	defer exec.Command("capsule", "fault", "recover").Run()
+	ctx, cancel := context.WithTimeout(background, 200*time.Millisecond)
+	defer cancel()
+	_, err := client.FetchRequestID(ctx)
+	expectError(t, err, context.DeadlineExceeded, "")
+	closed := make(chan error, 1)
+	go func() { closed <- client.Close() }()
+	start := time.Now()
+	_, err = client.WaitForNotice(background)
+	expectError(t, err, capsule.ErrClosed, "")
+	expectEqual(t, time.Since(start) < 3*time.Second, true)
 }
 
 func runBenchmarks(b *testing.B, call func(index int)) {

@@ -61,8 +61,8 @@ func Connect(options ClientOptions) (*Client, error) {
 	return client, nil
 }
 
-// Close waits for the calls in progress, including those whose context has ended. Allocations stay
-// usable but receive no more updates.
+// Close refuses new calls and ends WaitForNotice. It waits for the other calls in progress, including
+// those whose context has ended. Allocations stay usable but receive no more updates.
 func (c *Client) Close() error {
 	c.guard.closeOnce(func() { C.capsule_client_destroy(c.handle) })
 	c.subscriptions.removeAll()

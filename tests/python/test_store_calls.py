@@ -1,11 +1,12 @@
-"""How many calls a store of a CacheServer gets at once."""
+"""How many calls a store of a CacheServer gets at once, and what waits for them."""
 
 import concurrent.futures
 import threading
 import time
+import weakref
 
 import pytest
-from cli_runner import CliRunner
+from cli_runner import CliRunner, wait_until
 
 import capsule
 
@@ -53,3 +54,29 @@ def test_store_gets_one_call_for_each_occurrence_in_a_list(
         with concurrent.futures.ThreadPoolExecutor(len(allocations)) as executor:
             list(executor.map(read_new_keys, allocations))
     assert store.max_active_count == occurrence_count
+
+
+def test_serve_does_not_wait_for_a_read_of_the_replaced_store(cluster: CliRunner):
+    has_read, is_released = threading.Event(), threading.Event()
+
+    class HangingStore(dict):
+        def get(self, key):
+            has_read.set()
+            is_released.wait(TIMEOUT_S)
+
+    with capsule.Client(cluster.profile_path) as client, capsule.CacheServer() as server:
+        tables = capsule.Cache.make_tables(10_000)
+        allocation = client.create_allocation(tables, endpoints=[server.address])
+        store = HangingStore()
+        server.serve_concurrently(allocation, [store])
+        reference = weakref.ref(store)
+        del store
+        with pytest.raises(capsule.CapsuleError):
+            capsule.Cache(allocation).get("key")
+        assert has_read.wait(TIMEOUT_S)
+
+        server.serve_concurrently(allocation, [{b"key": b"standby"}])
+        assert reference() is not None
+        assert capsule.Cache(allocation, timeout=TIMEOUT_S).get("key") == b"standby"
+        is_released.set()
+        wait_until(lambda: reference() is None)

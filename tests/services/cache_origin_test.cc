@@ -21,6 +21,18 @@ TEST_P(CacheTest, NewOriginDiscardsEveryValueOfItsPredecessor) {
   for (const std::string key : {"a", "b", "12345678"}) EXPECT_FALSE(Read(key, std::nullopt));
 }
 
+TEST_P(CacheTest, ExceptionOfAStoreFailsOneRequest) {
+  struct ThrowingStore : MemoryStore {
+    absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
+      if (key == "a") throw std::runtime_error("no connection");
+      return MemoryStore::Read(key);
+    }
+  };
+  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<ThrowingStore>()));
+  EXPECT_THAT(GetMessage(cache_.Get(*channel_, "a").status()), testing::HasSubstr("no connection"));
+  EXPECT_OK(cache_.Get(*channel_, "b").status());
+}
+
 TEST_P(CacheTest, RestartedOriginRefusesADuplicateOfAnEarlierWrite) {
   ManualOrigin manual(GetParam(), *store_);
   const Forward forward = manual.ReceiveWrite(*channel_, "first");

@@ -52,5 +52,46 @@ TEST(StoreQueueTest, EarliestDeadlineGoesFirstUntilAJobIsOverdue) {
   EXPECT_EQ(queue.TakeNextJob(now), 5);
 }
 
+TEST(StoreQueueTest, NewestCallGoesFirstWhateverItsTimeout) {
+  StoreQueue<int> queue;
+  const TimePoint now = kQueueStartTime + 2 * kClientTimeout;
+  queue.Add({kQueueStartTime, kClientTimeout}, 1);
+  queue.Add({kQueueStartTime, 5 * kClientTimeout}, 2);
+  queue.Add({now - kCallDuration, kClientTimeout}, 3);
+  queue.Add({now, kClientTimeout}, 4);
+  EXPECT_EQ(queue.TakeOverdueJob(now), 1);
+  EXPECT_EQ(queue.TakeNextJob(now), 4);
+  EXPECT_EQ(queue.TakeNextJob(now), 3);
+}
+
+// Each client sends its next call when one has ended. The store stalls once, and then needs 0.5 ms
+// for a call. Returns the time from the end of the stall to the last overdue call.
+Duration ComputeRecoveryDuration(int client_count) {
+  constexpr std::chrono::microseconds kServiceDuration{500};
+  const TimePoint stall_end_time = kQueueStartTime + milliseconds(1200);
+  StoreQueue<int> queue;
+  for (int client = 0; client < client_count; ++client) {
+    queue.Add({kQueueStartTime - client * kServiceDuration, kClientTimeout}, client);
+  }
+  TimePoint failure_time;
+  for (TimePoint now = kQueueStartTime; now < stall_end_time + 30 * kClientTimeout;
+       now += kServiceDuration) {
+    while (const std::optional<int> client = queue.TakeOverdueJob(now)) {
+      failure_time = now;
+      queue.Add({now, kClientTimeout}, *client);
+    }
+    if (now < stall_end_time) continue;
+    queue.Add({now + kServiceDuration, kClientTimeout}, queue.TakeNextJob(now));
+    queue.RecordService(kServiceDuration);
+  }
+  return failure_time - stall_end_time;
+}
+
+TEST(StoreQueueTest, BlockingClientsStopFailingAfterAStall) {
+  for (const int client_count : {16, 64, 256, 1024}) {
+    EXPECT_LT(ComputeRecoveryDuration(client_count), 2 * kClientTimeout) << client_count;
+  }
+}
+
 }  // namespace
 }  // namespace capsule::services

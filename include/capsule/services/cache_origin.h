@@ -26,7 +26,8 @@ namespace capsule::services {
 inline constexpr std::chrono::hours kMaxCacheAge{24};
 
 // The authoritative data. Each store gets one call at a time. Whoever changes a key in any other
-// way than through the origin or by its expiry calls Cache::Invalidate afterwards.
+// way than through the origin or by its expiry calls Cache::Invalidate afterwards. An exception
+// counts as an error of that call.
 class CacheStore {
  public:
   virtual ~CacheStore() = default;
@@ -182,7 +183,8 @@ class CacheServer {
   ~CacheServer();
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. One
-  // thread calls the stores of all these calls. From a store's method, Serve fails.
+  // thread calls the stores of all these calls. From a store's method, Serve fails. A replaced
+  // store is released after its calls in progress, for which Serve does not wait.
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options = {});
   // Serve with a thread for each of up to 1,024 `stores`, which are connections to the same data.

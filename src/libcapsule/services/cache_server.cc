@@ -16,17 +16,20 @@
 #include "client_limits/limits.h"
 #include "services/cache_origin_options.h"
 #include "services/served_cache.h"
+#include "services/store_releaser.h"
 
 namespace capsule::services {
 
 // Its thread owns the sockets and the origins' state machines, and never waits for a store.
 class CacheServer::Impl {
  public:
-  Impl(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<Channel> channel, FileDescriptor wakeup)
+  Impl(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<Channel> channel, FileDescriptor wakeup,
+       std::unique_ptr<StoreReleaser> releaser)
       : endpoint_(std::move(endpoint)),
         channel_(std::move(channel)),
         wakeup_(std::move(wakeup)),
         address_(endpoint_->GetAddress()),
+        releaser_(std::move(releaser)),
         thread_([this](const std::stop_token& stop) {
           while (!stop.stop_requested()) {
             if (!HandleEvents()) WaitForEvents(/*accepts_forwards=*/true);
@@ -61,7 +64,7 @@ class CacheServer::Impl {
     caches_[tag_prefix] = std::move(cache);
     absl::Status status = endpoint_->Accept(allocation, tag_prefix);
     const uint64_t earlier_prefix = std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix);
-    if (earlier_prefix != 0) earlier_stores = RetireCache(earlier_prefix);
+    if (earlier_prefix != 0) earlier_stores = CloseReplacedCache(earlier_prefix);
     return status;
   }
 
@@ -109,16 +112,23 @@ class CacheServer::Impl {
     return set;
   }
 
-  // Needs mutex_. Waits until the cache's stores are idle, and returns them. The cache stays for a
-  // while, to finish its capsules.
-  std::unique_ptr<StoreSet> RetireCache(uint64_t tag_prefix) {
+  // Needs mutex_. Returns the cache's stores if they are idle. A call in progress may never end, so
+  // otherwise the thread releases them later.
+  std::unique_ptr<StoreSet> CloseReplacedCache(uint64_t tag_prefix) {
     ServedCache& cache = *FindCache(tag_prefix);
     replaced_caches_.push_back(&cache);
     eventfd_write(wakeup_.get(), 1);
-    const auto is_drained = [&] { return cache.IsDrained(); };
-    mutex_.Await(absl::Condition(&is_drained));
+    const auto is_closed = [&] { return cache.is_closed(); };
+    mutex_.Await(absl::Condition(&is_closed));
+    if (cache.IsDrained()) return RetireCache(tag_prefix);
+    draining_prefixes_.push_back(tag_prefix);
+    return nullptr;
+  }
+
+  // Needs mutex_, and a cache that is drained. It stays for a while, to finish its capsules.
+  std::unique_ptr<StoreSet> RetireCache(uint64_t tag_prefix) {
     retired_prefixes_.emplace_back(tag_prefix, Clock::now() + kMaxCloseDuration);
-    return cache.TakeStores();
+    return FindCache(tag_prefix)->TakeStores();
   }
 
   void QueueResult(std::unique_ptr<StoreJob> job) {
@@ -136,6 +146,11 @@ class CacheServer::Impl {
   void MaintainOrigins() {
     // Before a successor on this socket, which has not waited for the lease, gets a request.
     for (ServedCache* cache : std::exchange(replaced_caches_, {})) cache->Close();
+    std::erase_if(draining_prefixes_, [this](uint64_t tag_prefix) {
+      if (!FindCache(tag_prefix)->IsDrained()) return false;
+      releaser_->Add(RetireCache(tag_prefix));
+      return true;
+    });
     const TimePoint now = Clock::now();
     if (now < next_maintenance_time_) return;
     next_maintenance_time_ = now + kStopCheckInterval;
@@ -236,9 +251,12 @@ class CacheServer::Impl {
   absl::flat_hash_map<uint64_t, std::unique_ptr<ServedCache>> caches_;
   // Serve has replaced these, and the thread closes them.
   std::vector<ServedCache*> replaced_caches_;
+  // The prefixes of the closed caches whose stores have calls in progress.
+  std::vector<uint64_t> draining_prefixes_;
   // With the time of their removal from caches_, in that order.
   std::deque<std::pair<uint64_t, TimePoint>> retired_prefixes_;
   TimePoint next_maintenance_time_;
+  const std::unique_ptr<StoreReleaser> releaser_;
   std::jthread thread_;
 };
 
@@ -248,8 +266,9 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
                                                         .local_address = {local_address.ip, 0}}));
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return absl::ErrnoToStatus(errno, "cannot create an eventfd");
-  return std::unique_ptr<CacheServer>(new CacheServer(
-      std::make_unique<Impl>(std::move(endpoint), std::move(channel), std::move(wakeup))));
+  CAPSULE_ASSIGN_OR_RETURN(auto releaser, StoreReleaser::Start());
+  return std::unique_ptr<CacheServer>(new CacheServer(std::make_unique<Impl>(
+      std::move(endpoint), std::move(channel), std::move(wakeup), std::move(releaser))));
 }
 
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

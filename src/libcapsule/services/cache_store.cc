@@ -1,4 +1,6 @@
 // CacheStore, its calls, and MemoryStore.
+#include <cxxabi.h>
+
 #include <typeinfo>
 
 #include "base/status.h"
@@ -7,8 +9,9 @@
 #include "services/cache_origin_io.h"
 
 namespace capsule::services {
+namespace {
 
-StoreResult RunStoreCall(CacheStore& store, const StoreCall& call) {
+StoreResult CallStoreMethod(CacheStore& store, const StoreCall& call) {
   if (call.kind == StoreCall::Kind::kFence) {
     return {store.FenceEarlierOrigins() ? absl::OkStatus() : absl::UnavailableError("")};
   }
@@ -22,6 +25,22 @@ StoreResult RunStoreCall(CacheStore& store, const StoreCall& call) {
   if (value->value_or("").size() > kMaxOriginValueBytes) return {CheckValueSize(**value)};
   return {.value = *value,
           .ttl = call.needs_ttl ? store.GetTtl(call.key_text) : std::chrono::milliseconds()};
+}
+
+}  // namespace
+
+StoreResult RunStoreCall(CacheStore& store, const StoreCall& call) {
+  try {
+    return CallStoreMethod(store, call);
+  } catch (const abi::__forced_unwind&) {
+    // The thread is exiting.
+    throw;
+  } catch (const std::exception& error) {
+    return {
+        MakeError(absl::StatusCode::kInternal, "the store threw an exception: {}", error.what())};
+  } catch (...) {
+    return {absl::InternalError("the store threw an exception")};
+  }
 }
 
 absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view /*value*/,

@@ -39,6 +39,8 @@ StorePool::~StorePool() {
 
 bool StorePool::IsPoolThread() { return is_store_pool_thread; }
 
+void StorePool::MarkStoreThread() { is_store_pool_thread = true; }
+
 void StorePool::AddJob(std::unique_ptr<StoreJob> job) {
   {
     const std::scoped_lock lock(mutex_);
@@ -71,7 +73,7 @@ void StorePool::RefuseJobs(uint64_t owner, const absl::Status& reason) {
 }
 
 void StorePool::RunJobs(size_t thread_index) {
-  is_store_pool_thread = true;
+  MarkStoreThread();
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     const TimePoint start_time = Clock::now();

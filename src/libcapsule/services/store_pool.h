@@ -40,8 +40,10 @@ class StorePool {
   // Requires that every job has had its result.
   ~StorePool();
 
-  // Whether the calling thread belongs to any pool.
+  // Whether the calling thread belongs to any pool, or has called MarkStoreThread.
   static bool IsPoolThread();
+  // For another thread that runs the code of stores, and that a server waits for.
+  static void MarkStoreThread();
 
   void AddJob(std::unique_ptr<StoreJob> job);
   // The threads do this too, between their calls.

@@ -2,22 +2,24 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 
 #include "services/cache_overload_policy.h"
+#include "services/overload_order.h"
 
 namespace capsule::services {
 
-// The earliest deadline goes first while the store keeps up. After that a queue would settle just
-// below the timeout, and any delay that the origin cannot see would make every reply late. So for
-// one timeout after a call was overdue, the latest deadline goes first. Not thread-safe.
+// The earliest deadline goes first, or in an overload the newest call. Not thread-safe.
 template <typename Job>
 class StoreQueue {
  public:
   bool IsEmpty() const { return jobs_.empty(); }
   void Add(const RequestTiming& timing, Job job) {
-    jobs_.emplace(timing.GetDeadline(), std::pair(timing, std::move(job)));
+    const Key key = {timing.GetDeadline(), added_count_++};
+    jobs_.emplace(key, std::pair(timing, std::move(job)));
+    arrivals_.emplace(timing.receive_time, key);
   }
   // A call has occupied the store for `duration`.
   void RecordService(Duration duration) { policy_.RecordService(duration); }
@@ -27,34 +29,44 @@ class StoreQueue {
     if (jobs_.empty()) return std::nullopt;
     const RequestTiming& timing = jobs_.begin()->second.first;
     if (!policy_.IsOverdue(timing, now)) return std::nullopt;
-    overload_end_time_ = std::max(overload_end_time_, now + timing.timeout);
+    order_.RecordOverdueCall(timing.timeout, now);
     return Take(jobs_.begin());
   }
   // Requires !IsEmpty().
   Job TakeNextJob(TimePoint now) {
-    return Take(now < overload_end_time_ ? std::prev(jobs_.end()) : jobs_.begin());
+    const bool selects_newest = order_.SelectsNewest(jobs_.size(), now);
+    return Take(selects_newest ? jobs_.find(arrivals_.rbegin()->second) : jobs_.begin());
   }
   // Removes the jobs for which `take_job` returns true.
   template <typename Function>
   void TakeJobs(const Function& take_job) {
     for (auto entry = jobs_.begin(); entry != jobs_.end();) {
-      entry = take_job(entry->second.second) ? jobs_.erase(entry) : std::next(entry);
+      entry = take_job(entry->second.second) ? Erase(entry) : std::next(entry);
     }
   }
 
  private:
-  using Jobs = absl::btree_multimap<TimePoint, std::pair<RequestTiming, Job>>;
+  // The deadline, and a sequence number.
+  using Key = std::pair<TimePoint, uint64_t>;
+  using Jobs = absl::btree_map<Key, std::pair<RequestTiming, Job>>;
+
+  typename Jobs::iterator Erase(typename Jobs::iterator entry) {
+    arrivals_.erase({entry->second.first.receive_time, entry->first});
+    return jobs_.erase(entry);
+  }
 
   Job Take(typename Jobs::iterator entry) {
     Job job = std::move(entry->second.second);
-    jobs_.erase(entry);
+    Erase(entry);
     return job;
   }
 
-  // By deadline.
   Jobs jobs_;
+  // The receive time and key of each job.
+  absl::btree_set<std::pair<TimePoint, Key>> arrivals_;
+  uint64_t added_count_ = 0;
   OverloadPolicy policy_;
-  TimePoint overload_end_time_;
+  OverloadOrder order_;
 };
 
 }  // namespace capsule::services

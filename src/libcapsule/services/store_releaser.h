@@ -1,0 +1,35 @@
+// Releases the stores that a CacheServer no longer needs.
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <memory>
+#include <vector>
+
+#include "services/served_cache.h"
+
+namespace capsule::services {
+
+// The destructor of a store is the user's code and may block, so it runs on a thread of its own.
+// Thread-safe.
+class StoreReleaser {
+ public:
+  static absl::StatusOr<std::unique_ptr<StoreReleaser>> Start();
+  // Waits for every release.
+  ~StoreReleaser();
+
+  void Add(std::unique_ptr<StoreSet> stores);
+
+ private:
+  StoreReleaser() = default;
+
+  void ReleaseStores();
+
+  absl::Mutex mutex_;
+  // These two are guarded by mutex_.
+  std::vector<std::unique_ptr<StoreSet>> queue_;
+  bool is_stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace capsule::services
