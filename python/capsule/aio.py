@@ -7,6 +7,7 @@ still take effect. An operation runs in the epoch that its allocation has when t
 from __future__ import annotations
 
 import asyncio
+import collections
 import contextlib
 import functools
 import os
@@ -247,15 +248,27 @@ class HeavyHitters(ChannelUser):
         super().__init__(timeout)
         self._allocation = allocation
         self._counter = _native.HeavyHitters(allocation, timeout=timeout)
+        # Of resets, until a call has returned them.
+        self._reports: collections.deque[HeavyHitterReport] = collections.deque()
 
     def add(self, key: int | bytes | str, weight: int = 1) -> _Coroutine[int]:
         return self._run(self._counter._start_add, self._allocation.epoch, key, weight)
 
     def read(self, client: Client, *, reset: bool = False) -> _Coroutine[HeavyHitterReport]:
-        """With `reset`, a cancelled call loses its report."""
+        """The report of a cancelled call with `reset` is returned by a later one."""
+        if reset:
+            return self._reset(client, self._allocation.epoch)
         return asyncio.to_thread(
             self._counter._read, client.blocking, reset, self._allocation.epoch
         )
+
+    async def _reset(self, client: Client, epoch: int) -> HeavyHitterReport:
+        def store_report() -> None:
+            self._reports.append(self._counter._read(client.blocking, True, epoch))
+
+        while not self._reports:
+            await asyncio.to_thread(store_report)
+        return self._reports.popleft()
 
 
 class LoadBalancer(ChannelUser):

@@ -22,5 +22,12 @@ TEST(AddressTest, TakesNoMistypedAddressForAnother) {
   }
 }
 
+TEST(AddressTest, UnknownHostIsNotReportedAsAnAbsentObject) {
+  // DNS cannot encode a label of 64 characters, so no query is sent.
+  const absl::Status status = Address::Resolve(std::string(64, 'a') + ":7000").status();
+  EXPECT_FALSE(status.ok());
+  EXPECT_FALSE(absl::IsNotFound(status)) << status;
+}
+
 }  // namespace
 }  // namespace capsule

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Awaitable, Callable
 
 import pytest
-from cli_runner import CliRunner
+from cli_runner import CliRunner, wait_until
 
 import capsule
 from capsule import aio
@@ -145,5 +145,23 @@ def test_metadata_is_written_by_compare_and_set(cluster: CliRunner) -> None:
         with pytest.raises(capsule.CapsuleError) as conflict:
             await client.set_metadata(allocation, "late", expected_version=info.metadata_version)
         assert (conflict.value.code, allocation.info.metadata) == ("aborted", b"new")
+
+    run_with_client(cluster, test)
+
+
+def test_cancelled_reset_loses_no_counts(cluster: CliRunner) -> None:
+    async def test(client: aio.Client) -> None:
+        allocation = await client.create_allocation(capsule.HeavyHitters.make_tables(1000))
+        hitters = aio.HeavyHitters(allocation, timeout=TIMEOUT_S)
+        await hitters.add(1, 7)
+        cancelled = asyncio.create_task(hitters.read(client, reset=True))
+        await asyncio.sleep(0)
+        # The loop is blocked, so the task cannot take its result.
+        wait_until(lambda: capsule.HeavyHitters(allocation).read(client.blocking).total == 0)
+        cancelled.cancel()
+        async with asyncio.timeout(TIMEOUT_S):
+            while (total := (await hitters.read(client, reset=True)).total) == 0:
+                pass
+        assert (total, (await hitters.read(client, reset=True)).total) == (7, 0)
 
     run_with_client(cluster, test)

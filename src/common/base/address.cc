@@ -65,8 +65,9 @@ absl::StatusOr<std::vector<Address>> Address::ResolveAll(std::string_view text) 
   hints.ai_family = AF_INET;
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
+    // Not kNotFound, which a caller would take for the absence of the backend that it removes.
     return MakeError(
-        error == EAI_AGAIN ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound,
+        error == EAI_AGAIN ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
         "cannot find an IPv4 address of the host '{}': {}", host, gai_strerror(error));
   }
   std::vector<Address> addresses;
