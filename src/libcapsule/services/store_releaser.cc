@@ -1,15 +1,20 @@
 #include "services/store_releaser.h"
 
+#include "base/status.h"
+
 namespace capsule::services {
+namespace {
+
+// The usual size, because the destructor of a store may run an interpreter.
+constexpr size_t kReleaserStackBytes = 8 << 20;
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<StoreReleaser>> StoreReleaser::Start() {
   std::unique_ptr<StoreReleaser> releaser(new StoreReleaser);
-  try {
-    releaser->thread_ = std::jthread([self = releaser.get()] { self->ReleaseStores(); });
-  } catch (const std::system_error& error) {
-    return MakeError(absl::StatusCode::kResourceExhausted, "cannot start a thread: {}",
-                     error.what());
-  }
+  const auto body = [self = releaser.get()] { self->ReleaseStores(); };
+  CAPSULE_ASSIGN_OR_RETURN(releaser->thread_,
+                           Thread::Start("capsule-release", body, kReleaserStackBytes));
   return releaser;
 }
 

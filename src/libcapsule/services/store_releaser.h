@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/thread.h"
 #include "services/served_cache.h"
 
 namespace capsule::services {
@@ -29,7 +30,7 @@ class StoreReleaser {
   // These two are guarded by mutex_.
   std::vector<std::unique_ptr<StoreSet>> queue_;
   bool is_stopping_ = false;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 }  // namespace capsule::services
