@@ -157,6 +157,8 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint32_t> link_ip;
   // The host agent raises it while it runs.
   std::atomic<uint32_t> relay_heartbeat_count;
+  // Set by a tenant's relay before it sends: no frame from there on has left the host.
+  std::atomic<RingPosition> unsent_position;
 };
 
 struct LaneMemory {

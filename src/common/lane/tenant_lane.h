@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "lane/doorbell.h"
@@ -41,6 +42,9 @@ class TenantLane {
   virtual bool HandleAgentStall() { return true; }
   // Asks the kernel whether the lane has ended, or may have.
   virtual bool IsInterrupted() const;
+  // Set if the lane's relay has ended: that of the first frame that the switch cannot have. Unless
+  // another relay continues the lane, the switch never gets the frames from there on.
+  virtual std::optional<RingPosition> GetUnsentPosition() const { return std::nullopt; }
   // Whether the switch is on another host. The lane then needs its events even to send.
   virtual bool is_relayed() const { return false; }
 

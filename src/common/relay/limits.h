@@ -37,8 +37,8 @@ inline constexpr Duration kBrokenLinkMemory = std::chrono::seconds(60);
 inline constexpr Duration kMinSendInterval = std::chrono::microseconds(50);
 inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(200);
 inline constexpr int kMaxSendBurst = 4;
-// A thread's round over its links adds about this to a round trip, even on an idle path.
-inline constexpr Duration kIgnoredQueueingDelay = std::chrono::microseconds(200);
+// The rounds of busy threads over their links add up to this to a round trip, even on an idle path.
+inline constexpr Duration kIgnoredQueueingDelay = std::chrono::milliseconds(1);
 // The size of a full send, unless the window is small.
 inline constexpr size_t kMaxFullSendBytes = 64 << 10;
 // A link with a backlog gets a full send for each such time since its last, up to kMaxSendBurst.

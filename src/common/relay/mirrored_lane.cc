@@ -61,10 +61,16 @@ void MirroredLane::StartOutput(lane::RingPosition position) {
       side_ == Side::kTenant ? mapping_.to_switch() : mapping_.to_tenant();
   reader_ = lane::RingReader(ring, position);
   output_control_ = ring.control;
+  PublishOutputPosition();
   written_released_count_.reset();
   has_written_closing_ = false;
   encoder_ = {};
   decoder_ = {};
+}
+
+void MirroredLane::PublishOutputPosition() const {
+  if (side_ == Side::kTenant)
+    output_control_->unsent_position.store(reader_.GetPosition(), std::memory_order_release);
 }
 
 void MirroredLane::SetInputPosition(lane::RingPosition position) {
@@ -107,6 +113,7 @@ Word* MirroredLane::WriteFrames(Word* output, size_t word_limit) {
         header, {frame, std::min(CountFrameWords(header, frame), lane::kMaxFrameWords)}, end);
     header = reader_.LoadHeader();
   } while (end < limit && reader_.IsFrame(header) && !LacksSegment(header));
+  PublishOutputPosition();
   Word* const body_end = FrameEncoder::Finish(body, end);
   WriteHeader(output, RecordType::kFrame, body_end - body);
   return body_end;

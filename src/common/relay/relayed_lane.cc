@@ -182,6 +182,11 @@ bool RelayedLane::IsInterrupted() const {
   return state_ >= State::kAwaitingAgent || IsReadable(connection_);
 }
 
+std::optional<lane::RingPosition> RelayedLane::GetUnsentPosition() const {
+  if (has_abandoned_agent_ || !IsReadable(connection_)) return std::nullopt;
+  return mapping_.memory().to_switch_control.unsent_position.load();
+}
+
 uint32_t RelayedLane::GetAgentHeartbeatCount() const {
   return mapping_.memory().to_switch_control.relay_heartbeat_count;
 }
@@ -196,7 +201,8 @@ bool RelayedLane::HandleAgentStall() {
   if (state_ != State::kOnAgent) return true;
   state_ = State::kSuspectingAgent;
   agent_heartbeat_count_ = GetAgentHeartbeatCount();
-  return StartTimer(kStallConfirmationTimeout) || AskThread();
+  has_abandoned_agent_ |= !StartTimer(kStallConfirmationTimeout) && !AskThread();
+  return !has_abandoned_agent_;
 }
 
 bool RelayedLane::StayIfAgentHasResumed() {

@@ -32,6 +32,7 @@ class RelayedLane final : public lane::TenantLane {
   bool HandleControlEvent(lane::RingPosition read_position) override;
   bool HandleAgentStall() override;
   bool IsInterrupted() const override;
+  std::optional<lane::RingPosition> GetUnsentPosition() const override;
   bool is_relayed() const override { return true; }
 
  private:
@@ -92,6 +93,8 @@ class RelayedLane final : public lane::TenantLane {
   std::optional<TimePoint> resource_deadline_;
   // Small once a link has broken, until the agent has the lane again.
   SegmentSize segment_size_ = SegmentSize::kInterface;
+  // The owner may then call Disconnect, so a readable connection no longer shows the agent's end.
+  bool has_abandoned_agent_ = false;
   // At the start of State::kSuspectingAgent.
   uint32_t agent_heartbeat_count_ = 0;
   // The timer of every state but State::kOnAgent.

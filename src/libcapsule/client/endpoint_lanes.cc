@@ -74,13 +74,22 @@ void EndpointLanes::RemoveEndedLanes() {
     ++counters_.malformed_datagrams;
     return;
   }
-  lane::RingReader unread(lane.tenant_lane->to_switch(), *position);
+  SendUnreadByUdp(lane, *position);
+}
+
+[[gnu::noinline]] void EndpointLanes::EndDisconnectedLane(EndpointLane& lane) {
+  EndLane(lane);
+  if (const auto position = lane.tenant_lane->GetUnsentPosition()) SendUnreadByUdp(lane, *position);
+}
+
+void EndpointLanes::SendUnreadByUdp(const EndpointLane& lane, lane::RingPosition first_unread) {
+  lane::RingReader unread(lane.tenant_lane->to_switch(), first_unread);
   for (uint32_t count =
-           std::min(lane.writer.write_count() - position->frame_number, lane::kRingLines);
+           std::min(lane.writer.write_count() - first_unread.frame_number, lane::kRingLines);
        count > 0; --count) {
     const lane::FrameHeader reply_header = unread.LoadHeader();
-    if (const auto reply =
-            lane::ParseEndpointFrame(FrameType::kEndpointReply, reply_header, unread.frame())) {
+    if (const auto reply = lane::ParseEndpointFrame(lane::FrameType::kEndpointReply, reply_header,
+                                                    unread.frame())) {
       SendByUdp(reply_header.flags(), *reply);
     }
     unread.Consume(reply_header);
@@ -139,6 +148,9 @@ void EndpointLanes::Close() {
   // The forwards are dropped, but the lanes may also hold returned replies and close frames.
   Forward unused;
   Receive([&unused]() -> Forward& { return unused; }, TimePoint());
+  for (const auto& lane : lanes_) {
+    if (!lane->has_ended && lane->tenant_lane->GetUnsentPosition()) EndDisconnectedLane(*lane);
+  }
   for (const HeldReply& held : std::exchange(held_replies_, {}))
     SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
 }

@@ -94,6 +94,9 @@ class EndpointLanes {
   // For any frame but a valid forward.
   void HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header, TimePoint now);
   void EndLane(EndpointLane& lane);
+  // Also sends the replies that no relay has taken by UDP.
+  void EndDisconnectedLane(EndpointLane& lane);
+  void SendUnreadByUdp(const EndpointLane& lane, lane::RingPosition first_unread);
   void RemoveEndedLanes();
   void HoldReply(uint32_t lane_number, uint8_t flags, const lane::EndpointView& reply,
                  TimePoint now);
@@ -160,7 +163,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
     for (uint32_t forward_count = 0; !lane.has_ended;) {
       const lane::FrameHeader header = lane.reader.LoadHeader();
       if (!lane.reader.IsFrame(header)) {
-        if (lane.is_disconnected) EndLane(lane);
+        if (lane.is_disconnected) EndDisconnectedLane(lane);
         break;
       }
       if (chunk_count == kMaxChunkCount) {

@@ -202,11 +202,13 @@ void LaneTransport::HandleOffers(TimePoint now) {
                                                         lane::FrameHeader header) {
   const std::optional<lane::RingPosition> position = lane::ParseClose(header, lane.reader.frame());
   if (!position) ++capsules_.counters().malformed_datagrams;
-  RemoveLane(lane, position ? std::optional(position->frame_number) : std::nullopt);
+  RemoveLane(lane, position);
 }
 
 [[gnu::noinline]] void LaneTransport::RemoveLane(ChannelLane& lane,
-                                                 std::optional<uint32_t> first_unread_number) {
+                                                 std::optional<lane::RingPosition> close_position) {
+  const std::optional<lane::RingPosition> first_unread =
+      close_position ? close_position : lane.tenant_lane->GetUnsentPosition();
   const std::unique_ptr<ChannelLane> owner = std::move(lanes_[lane.index]);
   socket_.lanes().Remove(lane);
   const std::span remaining_lanes = socket_.lanes().lanes();
@@ -217,11 +219,11 @@ void LaneTransport::HandleOffers(TimePoint now) {
   for (uint32_t slot_index = 0; slot_index < capsules_.slot_count(); ++slot_index) {
     CapsuleSlot& slot = capsules_[slot_index];
     if (!IsInLane(slot, lane)) continue;
-    if (first_unread_number &&
-        static_cast<int32_t>(slot.attempt_index - *first_unread_number) >= 0) {
+    if (first_unread &&
+        static_cast<int32_t>(slot.attempt_index - first_unread->frame_number) >= 0) {
       TakeBackAttempt(slot_index);
     } else if (slot.options.expect_reply) {
-      slot.lane_index = first_unread_number ? kClosedLaneIndex : kFailedLaneIndex;
+      slot.lane_index = close_position ? kClosedLaneIndex : kFailedLaneIndex;
     } else {
       EndAttempt(slot);
       dispatcher_.CompleteOneWay(slot_index, Clock::now());

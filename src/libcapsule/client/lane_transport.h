@@ -172,7 +172,7 @@ class LaneTransport {
   void MarkClosing(ChannelLane& lane);
   void AddLanes();
   // `first_unread_number` is from the close frame, if there is one. Destroys the lane.
-  void RemoveLane(ChannelLane& lane, std::optional<uint32_t> first_unread_number);
+  void RemoveLane(ChannelLane& lane, std::optional<lane::RingPosition> close_position);
   void RemoveLaneAtFrame(ChannelLane& lane, lane::FrameHeader header);
   void StartChecks(TimePoint now);
   // Notes which lanes have had an answer since the last call.
@@ -260,7 +260,7 @@ void LaneTransport::Receive(Function handle_reply) {
       const lane::FrameHeader header = lane.reader.LoadHeader();
       if (!lane.reader.IsFrame(header) || count == kMaxFrameCount) {
         lane.reader.Release();
-        if (lane.is_disconnected) RemoveLane(lane, std::nullopt);
+        if (lane.is_disconnected) RemoveLane(lane, /*close_position=*/std::nullopt);
         break;
       }
       const std::optional<wire::ReplyView> reply = lane::ParseReply(header, lane.reader.frame());

@@ -14,10 +14,11 @@ LAN_NETWORK = "10.50.0.0/24"
 DATA_PORT = 7410
 
 
-def start_fleet_on_lan(switch_count=1):
+def start_fleet_on_lan(switch_count=1, settings=""):
     """Starts a fleet with one allocator, which each Host can reach."""
     create_lan()
     fleet = Fleet(switch_count, allocator_count=1)
+    fleet.settings = settings
     for number, node in enumerate([*fleet.allocators, *fleet.switches], 100):
         fleet.ips[node] = f"10.50.0.{number}"
         run_shell(f"ip address add {fleet.ips[node]}/24 dev lan0")

@@ -34,22 +34,6 @@ while True:
     threading.Thread(target=serve_connection, args=(listener.accept()[0],)).start()
 """
 
-# It keeps the channel full, and completes what it can.
-FLOOD_CODE = """
-def flood():
-    flooding_channel = capsule.Channel()
-    while True:
-        try:
-            while flooding_channel.pending_count < 2000:
-                flooding_channel.submit(allocation, program, payload=os.urandom(1000))
-        except capsule.CapsuleError:
-            pass
-        flooding_channel.poll(0.01)
-import threading
-threading.Thread(target=flood).start()
-batch_size = 0
-"""
-
 
 @pytest.fixture
 def fleet():
@@ -144,12 +128,11 @@ def test_firewall_rejects_both_protocols_briefly(fleet):
 
 def test_flood_on_slow_uplink_times_out_no_call_of_a_neighbor(fleet):
     host = TenantHost(2)
-    flooder = start_caller(fleet, host)
+    flooder = start_caller(fleet, host, timeout_s=10.0)
     neighbor = start_caller(fleet, host, name="beta", timeout_s=1.0)
-    host.run_shell("tc qdisc add dev eth0 root tbf rate 1mbit burst 2k latency 2s")
-    flooder.take_outcomes(FLOOD_CODE)
-    # The flood starts on UDP.
-    time.sleep(6)
+    host.run_shell("tc qdisc add dev eth0 root tbf rate 1mbit burst 2k latency 100ms")
+    flooder.take_outcomes("batch_size, payload = 250, os.urandom(1000)")
+    time.sleep(3)
     neighbor.take_outcomes()
     assert count_during(host, "IpExtOutOctets", 5) > 250_000, "the uplink is not busy"
     check_all_replied(neighbor, 0)

@@ -4,7 +4,13 @@ import signal
 import time
 
 import pytest
-from harness import check_promise, run_in_background
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    run_in_background,
+)
 from harness.callers import Caller
 from harness.tenant_hosts import TenantHost, has_lane, start_fleet_on_lan
 
@@ -72,6 +78,21 @@ def test_tenant_without_descriptors_continues_after_agent_stop(host_and_caller, 
     time.sleep(0.5)
     outcomes = take_outcomes_if_alive(caller)
     check_promise(set(outcomes) == {"replied"}, outcomes)
+
+
+@known_bug("B764")
+def test_tenant_without_descriptors_loses_no_answer_at_agent_stop():
+    fleet, host = start_fleet_on_lan(), TenantHost(2)
+    caller = Caller(fleet, host)
+    caller.wait_for_lane()
+    caller.take_outcomes(LIMIT_DESCRIPTORS.format(0))
+    # A capsule then leaves the host, and its reply does not arrive.
+    add_filter_rules(f"ip daddr {host.ip} drop")
+    time.sleep(0.5)
+    host.agent.kill()
+    clear_filter_rules()
+    outcomes = caller.take_outcomes()
+    check_promise(set(outcomes) <= {"replied"}, outcomes)
 
 
 def test_tenant_that_may_create_no_memory_file_stays_on_udp():

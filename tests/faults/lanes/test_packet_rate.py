@@ -1,0 +1,56 @@
+"""The tenants' host has an ample byte rate and a limited packet rate, as cloud machines do."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY_DIRECTORY, check_promise, run_shell
+from harness.tenant_hosts import LAN_NETWORK, TenantHost, start_fleet_on_lan
+
+SWITCH_COUNT = 12
+PACKETS_PER_S = 2500
+# Each packet costs at least this much of the byte rate.
+MIN_PACKET_BYTES = 16_000
+
+# The first phase sets up the lanes. The second has 16 capsules for each packet that may pass.
+WORKLOAD = """
+name = "packet_rate"
+duration_s = 18
+tenants = { count = 24 }
+traffic = { rate_per_switch = 50, clients_per_tenant = 1 }
+generator = { threads = 1 }
+phases = [
+  { at_s = 6, traffic = { rate_per_switch = 3400 } },
+  { at_s = 14, traffic = { rate_per_switch = 300 } },
+]
+"""
+
+
+def make_limit_command(device):
+    rate = f"rate {8 * MIN_PACKET_BYTES * PACKETS_PER_S} burst {8 * MIN_PACKET_BYTES}"
+    return (
+        f"tc qdisc add dev {device} root handle 1: tbf {rate} mpu {MIN_PACKET_BYTES} limit 1 && "
+        f"tc qdisc add dev {device} parent 1: pfifo limit 2000"
+    )
+
+
+@pytest.mark.own_cores
+def test_tenants_keep_their_rate_with_far_fewer_packets_than_capsules():
+    fleet = start_fleet_on_lan(SWITCH_COUNT, f'default_allowed_networks = ["{LAN_NETWORK}"]')
+    host = TenantHost(2)
+    host.run_shell(make_limit_command("eth0"))
+    run_shell(make_limit_command(host.link))
+    Path("workload.toml").write_text(WORKLOAD)
+    arguments = ["workload.toml", "--profile", fleet.profile, "--remote-backends"]
+    arguments += ["--all-racks", "--shard", "0/1", "--start-at", int(time.time()) + 8]
+    load = host.start_process(
+        BINARY_DIRECTORY / "capsule", "bench", *arguments, "--json", env=host.environment
+    )
+    report = json.loads(load.communicate(timeout=200)[0])
+    assert report.get("wrong_answer_count") == 0, report
+    for phase in report["phases"][1:]:
+        counts = phase["capsules"]
+        print(counts, phase["rtt_p50_us"], phase["rtt_p99_us"])
+        check_promise(counts["verified"] > 0.9 * counts["scheduled"], counts)
+        check_promise(phase["rtt_p50_us"] < 50_000, phase["rtt_p50_us"])
