@@ -86,8 +86,8 @@ def test_tenant_without_descriptors_loses_no_answer_at_agent_stop():
     caller = Caller(fleet, host)
     caller.wait_for_lane()
     caller.take_outcomes(LIMIT_DESCRIPTORS.format(0))
-    # A capsule then leaves the host, and its reply does not arrive.
-    add_filter_rules(f"ip daddr {host.ip} drop")
+    # A capsule then leaves the host, and does not arrive.
+    add_filter_rules(f"ip saddr {host.ip} drop")
     time.sleep(0.5)
     host.agent.kill()
     clear_filter_rules()
