@@ -62,6 +62,19 @@ TEST_F(LedgerTest, ConfirmsATransactionWhoseRepetitionFindsItsHead) {
   EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
 }
 
+TEST_F(LedgerTest, GivesALargeMutationItsOwnTransaction) {
+  ledger_.Append({{{"b", std::string(700 << 10, 'x')}}, {}});
+  ledger_.Append({{{"c", std::string(1300 << 10, 'x')}}, {}});
+  ApplyWrite(first_);
+  for (const char* key : {"b", "c"}) {
+    ledger_.Flush();
+    const StoreWrite write = TakeWrites().at(0);
+    ASSERT_EQ(write.puts.size(), 2);
+    EXPECT_EQ(write.puts[1].key, key);
+    ApplyWrite(write);
+  }
+}
+
 TEST_F(LedgerTest, IsDeposedByATakeover) {
   store_.values[GetHeadKey()] = "the head of another leader";
   EXPECT_EQ(ApplyWrite(first_), Progress::kDeposed);

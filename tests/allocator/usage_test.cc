@@ -278,6 +278,112 @@ TEST(UsageTest, KeepsTheCapsulesOfADrainedSwitchThatStopsWithTheLeader) {
   EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
 }
 
+TEST(UsageTest, DividesTheGapsOfAMassLossAmongRecords) {
+  constexpr uint32_t kTenantCount = 5000;
+  RunningFleet fleet({.switches_per_cell = 1});
+  for (uint32_t first_id = 1; first_id <= kTenantCount; first_id += 250) {
+    std::vector<std::shared_ptr<Call>> calls;
+    for (uint32_t id = first_id; id < first_id + 250; ++id) {
+      calls.push_back(fleet.Submit(MakeCreate(1, 1, id)));
+    }
+    for (const auto& call : calls) ASSERT_OK(GetStatus(fleet.Wait(call)));
+  }
+  std::set<uint32_t> interrupted_ids;
+  int max_entry_count = 0;
+  fleet.watch_filter = [&](StoreResult& transaction) {
+    for (const auto& [key, value] : transaction.entries) {
+      proto::UsagePage page;
+      if (key.find("memory-usage/") == std::string::npos || !page.ParseFromString(value)) continue;
+      max_entry_count = std::max(max_entry_count, page.entries_size());
+      for (const auto& entry : page.entries()) {
+        if (entry.usage().gap_count() > 0) interrupted_ids.insert(entry.usage().tenant_id());
+      }
+    }
+    return true;
+  };
+  fleet.RestartSwitch(1);
+  EXPECT_TRUE(fleet.RunUntil([&] { return interrupted_ids.size() == kTenantCount; }));
+  EXPECT_LE(max_entry_count, 4096);
+}
+
+// A meter without a fleet, so that no switch is registered.
+class UsageRecordTest : public testing::Test {
+ protected:
+  UsageRecordTest() { ledger_.BeginTerm({}); }
+
+  void ReportCounts(SwitchId switch_id, uint32_t tenant_count) {
+    proto::Report report;
+    report.set_switch_id(switch_id);
+    report.set_incarnation(UINT64_MAX);
+    for (uint32_t tenant_id = 1; tenant_id <= tenant_count; ++tenant_id) {
+      proto::TenantTraffic& traffic = *report.add_tenant_traffic();
+      traffic.set_tenant_id(tenant_id);
+      traffic.set_executed_count(kCount);
+    }
+    meter_.HandleReport(report);
+  }
+
+  // Commits what is due after `duration`, and returns the bytes of the largest value.
+  size_t StoreRecords(Duration duration) {
+    context_.now += duration;
+    meter_.Tick();
+    size_t max_byte_count = 0;
+    for (ledger_.Flush(); !context_.effects.store_writes.empty(); ledger_.Flush()) {
+      const StoreWrite write = std::exchange(context_.effects.store_writes, {}).at(0);
+      for (const auto& [key, value] : write.puts) {
+        max_byte_count = std::max(max_byte_count, value.size());
+        values_[key] = value;
+      }
+      ledger_.HandleStoreResult({write.call_id, StoreResult::Outcome::kOk, {}});
+    }
+    return max_byte_count;
+  }
+
+  proto::TenantUsage ParseFirstUsage() {
+    proto::UsagePage page;
+    page.ParseFromString(values_.at(GetUsagePageKey(0)));
+    return page.entries(0).usage();
+  }
+
+  static LedgerOptions MakeOptions() {
+    LedgerOptions options;
+    options.get_unix_time_ms = [] { return 1; };
+    return options;
+  }
+
+  static constexpr uint64_t kCount = uint64_t{1} << 44;
+  static constexpr size_t kMaxValueBytes = 1400 << 10;
+  Context context_{MakeOptions(), kStartTime};
+  Ledger ledger_{context_};
+  Publisher publisher_{context_, ledger_};
+  LedgerState state_{context_, ledger_, publisher_};
+  UsageMeter meter_{context_, ledger_, state_};
+  std::map<std::string, std::string> values_;
+};
+
+TEST_F(UsageRecordTest, RecordOfASwitchGroupFitsATransaction) {
+  for (SwitchId switch_id = 1; switch_id < 64; ++switch_id) ReportCounts(switch_id, 3000);
+  EXPECT_THAT(StoreRecords({}), testing::AllOf(testing::Gt(100'000), testing::Lt(kMaxValueBytes)));
+}
+
+TEST_F(UsageRecordTest, PageForgetsRemovedSwitchesAndKeepsTheirCounts) {
+  for (SwitchId switch_id = 1; switch_id <= 8000; ++switch_id) {
+    ReportCounts(switch_id, 15);
+    if (switch_id % 500 == 0) {
+      EXPECT_LT(StoreRecords(kUsageWriteDelay), kMaxValueBytes);
+    }
+  }
+  EXPECT_EQ(ParseFirstUsage().capsule_count(), 8000 * kCount);
+  EXPECT_EQ(ParseFirstUsage().gap_count(), 0);
+}
+
+TEST_F(UsageRecordTest, FullPageCountsAGapForAFurtherSwitch) {
+  for (SwitchId switch_id = 1; switch_id <= 8000; ++switch_id) ReportCounts(switch_id, 15);
+  EXPECT_LT(StoreRecords(kUsageWriteDelay), kMaxValueBytes);
+  EXPECT_EQ(ParseFirstUsage().capsule_count(), 3200 * kCount);
+  EXPECT_GT(ParseFirstUsage().gap_count(), 0);
+}
+
 TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {
   RunningFleet fleet({.switches_per_cell = 1});
   proto::LedgerRequest request = MakeCreate(100);

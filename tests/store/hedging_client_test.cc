@@ -3,6 +3,7 @@
 
 #include "rpc/rpc_fixture.h"
 #include "rpc/server.h"
+#include "store/store_client.h"
 
 namespace capsule::store {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 class HedgingClientTest : public testing::Test {
  protected:
   // `handle_call` gets the last of `calls_`.
-  absl::Status RunTransaction(const std::function<void(rpc::ServerCall&)>& handle_call) {
+  EtcdChannels StartServer(const std::function<void(rpc::ServerCall&)>& handle_call) {
     const TlsIdentity identity = rpc::CreateServerIdentity();
     rpc::ServerOptions server_options;
     server_options.address = {rpc::GetServerIp(), 7400};
@@ -28,8 +29,12 @@ class HedgingClientTest : public testing::Test {
     EtcdChannels channels(3);
     for (auto& channel : channels)
       channel = std::make_unique<rpc::Channel>(io_context_, channel_options);
+    return channels;
+  }
+
+  absl::Status RunTransaction(const std::function<void(rpc::ServerCall&)>& handle_call) {
     std::optional<absl::Status> status;
-    client_.emplace(io_context_, std::move(channels), 0);
+    client_.emplace(io_context_, StartServer(handle_call), 0);
     client_->RunTxn({}, [&](const auto& response, bool) { status = response.status(); });
     while (!status) io_context_.run_one();
     return *status;
@@ -80,6 +85,54 @@ TEST_F(HedgingClientTest, ReportsARefusedCompactionButNotARepeatedOne) {
   EXPECT_OK(compact_history(absl::OutOfRangeError("required revision has been compacted")));
   EXPECT_EQ(compact_history(absl::PermissionDeniedError("permission denied")),
             absl::PermissionDeniedError("etcd refuses to compact its history: permission denied"));
+}
+
+TEST_F(HedgingClientTest, CompactsAfterTheStoreHasGoneBack) {
+  etcdserverpb::TxnResponse response;
+  response.mutable_header()->set_revision(1800);
+  std::optional<int64_t> compacted_revision;
+  ASSERT_OK(RunTransaction([&](rpc::ServerCall& call) {
+    if (call.path() == kCompactMethod.path) {
+      compacted_revision =
+          rpc::DecodeMessage<etcdserverpb::CompactionRequest>(*call.LockRequest())->revision();
+    }
+    call.Finish(absl::OkStatus(), rpc::EncodeMessage(response));
+  }));
+  response.mutable_header()->set_revision(64);
+  bool is_answered = false;
+  client_->RunTxn({}, [&](const auto&, bool) { is_answered = true; });
+  while (!is_answered) io_context_.run_one();
+  for (int count = 0; count < 2; ++count) client_->CompactHistory([](const absl::Status&) {});
+  while (!compacted_revision) io_context_.run_one();
+  EXPECT_EQ(compacted_revision, 64);
+}
+
+TEST_F(HedgingClientTest, ReadsLargeValuesInPagesThatTheLinksCanCarry) {
+  static constexpr int kKeyCount = 3000;
+  static constexpr int kFirstLargeKey = 2900;
+  const auto read_page = [](rpc::ServerCall& call) {
+    const auto request = *rpc::DecodeMessage<etcdserverpb::RangeRequest>(*call.LockRequest());
+    const int first_key = request.key() == "1" ? 0 : std::stoi(request.key().substr(1)) + 1;
+    const int end_key = std::min<int>(first_key + request.limit(), kKeyCount);
+    if (end_key - std::max(first_key, kFirstLargeKey) > 40) {
+      return call.Finish(absl::DeadlineExceededError("the page is too large for the link"));
+    }
+    etcdserverpb::RangeResponse page;
+    page.mutable_header()->set_revision(7);
+    page.set_more(end_key < kKeyCount);
+    for (int key = first_key; key < end_key; ++key) {
+      etcdserverpb::KeyValue& entry = *page.add_kvs();
+      entry.set_key(fmt::format("1{:04}", key));
+      entry.mutable_value()->resize(key < kFirstLargeKey ? 100 : 100'000);
+    }
+    call.Finish(absl::OkStatus(), rpc::EncodeMessage(page));
+  };
+  StoreClient store(io_context_, StartServer(read_page), 0, /*confirms_reads=*/false);
+  std::optional<absl::StatusOr<KeyRange>> range;
+  store.ReadPrefix("1", [&](absl::StatusOr<KeyRange> result) { range = std::move(result); });
+  while (!range) io_context_.run_one();
+  ASSERT_OK(*range);
+  EXPECT_EQ((*range)->entries.size(), kKeyCount);
 }
 
 }  // namespace

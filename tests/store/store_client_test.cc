@@ -262,6 +262,18 @@ TEST_F(StoreClientTest, AWatchReportsEachLargeTransactionWholeAndInOrder) {
   EXPECT_EQ(heads, std::vector<std::string>({"0", "1", "2", "3", "4"}));
 }
 
+TEST_F(StoreClientTest, ARepeatedWatchFromAFutureRevisionFails) {
+  absl::Status status;
+  const auto start_watch = [&] {
+    client_->StartWatch("a/", 1000, [&](const auto& puts) { status = puts.status(); });
+    io_context_.run_for(std::chrono::milliseconds(600));
+  };
+  start_watch();
+  EXPECT_OK(status);
+  start_watch();
+  EXPECT_TRUE(WaitUntil([&] { return io_context_.poll(), absl::IsOutOfRange(status); }));
+}
+
 TEST_F(StoreClientTest, ScansTheLogUpToATornRecord) {
   const std::filesystem::path member_directory = GetDataDirectory(1) / "etcd";
   const auto scan = [&] { return ScanRaftLog(member_directory).value(); };

@@ -9,6 +9,15 @@
 #include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
+namespace {
+
+size_t CountMutationBytes(const Mutation& mutation) {
+  size_t byte_count = 0;
+  for (const auto& [key, value] : mutation.writes) byte_count += value ? value->size() : 0;
+  return byte_count;
+}
+
+}  // namespace
 
 void Ledger::BeginTerm(proto::LedgerHead head) {
   head_ = std::move(head);
@@ -23,7 +32,7 @@ void Ledger::BeginTerm(proto::LedgerHead head) {
 void Ledger::Append(Mutation mutation) {
   if (!mutation.is_deferrable) ++urgent_count_;
   queued_key_count_ += mutation.writes.size();
-  for (const auto& [key, value] : mutation.writes) queued_byte_count_ += value ? value->size() : 0;
+  queued_byte_count_ += CountMutationBytes(mutation);
   mutations_.push_back(std::move(mutation));
 }
 
@@ -98,13 +107,14 @@ Ledger::Transaction Ledger::BuildTransaction() {
   transaction.start_time = context_.now;
   std::map<std::string, std::optional<std::string>> values;
   size_t byte_count = 0;
-  while (!mutations_.empty() && byte_count < kMaxTransactionBytes &&
+  while (!mutations_.empty() &&
          values.size() + mutations_.front().writes.size() <= kMaxTransactionKeys) {
     Mutation& mutation = mutations_.front();
-    for (auto& [key, value] : mutation.writes) {
-      byte_count += value ? value->size() : 0;
-      values[std::move(key)] = std::move(value);
-    }
+    const size_t mutation_bytes = CountMutationBytes(mutation);
+    if (byte_count > 0 && mutation_bytes > 0 && byte_count + mutation_bytes > kMaxTransactionBytes)
+      break;
+    byte_count += mutation_bytes;
+    for (auto& [key, value] : mutation.writes) values[std::move(key)] = std::move(value);
     std::ranges::move(mutation.commit_callbacks, std::back_inserter(transaction.commit_callbacks));
     if (!mutation.is_deferrable) --urgent_count_;
     queued_key_count_ -= mutation.writes.size();

@@ -17,7 +17,8 @@
 
 namespace capsule::allocator {
 
-// Changes that reach the store together or not at all.
+// Changes that reach the store together or not at all. Its values must stay below 1,400 KiB. Above
+// kMaxTransactionBytes they share their transaction with no others.
 struct Mutation {
   struct Write {
     std::string key;

@@ -9,6 +9,11 @@ namespace {
 // A tenant takes about 20 bytes for each switch that it has used.
 constexpr uint32_t kTenantsPerPage = 16;
 
+// These keep each record within a transaction: its entries take at most 28, 25 and 50 bytes.
+constexpr size_t kMaxSwitchCountsPerPage = 48'000;
+constexpr size_t kMaxCountsPerSwitchGroup = 30'000;
+constexpr size_t kMaxTenantsPerMemoryRecord = 4096;
+
 constexpr uint32_t kSwitchesPerGroup = 64;
 // With the next tick, a count is stored within 100 ms.
 constexpr Duration kSwitchGroupWriteInterval = std::chrono::milliseconds(90);
@@ -133,6 +138,11 @@ void UsageMeter::HandleReport(const proto::Report& report) {
 void UsageMeter::AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                           uint64_t executed_count) {
   Totals& totals = GetTotals(tenant_id);
+  if (!totals.switches.contains(switch_id) &&
+      CountSwitchEntries(tenant_id / kTenantsPerPage) >= kMaxSwitchCountsPerPage) {
+    ++totals.gap_count;
+    return ScheduleWrite(tenant_id / kTenantsPerPage);
+  }
   SwitchCount& included = totals.switches[switch_id];
   if (included.incarnation != incarnation) included = {incarnation, 0};
   if (executed_count <= included.executed_count) return;
@@ -154,8 +164,16 @@ void UsageMeter::AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incar
   record.tenants[tenant_id] = {executed_count, totals.stored.capsule_count()};
 }
 
+size_t UsageMeter::CountSwitchEntries(uint32_t page_number) const {
+  size_t count = 0;
+  for (const auto& [tenant_id, totals] : pages_.at(page_number)) count += totals->switches.size();
+  return count;
+}
+
 void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
   proto::UsagePage page;
+  // The counts beyond the limit wait for their pages. Their switches repeat them to a new leader.
+  size_t remaining_count = kMaxCountsPerSwitchGroup;
   for (auto& [switch_id, record] : group.switches) {
     proto::UsagePage::SwitchCounts& counts = *page.add_switch_counts();
     const auto tenant_count = static_cast<int>(record.tenants.size());
@@ -165,6 +183,8 @@ void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
     counts.set_switch_id(switch_id);
     counts.set_incarnation(record.incarnation);
     for (const auto& [tenant_id, count] : record.tenants) {
+      if (remaining_count == 0) break;
+      --remaining_count;
       counts.add_tenant_ids(tenant_id);
       counts.add_executed_counts(count.executed_count);
       counts.add_base_capsule_counts(count.base_capsule_count);
@@ -191,9 +211,12 @@ void UsageMeter::StoreChanges() {
 
 void UsageMeter::WriteMemoryRecord() {
   proto::UsagePage page;
-  for (const uint32_t tenant_id : unlogged_tenant_ids_) {
+  while (!unlogged_tenant_ids_.empty() &&
+         std::cmp_less(page.entries_size(), kMaxTenantsPerMemoryRecord)) {
+    const uint32_t tenant_id = *unlogged_tenant_ids_.begin();
     Totals& totals = GetTotals(tenant_id);
     AccrueMemory(tenant_id, totals);
+    unlogged_tenant_ids_.erase(tenant_id);
     ScheduleWrite(tenant_id / kTenantsPerPage);
     proto::UsagePage::Entry& entry = *page.add_entries();
     entry.set_base_page_unix_time_ms(totals.page_unix_time_ms);
@@ -203,7 +226,6 @@ void UsageMeter::WriteMemoryRecord() {
     usage.set_word_count(totals.word_count);
     usage.set_gap_count(totals.gap_count);
   }
-  unlogged_tenant_ids_.clear();
   page.set_log_number(next_log_number_);
   AppendPage(GetMemoryUsageKey(next_log_number_++), std::move(page));
 }
@@ -282,9 +304,16 @@ void UsageMeter::ScheduleWrite(uint32_t page_number) {
 }
 
 void UsageMeter::WritePage(uint32_t page_number) {
+  // Only when room is short, because a removed switch that is added again repeats its counts.
+  const bool drops_removed_switches = CountSwitchEntries(page_number) > kMaxSwitchCountsPerPage / 2;
   proto::UsagePage page;
   for (const auto& [tenant_id, pointer] : pages_.at(page_number)) {
     Totals& totals = *pointer;
+    if (drops_removed_switches) {
+      absl::erase_if(totals.switches, [this](const auto& entry) {
+        return entry.second.is_in_page && state_.FindSwitch(entry.first) == nullptr;
+      });
+    }
     AccrueMemory(tenant_id, totals);
     if (totals.word_count > 0) ScheduleWrite(page_number);
     totals.stored.set_tenant_id(tenant_id);

@@ -86,6 +86,7 @@ class UsageMeter {
   Totals& GetTotals(uint32_t tenant_id);
   void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                 uint64_t executed_count);
+  size_t CountSwitchEntries(uint32_t page_number) const;
   void RecordElectionGaps();
   void LoadMemoryRecord(const proto::UsagePage& page);
   void LoadSwitchCounts(const proto::UsagePage& page);
@@ -106,7 +107,7 @@ class UsageMeter {
   // By tenant ID. Never iterated, and never erased from.
   absl::node_hash_map<uint32_t, Totals> totals_;
   std::map<uint32_t, SwitchGroup> switch_groups_;
-  // For the next memory record.
+  // For the next memory records.
   absl::btree_set<uint32_t> unlogged_tenant_ids_;
   // The log has the records from the first number up to the second, which is the next to be
   // written.

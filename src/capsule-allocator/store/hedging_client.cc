@@ -99,7 +99,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
         client_.preferred_endpoint_index_ = endpoint_index;
       client_.answering_endpoint_index_ = endpoint_index;
       client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / kLatencySmoothing;
-      client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
+      client_.newest_revision_ = result->header().revision();
       return Finish(std::move(result));
     }
     // A refusal, such as for a space alarm, says more than a member that is down.

@@ -78,6 +78,7 @@ class HedgingClient {
   std::list<std::function<void()>> repeat_functions_;
   // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
   Duration smoothed_latency_{};
+  // Of the last response. It falls if the store is rolled back.
   int64_t newest_revision_ = 0;
   int64_t next_compaction_revision_ = 0;
 };

@@ -20,6 +20,10 @@ using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
 constexpr int64_t kPageKeyCount = 4000;
+constexpr size_t kPageByteCount = size_t{2} << 20;
+constexpr int64_t kPageGrowthFactor = 8;
+// A member that is behind a watch's revision for longer than this is taken as rolled back.
+constexpr Duration kMaxMemberLag = std::chrono::milliseconds(500);
 constexpr Duration kRemoteWatchLifetime = std::chrono::seconds(2);
 
 // The status of the last call of one kind. Thread-safe.
@@ -78,10 +82,14 @@ std::string GetPrefixEnd(std::string prefix) {
 // Divides the responses of a watch into revisions.
 class WatchReader {
  public:
-  explicit WatchReader(std::function<void(absl::StatusOr<KeyRange>)> callback)
-      : callback_(std::move(callback)) {}
+  // The watch fails if its member is below `min_revision`.
+  WatchReader(std::function<void(absl::StatusOr<KeyRange>)> callback, int64_t min_revision)
+      : callback_(std::move(callback)), min_revision_(min_revision) {}
 
   void HandleResponse(etcdserverpb::WatchResponse response) {
+    if (!response.canceled() && response.header().revision() < min_revision_) {
+      return Finish(absl::OutOfRangeError("the store has gone back behind the watch's revision"));
+    }
     if (response.canceled()) {
       return Finish(response.compact_revision() != 0
                         ? absl::OutOfRangeError("etcd has compacted the watch's next revision")
@@ -109,15 +117,32 @@ class WatchReader {
 
   // Null after an error.
   std::function<void(absl::StatusOr<KeyRange>)> callback_;
+  const int64_t min_revision_;
   KeyRange puts_;
 };
+
+// etcd limits a page only by its keys, so the sizes in `page` have to predict those that follow.
+int64_t ComputeNextPageLimit(const RangeResponse& page) {
+  const int64_t key_count = page.kvs_size();
+  const auto fitting_count = static_cast<int64_t>(key_count * kPageByteCount / page.ByteSizeLong());
+  return std::clamp<int64_t>(std::min(fitting_count, kPageGrowthFactor * key_count), 1,
+                             kPageKeyCount);
+}
 
 void ReadPages(HedgingClient& client, const RangeRequest& request, KeyRange range,
                std::function<void(absl::StatusOr<KeyRange>)> callback) {
   client.ReadPage(request, [&client, next_request = request, range = std::move(range),
                             callback = std::move(callback)](absl::StatusOr<RangeResponse> response,
                                                             bool) mutable {
-    if (!response.ok()) return callback(response.status());
+    if (!response.ok()) {
+      // The page may have been too large for the links, which a page of one key rules out.
+      if (next_request.limit() == 1 || absl::IsOutOfRange(response.status())) {
+        return callback(response.status());
+      }
+      next_request.set_limit(1);
+      return ReadPages(client, next_request, std::move(range), std::move(callback));
+    }
+    if (response->more()) next_request.set_limit(ComputeNextPageLimit(*response));
     if (range.revision == 0) range.revision = response->header().revision();
     for (auto& entry : *response->mutable_kvs()) {
       range.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
@@ -182,6 +207,9 @@ struct StoreClient::Session {
   // Since the last StopWatch().
   size_t watch_count = 0;
   TimePoint watch_start_time;
+  // Of the last watch, and when the first watch from that revision started.
+  int64_t watch_revision = -1;
+  TimePoint watch_revision_time;
   LastStatus read_status;
   LastStatus compaction_status;
   LastStatus write_status;
@@ -291,14 +319,19 @@ void StoreClient::StartWatch(const std::string& prefix, int64_t revision,
   create.set_start_revision(revision + 1);
   create.add_filters(etcdserverpb::WatchRequest::Create::FILTER_NO_DELETE);
   create.set_fragment(true);
-  const auto reader = std::make_shared<WatchReader>(
-      // The result of BindToContext() may be called only once.
-      [this, callback = std::move(callback)](absl::StatusOr<KeyRange> puts) {
-        BindToContext(callback)(std::move(puts));
-      });
-  asio::dispatch(session_->executor, [&session = *session_, request, reader] {
+  // The result of BindToContext() may be called only once.
+  const auto report = [this, callback = std::move(callback)](absl::StatusOr<KeyRange> puts) {
+    BindToContext(callback)(std::move(puts));
+  };
+  asio::dispatch(session_->executor, [&session = *session_, request, revision, report] {
     session.watch.Cancel();
     session.watch_start_time = Clock::now();
+    if (std::exchange(session.watch_revision, revision) != revision) {
+      session.watch_revision_time = session.watch_start_time;
+    }
+    // etcd accepts a watch from a future revision, and sends nothing.
+    const bool may_lag = session.watch_start_time < session.watch_revision_time + kMaxMemberLag;
+    const auto reader = std::make_shared<WatchReader>(report, may_lag ? 0 : revision);
     session.watch = session.client.GetChannel(session.watch_count++)
                         .StartStream(kWatchMethod, request,
                                      std::bind_front(&WatchReader::HandleResponse, reader),

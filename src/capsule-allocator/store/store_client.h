@@ -86,8 +86,9 @@ class StoreClient {
   void ReadStale(const std::string& key, std::function<void(ReadResult)> callback);
 
   // Reports the puts below `prefix` of each revision after `revision`, in order, until an error.
-  // OUT_OF_RANGE: that history has been compacted. One member answers, so the caller must check the
-  // values, and start another watch if this one is silent.
+  // OUT_OF_RANGE: that history has been compacted, or this repeats a silent watch and the store is
+  // still behind `revision`. One member answers, so the caller must check the values, and start
+  // another watch if this one is silent.
   //
   // It replaces the last watch of the clients that share the connections, whose callback may still
   // run for revisions that have arrived. A watch that replaces one asks the next member.
