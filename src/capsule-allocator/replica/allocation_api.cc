@@ -241,7 +241,8 @@ ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
     lookup.mutable_memory_change()->set_request_id(request.request_id());
     lookup.mutable_memory_change()->set_epoch(request.epoch());
   }
-  co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline);
+  co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline,
+                                   *caller.slot);
 }
 
 }  // namespace capsule::replica

@@ -37,6 +37,11 @@ inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
                                             .max_hold_time = std::chrono::milliseconds(25)};
 // 64 MB/s in all.
 inline constexpr SlotLimits kMemorySlots{4, std::chrono::microseconds(64)};
+// Those of them for one allocation, also while they wait for its switch. More would be repeated in
+// random order, and one that 1,024 others overtake gets UNKNOWN.
+inline constexpr SlotLimits kAllocationMemorySlots{4};
+// Those of them that compete with other tenants for a retry.
+inline constexpr SlotLimits kMemoryRetrySlots{4};
 // Those of them that move over 256 KiB, while they are at the switch: 16 MB/s. The largest occupies
 // the switch's control thread for about 10 ms.
 inline constexpr SlotLimits kLargeMemorySlots{1, std::chrono::microseconds(64)};
@@ -70,6 +75,21 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
     timer_.async_wait([self = shared_from_this()](const asio::error_code&) {});
   }
 
+  // Frees the slot while the call waits for something that costs nothing.
+  void Release() { permit_.reset(); }
+
+  // Waits for the call's turn, unless it has the slot.
+  Task<void> Take() {
+    if (!pool_ || permit_) co_return;
+    permit_ = co_await pool_->semaphore.Acquire();
+    if (std::vector<Duration>& unpaid = pool_->unpaid_hold_times; !unpaid.empty()) {
+      const Duration hold_time = unpaid.back();
+      unpaid.pop_back();
+      co_await SleepFor(hold_time);
+    }
+    if (limits_.max_hold_time != Duration::zero()) ScheduleRelease();
+  }
+
  private:
   friend class CallSlots;
 
@@ -98,13 +118,7 @@ class CallSlots {
     auto slot = std::make_shared<CallSlot>(executor, limits);
     if (!tenant_key) co_return slot;
     slot->pool_ = GetPool(*tenant_key, limits);
-    slot->permit_ = co_await slot->pool_->semaphore.Acquire();
-    if (std::vector<Duration>& unpaid = slot->pool_->unpaid_hold_times; !unpaid.empty()) {
-      const Duration hold_time = unpaid.back();
-      unpaid.pop_back();
-      co_await SleepFor(hold_time);
-    }
-    if (limits.max_hold_time != Duration::zero()) slot->ScheduleRelease();
+    co_await slot->Take();
     co_return slot;
   }
 

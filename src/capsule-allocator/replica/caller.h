@@ -2,6 +2,7 @@
 #pragma once
 
 #include "capsule/ledger.pb.h"
+#include "replica/call_slots.h"
 #include "replica/tenant_directory.h"
 
 namespace capsule::replica {
@@ -17,6 +18,8 @@ struct Caller {
   bool is_revoked = false;
   // See LedgerCall. The follow-up of a change that has run must not use it.
   std::function<bool()> has_left{};
+  // Of a unary call, until its handler returns.
+  CallSlot* slot = nullptr;
 };
 
 // For the calls that a replica makes to its own control API.

@@ -146,7 +146,7 @@ class ControlServer {
   Task<absl::Status> AnswerUnary(UnaryMethod<Api, Request, Response> method, UnaryCall& unary) {
     const std::shared_ptr<CallSlot> slot =
         co_await slots_.Acquire(GetLimitKey(*unary.record.identity), GetSlotLimits<Response>());
-    absl::StatusOr<Response> response = co_await HandleUnary(method, unary);
+    absl::StatusOr<Response> response = co_await HandleUnary(method, unary, *slot);
     if (!response.ok()) {
       // A change goes on after its deadline.
       const bool may_write = std::is_same_v<Response, proto::ChangeResult> &&
@@ -180,7 +180,7 @@ class ControlServer {
 
   template <typename Api, typename Request, typename Response>
   ResultTask<Response> HandleUnary(const UnaryMethod<Api, Request, Response>& method,
-                                   UnaryCall& unary) {
+                                   UnaryCall& unary, CallSlot& slot) {
     const rpc::ServerCall& call = unary.call;
     AuditRecord& record = unary.record;
     // After the wait, during which the tenant may have been suspended or its credential revoked.
@@ -195,6 +195,7 @@ class ControlServer {
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, GetQueueTimeout(request));
+    caller.slot = &slot;
     caller.has_left = [bytes = std::weak_ptr(call.LockRequest())] { return bytes.expired(); };
     if (Clock::now() >= unary.admission_deadline)
       co_return absl::DeadlineExceededError("the replica is overloaded");

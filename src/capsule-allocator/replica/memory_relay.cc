@@ -1,5 +1,7 @@
 #include "replica/memory_relay.h"
 
+#include <absl/hash/hash.h>
+
 #include <asio/redirect_error.hpp>
 
 #include "allocator_limits/limits.h"
@@ -13,6 +15,9 @@
 
 namespace capsule::replica {
 namespace {
+
+// A command frees its slots once its switch has been silent for this long, plus its sending time.
+constexpr Duration kMemoryCommandStallTime = std::chrono::milliseconds(25);
 
 size_t CountMovedBytes(const proto::AccessMemoryRequest& request,
                        const proto::Allocation& allocation) {
@@ -62,6 +67,10 @@ bool IsClearOnly(const proto::AccessMemoryRequest& request) {
   return request.clear() && !request.snapshot() && request.load().empty();
 }
 
+absl::Status MakeLateCommandError() {
+  return absl::UnavailableError("the deadline passed while earlier memory commands ran");
+}
+
 bool IsUnstoredRefusal(const absl::Status& status) {
   return absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status) ||
          status.GetPayload(rpc::kDiscardedKey);
@@ -81,13 +90,34 @@ absl::Status PrepareStoredSnapshotRequest(proto::AccessMemoryRequest& request) {
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest lookup,
                                                           proto::AccessMemoryRequest request,
-                                                          TimePoint deadline) {
+                                                          TimePoint deadline, CallSlot& call_slot) {
+  if (Clock::now() >= next_prune_time_) {
+    next_prune_time_ = Clock::now() + kLimiterPruneInterval;
+    tenant_slots_.Prune();
+  }
+  std::optional<uint64_t> allocation_key = FindTenantId(lookup);
+  if (allocation_key) allocation_key = absl::HashOf(*allocation_key, request.allocation_id());
+  call_slot.Release();
+  const auto allocation_slot =
+      co_await tenant_slots_.Acquire(allocation_key, kAllocationMemorySlots);
+  auto result = co_await RepeatCommand(std::move(lookup), std::move(request), deadline, call_slot);
+  // The slot also bounds the answers that their client has not read.
+  if (result.ok()) co_await call_slot.Take();
+  co_return result;
+}
+
+ResultTask<proto::AccessMemoryResult> MemoryRelay::RepeatCommand(proto::LedgerRequest lookup,
+                                                                 proto::AccessMemoryRequest request,
+                                                                 TimePoint deadline,
+                                                                 CallSlot& call_slot) {
   lookup.set_authorizes_memory_command(true);
   CAPSULE_CO_RETURN_IF_ERROR(PrepareStoredSnapshotRequest(request));
   CAPSULE_CO_RETURN_IF_ERROR(CheckSnapshotIsHeld(request));
   if (IsClearOnly(request)) lookup.mutable_memory_change()->set_clear(true);
   Backoff backoff(kMemoryCommandRetryDelay, kMaxRoutingRetryDelay);
   for (bool may_have_run = false, is_expired = false;;) {
+    co_await call_slot.Take();
+    if (Clock::now() >= deadline) co_return MakeLateCommandError();
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
     if ((may_have_run || is_expired) && IsUnstoredRefusal(status)) {
@@ -115,25 +145,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest l
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
     }
     CAPSULE_CO_RETURN_IF_ERROR(CheckLoad(request, response.allocation().spec()));
-    absl::StatusOr<proto::AccessMemoryResult> result =
-        absl::UnavailableError("the allocation has no switch yet");
-    const size_t byte_count = CountMovedBytes(request, response.allocation());
-    std::shared_ptr<CallSlot> slot;
-    Semaphore::Permit permit = co_await AcquirePermit(lookup, byte_count, slot);
-    if (Clock::now() >= deadline) {
-      co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
-    }
-    if (response.has_peer()) {
-      result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr,
-                                    is_expired || request.stored_snapshot());
-    }
-    if (request.stored_snapshot() && absl::IsUnknown(result.status())) {
-      result = MakeError(absl::StatusCode::kFailedPrecondition,
-                         "the switch stores no snapshot for request_id {}", request.request_id());
-    }
-    permit.reset();
-    if (slot)
-      std::exchange(slot, nullptr)->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
+    auto result = co_await RunCommand(lookup, response, request, is_expired, deadline, call_slot);
     if (IsDeleted(response) &&
         (absl::IsDeadlineExceeded(result.status()) || absl::IsUnavailable(result.status()))) {
       co_return requests::MakeDeletedHistoryError();
@@ -148,34 +160,82 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::LedgerRequest l
     }
     if (absl::IsAborted(result.status()))
       co_return co_await StartNewEpoch(std::move(lookup), request, deadline);
-    const bool is_unknown = absl::IsUnavailable(result.status());
-    if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
-    do {
-      const Duration delay = backoff.TakeDelay();
-      if (!is_unknown || Clock::now() + delay >= deadline) co_return result;
-      co_await SleepFor(delay);
-    } while (!retry_budget_.TryWithdraw(Clock::now()));
+    if (!absl::IsUnavailable(result.status())) {
+      retry_budget_.RecordAnswer(Clock::now());
+      co_return result;
+    }
+    call_slot.Release();
+    const bool may_retry = co_await WaitForRetry(FindTenantId(lookup), backoff, deadline);
+    if (!may_retry) co_return result;
   }
 }
 
-Task<Semaphore::Permit> MemoryRelay::AcquirePermit(const proto::LedgerRequest& lookup,
-                                                   size_t byte_count,
-                                                   std::shared_ptr<CallSlot>& slot) {
-  if (byte_count > kMaxSmallCommandBytes) {
-    tenant_slots_.Prune();
-    slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kLargeMemorySlots);
-    co_return co_await large_command_slots_.Acquire();
+Task<bool> MemoryRelay::WaitForRetry(std::optional<uint64_t> tenant_id, Backoff& backoff,
+                                     TimePoint deadline) {
+  const auto slot = co_await tenant_slots_.Acquire(tenant_id, kMemoryRetrySlots);
+  do {
+    const Duration delay = backoff.TakeDelay();
+    if (Clock::now() + delay >= deadline) co_return false;
+    co_await SleepFor(delay);
+  } while (!retry_budget_.TryWithdraw(Clock::now()));
+  co_return true;
+}
+
+ResultTask<proto::AccessMemoryResult> MemoryRelay::RunCommand(
+    const proto::LedgerRequest& lookup, const proto::LedgerResponse& authorization,
+    const proto::AccessMemoryRequest& request, bool is_expired, TimePoint deadline,
+    CallSlot& call_slot) {
+  if (!authorization.has_peer()) {
+    co_return absl::UnavailableError("the allocation has no switch yet");
   }
-  if (!lookup.is_operator()) co_return Semaphore::Permit();
-  const uint64_t queue_index = lookup.get().allocation_id() % kOperatorCommandQueueCount;
-  Semaphore& slots =
-      operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
-  co_return co_await slots.Acquire();
+  const size_t byte_count = CountMovedBytes(request, authorization.allocation());
+  const bool is_large = byte_count > kMaxSmallCommandBytes;
+  Turn turn = co_await WaitForTurn(lookup, is_large);
+  if (Clock::now() >= deadline) co_return MakeLateCommandError();
+  const std::pair stall_key(FindTenantId(lookup), SwitchId{authorization.peer().switch_id()});
+  const size_t max_stalled_count = lookup.is_operator() ? kOperatorCommandSlotCount : 1;
+  if (is_large && stalled_commands_.count(stall_key) >= max_stalled_count) {
+    co_return MakeError(absl::StatusCode::kUnavailable,
+                        "switch {} has not answered an earlier command", stall_key.second);
+  }
+  bool has_stall_entry = false;
+  const std::function<void()> give_up_turn = [&] {
+    call_slot.Release();
+    if (!is_large) return;
+    turn.tenant_slot->Release();
+    turn.large_permit.reset();
+    stalled_commands_.insert(stall_key);
+    has_stall_entry = true;
+  };
+  auto result = co_await SendCommand(authorization, request, lookup.request_time_ms(), is_large,
+                                     is_expired || request.stored_snapshot(), give_up_turn);
+  if (has_stall_entry) stalled_commands_.erase(stalled_commands_.find(stall_key));
+  if (is_large) turn.tenant_slot->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
+  if (request.stored_snapshot() && absl::IsUnknown(result.status())) {
+    co_return MakeError(absl::StatusCode::kFailedPrecondition,
+                        "the switch stores no snapshot for request_id {}", request.request_id());
+  }
+  co_return result;
+}
+
+Task<MemoryRelay::Turn> MemoryRelay::WaitForTurn(const proto::LedgerRequest& lookup,
+                                                 bool is_large) {
+  Turn turn;
+  if (lookup.is_operator() && !is_large) {
+    const uint64_t queue_index = lookup.get().allocation_id() % kOperatorCommandQueueCount;
+    Semaphore& slots =
+        operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
+    turn.operator_permit = co_await slots.Acquire();
+  }
+  if (is_large) {
+    turn.tenant_slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kLargeMemorySlots);
+    turn.large_permit = co_await large_command_slots_.Acquire();
+  }
+  co_return turn;
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
     proto::LedgerRequest lookup, const proto::AccessMemoryRequest& request, TimePoint deadline) {
-  tenant_slots_.Prune();
   const auto slot = co_await tenant_slots_.Acquire(FindTenantId(lookup), kSmallCallSlots);
   lookup.clear_memory_change();
   lookup.clear_authorizes_memory_command();
@@ -195,7 +255,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::StartNewEpoch(
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
     const proto::LedgerResponse& authorization, const proto::AccessMemoryRequest& request,
-    int64_t request_time_ms, bool is_large, bool is_expired) {
+    int64_t request_time_ms, bool is_large, bool is_expired, std::function<void()> on_stall) {
   const proto::Peer& peer = authorization.peer();
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
   const uint64_t call_id = GenerateRandomUint64();
@@ -224,11 +284,15 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   commands_[call_id] = &pending;
   asio::error_code cancellation;
   const auto is_complete = [&] { return pending.result && !pending.result->more_parts_follow(); };
-  for (bool has_new_parts = true; has_new_parts && !is_complete();) {
-    const uint32_t part_count = pending.part_count;
-    pending.timer.expires_after(kMemoryCommandTimeout);
+  const Duration stall_time =
+      kMemoryCommandStallTime + kLargeMemorySlots.ComputeHoldTime(request.ByteSizeLong());
+  while (!is_complete()) {
+    const TimePoint end_time = pending.progress_time + kMemoryCommandTimeout;
+    const TimePoint stall_end_time = pending.progress_time + stall_time;
+    if (Clock::now() >= end_time) break;
+    if (on_stall && Clock::now() >= stall_end_time) std::exchange(on_stall, nullptr)();
+    pending.timer.expires_at(on_stall ? std::min(stall_end_time, end_time) : end_time);
     co_await pending.timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
-    has_new_parts = pending.part_count > part_count;
   }
   commands_.erase(call_id);
   if (!is_complete()) {
@@ -245,6 +309,7 @@ void MemoryRelay::HandleResult(proto::MemoryResult result) {
   // After a lost part, the command times out.
   if (found == commands_.end() || result.part_index() != found->second->part_count) return;
   PendingCommand& pending = *found->second;
+  pending.progress_time = Clock::now();
   if (pending.part_count++ == 0) {
     pending.result = std::move(result);
   } else {

@@ -98,6 +98,9 @@ void Http2Connection::CreateSession(Role role, std::vector<nghttp2_settings_entr
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, SessionCallbacks::CloseStream);
   // By default a server keeps closed streams for HTTP/2's priority tree, which gRPC does not use.
   nghttp2_option_set_no_closed_streams(option, 1);
+  // A client may cancel every call that it is allowed to make. The default ends the connection.
+  nghttp2_option_set_stream_reset_rate_limit(option, kStreamResetBurstCount,
+                                             kStreamResetsPerSecond);
   const auto create = is_client ? nghttp2_session_client_new2 : nghttp2_session_server_new2;
   CAPSULE_CHECK(create(&session_, callbacks, this, option) == 0, "nghttp2 is out of memory");
   nghttp2_option_del(option);

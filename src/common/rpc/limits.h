@@ -42,6 +42,9 @@ inline constexpr size_t kMaxVisitedConnectionsPerTurn = 256;
 inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
 // Such a request is accepted even while its client has no room for larger ones.
 inline constexpr size_t kMaxSmallRequestBytes = 16384;
+// Of one connection. Twice the calls that a tenant may have in progress, and may start in a second.
+inline constexpr uint64_t kStreamResetBurstCount = 8192;
+inline constexpr uint64_t kStreamResetsPerSecond = 2000;
 inline constexpr Duration kReadTimeBurst = std::chrono::milliseconds(50);
 
 }  // namespace capsule::rpc
