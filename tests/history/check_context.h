@@ -57,6 +57,8 @@ struct CheckContext {
   const History& history;
   std::map<EpochKey, EpochFacts> epochs;
   std::map<uint64_t, AllocationFacts> allocations;
+  // By allocation and revision: the earliest record that showed it.
+  std::map<uint64_t, std::map<uint64_t, const Record*>> revisions;
   Report report;
 };
 

@@ -9,8 +9,10 @@
 namespace capsule::history {
 namespace {
 
-void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
-  EpochFacts& facts = epochs[{record.allocation, record.epoch}];
+void IndexRecord(const Record& record, CheckContext& context) {
+  const Record*& earliest = context.revisions[record.allocation][record.revision];
+  if (earliest == nullptr || record.time < earliest->time) earliest = &record;
+  EpochFacts& facts = context.epochs[{record.allocation, record.epoch}];
   facts.first_seen = std::min(facts.first_seen, record.time);
   for (const uint32_t switch_id : {record.switch_id, record.destination_id}) {
     if (switch_id != 0) facts.switch_ids.insert(switch_id);
@@ -39,14 +41,14 @@ Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end,
 }  // namespace
 
 CheckContext::CheckContext(const History& checked_history) : history(checked_history) {
-  for (const Record& record : history.records) IndexRecord(record, epochs);
+  for (const Record& record : history.records) IndexRecord(record, *this);
   for (const Listing& listing : history.listings) {
-    for (const Record& record : listing.records) IndexRecord(record, epochs);
+    for (const Record& record : listing.records) IndexRecord(record, *this);
   }
   for (const Call& call : history.calls) {
     if (call.is_repeat || call.kind == CallKind::kForeign) continue;
     if (call.kind == CallKind::kCreate && !call.IsOk()) continue;
-    if (call.result.allocation != 0) IndexRecord(call.result, epochs);
+    if (call.result.allocation != 0) IndexRecord(call.result, *this);
     AllocationFacts& facts =
         allocations[call.kind == CallKind::kCreate ? call.result.allocation : call.allocation];
     facts.calls.push_back(&call);

@@ -296,6 +296,27 @@ TEST_F(CheckerTest, AnUnreachableNoticeSufficesOnlyWithoutAQuorum) {
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AnUnreachableNoticeSufficesOnlyWhileMostOfTheFleetIsOff) {
+  history.header.switch_cells = {{1, 0}, {2, 1}, {3, 1}, {4, 1}};
+  history.faults[0].kind = "power_off";
+  history.notices.back().time = 3'500'000;
+  history.notices.push_back({1'900'000, kIdleClient, kAllocation, "unreachable", 1});
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+  for (const uint32_t id : {3, 4}) {
+    history.faults.push_back({"power_off", true, id, 900'000, 901'000, 1'500'000, 1'700'000});
+  }
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, ConsolidationExcusesALossOnlyIfARevisionWasNotSeen) {
+  history.header.has_consolidation = true;
+  history.faults[0].node_id = 3;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  history.records[0].revision = history.calls[0].result.revision + 1;
+  history.listings[0].records[0].revision = history.records[0].revision;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
+}
+
 TEST_F(CheckerTest, RejectsATimeoutOnlyAtAHealthySwitch) {
   AddFailedSwap(999, 4, Effect::kUnknown).status = "timeout";
   EXPECT_THAT(GetFailedChecks(), IsEmpty());

@@ -64,10 +64,30 @@ bool MayHaveBeenDrained(const CheckContext& context, uint64_t allocation, Micros
   });
 }
 
+// Whether the allocation was moving at some time in [start, end], or had a revision then that no
+// client saw. A client can see a revision up to kNoticeLimit after it began.
+bool HasMoveOrRevisionGap(const CheckContext& context, uint64_t allocation, Micros start,
+                          Micros end) {
+  const auto revisions = context.revisions.find(allocation);
+  if (revisions == context.revisions.end()) return true;
+  const Record* previous = nullptr;
+  for (const auto& [revision, record] : revisions->second) {
+    if (previous != nullptr && previous->time <= end + kNoticeLimit && record->time >= start &&
+        (previous->state == "moving" || revision > previous->revision + 1)) {
+      return true;
+    }
+    previous = record;
+  }
+  return previous->state == "moving";
+}
+
 // Whether consolidation, a drain or a call of the owner can have moved the allocation in
 // [start, end]. A watch may skip the record that names the destination.
 bool MayHaveMoved(const CheckContext& context, uint64_t allocation, Micros start, Micros end) {
-  if (context.history.header.has_consolidation) return true;
+  if (context.history.header.has_consolidation &&
+      HasMoveOrRevisionGap(context, allocation, start, end)) {
+    return true;
+  }
   if (MayHaveBeenDrained(context, allocation, start, end)) return true;
   const auto facts = context.allocations.find(allocation);
   return facts != context.allocations.end() &&
@@ -139,12 +159,12 @@ bool IsVictim(const CheckContext& context, const Fault& fault, EpochKey key,
 void CheckClientNotices(CheckContext& context, const Fault& fault, EpochKey key,
                         const std::vector<const ClientNotice*>& notices) {
   if (notices.front()->time > fault.started || notices.front()->epoch > key.second) return;
-  // With most of the cell silent, only an exit report tells a crash from a partition.
+  // With most of the fleet silent, only an exit report tells a crash from a partition.
   const Micros deadline = fault.started + kNoticeLimit;
-  const CellHealth health = GetCellHealth(context, fault.node_id, fault.started, deadline);
+  const size_t faulty_count = context.GetFaultyNodes(true, fault.started, deadline).size();
   const bool requires_loss =
       HasQuorum(context, fault.started, deadline) &&
-      (fault.kind == "kill" || 2 * health.faulty_count <= health.switch_count);
+      (fault.kind == "kill" || 2 * faulty_count <= context.history.header.switch_cells.size());
   Micros notice_time = kNever;
   for (const ClientNotice* notice : notices) {
     if (notice->kind == "reachable" && notice->time < fault.injected) notice_time = kNever;
