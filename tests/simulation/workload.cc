@@ -243,7 +243,9 @@ void Workload::SendCapsule() {
     world_.ReportViolation("P3: allocation {:x} was lost without cause: {}", id,
                            watched.loss_reason());
   }
-  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0) {
+  // A restored allocation may wait for memory. CheckRelocations covers that.
+  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0 ||
+      watched.switch_id() == 0) {
     silence_durations_.erase(id);
   } else if (silence_durations_[id] > kMaxHarmlessSilence) {
     world_.ReportViolation("P4: allocation {:x} stopped answering without a change or a crash", id);
