@@ -116,5 +116,50 @@ TEST(MoveTimeTest, ALongRoundTripIsAcceptedOnlyWithinTheBound) {
   EXPECT_EQ(MeasureTimeGain({{160ms}}), std::nullopt);
 }
 
+TEST(MoveTimeTest, MovesAfterTheFirstGainAtMostAHundredthOfTheElapsedTime) {
+  using std::chrono_literals::operator""ms;
+  constexpr Duration kAckDelay = 30ms;
+  const Program program = Program::Assemble(".result now\ntime now").value();
+  SimulatedFleet fleet(2);
+  std::multimap<TimePoint, OutgoingMessage> delayed_acks;
+  fleet.set_filter([&](const OutgoingMessage& outgoing) {
+    if (outgoing.message.has_transfer_ack())
+      delayed_acks.emplace(fleet.now() + kAckDelay, outgoing);
+    return !outgoing.message.has_transfer_ack();
+  });
+  SimulatedSwitch* source = &fleet.GetSwitch(1);
+  SimulatedSwitch* destination = &fleet.GetSwitch(2);
+  proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+  source->Configure({{placement}});
+  fleet.RunUntilIdle();
+  const TimePoint start_time = fleet.now();
+  for (uint32_t version = 2; version < 8; ++version) {
+    const MovePlacements move =
+        MakeMove(placement, source->peer(), destination->peer(), placement.layout(), version);
+    source->Configure({{move.send}});
+    destination->Configure({{move.receive}});
+    const TimePoint deadline = fleet.now() + std::chrono::seconds(5);
+    while (destination->Execute(MakeTarget(move.serve), program, {}).status != ReplyStatus::kOk) {
+      ASSERT_LT(fleet.now(), deadline);
+      fleet.RunFor(1ms);
+      while (!delayed_acks.empty() && delayed_acks.begin()->first <= fleet.now()) {
+        source->Deliver(destination->node_address(),
+                        delayed_acks.extract(delayed_acks.begin()).mapped().message);
+      }
+    }
+    placement = move.serve;
+    source->Configure(std::span<const proto::Placement>());
+    destination->Configure({{placement}});
+    fleet.RunUntilIdle();
+    delayed_acks.clear();
+    std::swap(source, destination);
+  }
+
+  const std::chrono::microseconds gain(
+      source->Execute(MakeTarget(placement), program, {}).results.at(0));
+  EXPECT_GE(gain, 6 * kAckDelay);
+  EXPECT_LE(gain, kAckDelay + 1ms + (fleet.now() - start_time) / 100);
+}
+
 }  // namespace
 }  // namespace capsule::control

@@ -384,6 +384,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
     memory_commands_.ResetHistory(destination_->command_history());
     destination_->TransferFormerSwitches(former_switches_);
     destination_->Activate();
+    arrival_time_ = context_.now;
     UpdateBounds();
   }
   return Status::PHASE_WORKING;
@@ -394,7 +395,7 @@ Status::Phase AllocationDriver::ReconcileSend() {
     destination_.reset();
     successor_id_ = desired_->message.peer().switch_id();
     source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history(),
-                                           former_switches_, bounds_.time_offset_us,
+                                           former_switches_, bounds_.time_offset_us, arrival_time_,
                                            was_used_before_move());
     if (UpdateBounds()) return Status::PHASE_WORKING;
   }

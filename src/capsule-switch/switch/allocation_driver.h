@@ -151,6 +151,8 @@ class AllocationDriver {
   IdleMeter idle_meter_;
   // The highest epoch of a Transfer with `was_used`.
   uint32_t used_epoch_ = 0;
+  // Of the last move to this switch.
+  TimePoint arrival_time_ = TimePoint::min();
 };
 
 }  // namespace capsule::control

@@ -1,5 +1,6 @@
 // Relates the clock of a move's destination to that of its source, so that the allocation's `time`
 // continues on the destination: it never runs backward, and gains at most kMaxMoveTimeGain.
+// kMinStayPerMoveTimeGain bounds the sum of those gains.
 #pragma once
 
 #include <algorithm>
@@ -25,6 +26,7 @@ class MoveClock {
   void AddAcknowledgedChunk(TimePoint remote_time, TimePoint send_time, Duration sent_max_offset) {
     min_offset_ = std::max(min_offset_, send_time - remote_time);
     confirmed_max_offset_ = std::min(confirmed_max_offset_, sent_max_offset);
+    if (first_max_offset_ == Duration::max()) first_max_offset_ = sent_max_offset;
   }
 
   // The destination has the source's clock ID. Clones of a virtual machine can share an ID without
@@ -34,12 +36,22 @@ class MoveClock {
       return;
     }
     min_offset_ = max_offset_ = Duration();
+    is_shared_ = true;
   }
 
   // Whether the destination has an offset that is accurate enough to take over with.
   bool IsAccurate() const {
     return confirmed_max_offset_ != Duration::max() &&
            confirmed_max_offset_ - min_offset_ + kMinMoveTimeCorrection <= tolerance_;
+  }
+
+  // How long the allocation must have been on the source. Requires IsAccurate().
+  Duration GetMinStay() const {
+    if (is_shared_) return {};
+    // The destination takes its first offset, and later ones that are enough of a correction.
+    const Duration offset =
+        std::min(first_max_offset_, confirmed_max_offset_ + kMinMoveTimeCorrection);
+    return (offset - min_offset_) * kMinStayPerMoveTimeGain;
   }
 
   // Precedes a further sample. A round trip that stays long is the network's, and is accepted.
@@ -56,6 +68,9 @@ class MoveClock {
   Duration max_offset_ = Duration::max();
   // The lowest max_offset_ that the destination has acknowledged.
   Duration confirmed_max_offset_ = Duration::max();
+  // The first that it has acknowledged.
+  Duration first_max_offset_ = Duration::max();
+  bool is_shared_ = false;
   Duration tolerance_ = kInitialMoveTimeTolerance;
 };
 

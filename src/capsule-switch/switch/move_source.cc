@@ -20,10 +20,12 @@ constexpr int kClockDriftDivisor = 1000;
 
 MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
                        const proto::RequestHistory& command_history,
-                       const FormerSwitches& former_switches, int64_t time_offset_us, bool was_used)
+                       const FormerSwitches& former_switches, int64_t time_offset_us,
+                       TimePoint arrival_time, bool was_used)
     : context_(context),
       destination_(placement.peer_node_address),
       time_offset_us_(time_offset_us),
+      arrival_time_(arrival_time),
       must_await_group_(placement.message.move_group().move_count() > 0),
       query_timeout_(kMinQueryTimeout) {
   const proto::Placement& message = placement.message;
@@ -66,10 +68,9 @@ bool MoveSource::SendChunkBeforeSeal() {
   proto::Transfer chunk = header_;
   if (!clock_.IsAccurate()) {
     clock_.RaiseTolerance();
-  } else if (std::exchange(must_await_group_, false)) {
+  } else if (context_.now - clock_.GetMinStay() >= arrival_time_) {
+    if (!std::exchange(must_await_group_, false)) return false;
     chunk.set_awaits_group(true);
-  } else {
-    return false;
   }
   SendChunk(std::move(chunk));
   return true;

@@ -18,14 +18,16 @@ namespace capsule::control {
 
 // Sends chunks with a go-back-N window. A pass, and so the seal, begins only when every earlier
 // chunk is acknowledged: both connections are then open, and the last delta queues behind nothing.
-// Empty chunks precede the seal until the destination has an accurate time offset, and has the
-// first pass of every move of the group. Stored snapshots precede the first pass.
+// Empty chunks precede the seal until the destination has an accurate time offset, the allocation
+// has stayed long enough for its gain, and the destination has the first pass of every move of the
+// group. Stored snapshots precede the first pass.
 class MoveSource {
  public:
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
+  // `arrival_time` is that of the move that brought the allocation here, or TimePoint::min().
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
              const proto::RequestHistory& command_history, const FormerSwitches& former_switches,
-             int64_t time_offset_us, bool was_used);
+             int64_t time_offset_us, TimePoint arrival_time, bool was_used);
 
   uint32_t move_version() const { return header_.move_version(); }
   // WORKING, SEALED, HANDED_OVER or CANCELLED.
@@ -82,6 +84,7 @@ class MoveSource {
   SwitchContext& context_;
   const Address destination_;
   const int64_t time_offset_us_;
+  const TimePoint arrival_time_;
   // The move has a group, and has not yet sent Transfer.awaits_group.
   bool must_await_group_;
   // Until the first pass ends.

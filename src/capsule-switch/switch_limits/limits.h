@@ -78,6 +78,9 @@ inline constexpr int kMaxSealedMovesPerHeartbeat = 32;
 // doubles with each sample from the first value to the second. See journal/allocation-clock.md.
 inline constexpr Duration kInitialMoveTimeTolerance = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxMoveTimeGain = std::chrono::milliseconds(150);
+// An allocation that has arrived by a move stays for this many times what its next move may gain.
+// In any interval the moves after the first thus add at most 1% of that interval to `time`.
+inline constexpr int kMinStayPerMoveTimeGain = 100;
 // A smaller improvement of the time offset is not worth another publication.
 inline constexpr Duration kMinMoveTimeCorrection = std::chrono::milliseconds(1);
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
