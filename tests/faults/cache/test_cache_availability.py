@@ -116,7 +116,7 @@ def test_origin_without_a_lease_resumes_after_a_recovery():
     other_switch = f"s{allocation.info.switch_id % 4 + 1}"
     fleet.pause(other_switch)
     restore_backup(fleet)
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", "--accept-lost-tenant-changes")
     time.sleep(2 * LEASE_DURATION_S)
     fleet.resume(other_switch)
     fleet.wait_until_ready()

@@ -91,7 +91,7 @@ def test_verify_reports_a_switch_that_blocks_a_recovery():
     save_backup(fleet)
     fleet.partition(["s4"], ["a1"])
     restore_backup(fleet, "backup")
-    fleet.run_cli("recover")
+    fleet.run_cli("recover", "--accept-lost-tenant-changes")
 
     def get_states():
         return [switch["state"] for switch in fleet.run_cli("switch", "list")["switches"]]
