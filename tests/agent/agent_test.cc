@@ -24,6 +24,12 @@ std::optional<relay::Challenge> ReceiveChallenge(const FileDescriptor& connectio
   return challenge;
 }
 
+// Whether the connection ends without another message.
+bool EndsSilently(const FileDescriptor& connection) {
+  char byte = 0;
+  return WaitUntilReadable(connection) && recv(connection.get(), &byte, 1, 0) == 0;
+}
+
 class AgentTest : public testing::Test {
  protected:
   AgentTest() {
@@ -82,12 +88,12 @@ TEST_F(AgentTest, SendsNoByteToAServerThatIsNoSwitch) {
   StartAgent();
   const FileDescriptor connection = lane::ConnectAndSend(options_.socket_path, request_);
   ASSERT_TRUE(ReceiveChallenge(connection)) << "it must not depend on the server's answer";
+  ASSERT_TRUE(EndsSilently(connection)) << "nor must the end of the connection";
   ASSERT_TRUE(WaitUntilReadable(listener_));
   const FileDescriptor server(accept(listener_.get(), nullptr, nullptr));
   std::string banner = "220 mail.example ready\r\n";
   send(server.get(), banner.data(), banner.size(), MSG_NOSIGNAL);
   EXPECT_LE(recv(server.get(), banner.data(), banner.size(), 0), 0);
-  EXPECT_FALSE(WaitUntilReadable(connection, 0)) << "the tenant must learn nothing of the server";
 }
 
 TEST_F(AgentTest, RelaysNothingBetweenAServerAndATenantWithoutItsSecret) {
@@ -104,7 +110,7 @@ TEST_F(AgentTest, RelaysNothingBetweenAServerAndATenantWithoutItsSecret) {
         relay::ParseBody<relay::ReachSecret>(std::span(input).subspan(index + 1, 2)).value()));
   }
   EXPECT_THAT(hashes, testing::Contains(challenge));
-  EXPECT_FALSE(WaitUntilReadable(connection, 0));
+  EXPECT_TRUE(EndsSilently(connection));
 }
 
 TEST(ReachSecretTest, IsValidForOneAddressAndOneAgentForAShortTime) {

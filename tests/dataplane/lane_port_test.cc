@@ -184,6 +184,29 @@ TEST_F(LanePortTest, ATicketIsUselessWithoutItsKey) {
   EXPECT_TRUE(RawLane(offer).is_attached());
 }
 
+TEST_F(LanePortTest, AnUnreadGrantCountsAgainstItsTenantUntilTheSocketIsClosed) {
+  const lane::VerifiedOffer offer = RequestOffer();
+  std::vector<FileDescriptor> connections;
+  while (connections.size() < LaneServer::kMaxLanesPerTenant) {
+    const lane::VerifiedOffer next = RequestOffer();
+    connections.push_back(lane::Connect(next.socket_name, next.MakeClaim()));
+    ASSERT_TRUE(WaitUntilReadable(connections.back().get()));
+    shutdown(connections.back().get(), SHUT_RDWR);
+    // Within Pipeline::kMaxLaneOffersPerS.
+    std::this_thread::sleep_for(std::chrono::milliseconds(3));
+  }
+  EXPECT_FALSE(RawLane(offer).is_attached());
+  client_->Receive(receive_buffer_);
+  connections.clear();
+  EXPECT_TRUE(WaitUntil([&] {
+    wire::SendBuffer probe(thread_->local_address());
+    probe.AppendControlRequest({.type = wire::RecordType::kProbe, .flags = wire::kLaneRequestFlag},
+                               target_, {});
+    client_->Send(probe);
+    return client_->WaitUntilReadable(std::chrono::milliseconds(10));
+  }));
+}
+
 TEST_F(LanePortTest, ADescriptorThatBlocksWhenClosedDelaysNoOtherLane) {
   // The last close of `sender` waits until `listener` is closed.
   const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));

@@ -2,12 +2,12 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <functional>
 #include <thread>
 
+#include "base/descriptor_limit.h"
 #include "lane/unix_socket.h"
 
 namespace capsule::agent {
@@ -16,17 +16,15 @@ namespace {
 constexpr size_t kMaxLaneCount = 16384;
 // One owner may have this fraction of the lanes.
 constexpr size_t kOwnerShareDivisor = 4;
+// The same for all owners with one user ID, because any user can create network namespaces.
+constexpr size_t kUserShareDivisor = 2;
 // Beyond this, the owner with the most loses its oldest.
 constexpr size_t kMaxPendingCount = 64;
 constexpr size_t kMaxRememberedSwitchCount = 65536;
 constexpr std::chrono::milliseconds kAcceptRetryInterval{10};
 
 // A lane has three descriptors.
-size_t GetMaxLaneCount() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<size_t>(limit.rlim_cur / 4, kMaxLaneCount);
-}
+size_t GetMaxLaneCount() { return std::min<size_t>(GetDescriptorLimit() / 4, kMaxLaneCount); }
 
 // Returns 0 if the kernel lacks the option.
 template <typename Value>
@@ -109,19 +107,30 @@ void Agent::HandleRequest(PendingClient pending) {
   const Address address = wire::UnpackAddress(request ? request->lane.switch_address : 0);
   const auto has_address = [&](const Network& network) { return network.Contains(address.ip); };
   if (!request || std::ranges::none_of(options_.switch_networks, has_address) ||
-      std::cmp_greater(client.reservation.use_count(), max_lane_count_ / kOwnerShareDivisor)) {
+      !IsWithinQuota(pending.owner)) {
     return Discard(std::move(client));
   }
   client.request = request->lane;
   client.request.switch_address = wire::PackAddress(address);
-  if (const TimePoint now = Clock::now();
-      !secret_source_.IsValid(request->secret, client.request.switch_address, now)) {
-    client.required_secret = secret_source_.DeriveSecret(client.request.switch_address, now);
-  }
+  const TimePoint now = Clock::now();
+  const Word switch_address = client.request.switch_address;
+  const bool has_secret = secret_source_.IsValid(request->secret, switch_address, now);
+  if (!link_quota_.AdmitRequest(pending.owner.second, switch_address, has_secret, now))
+    return Discard(std::move(client));
+  if (!has_secret) client.required_secret = secret_source_.DeriveSecret(switch_address, now);
   if (thread_indexes_.size() == kMaxRememberedSwitchCount) thread_indexes_.clear();
   const auto [entry, is_new] = thread_indexes_.try_emplace(
       client.request.switch_address, thread_indexes_.size() % threads_.size());
   threads_[entry->second]->AddClient(std::move(client));
+}
+
+bool Agent::IsWithinQuota(const Owner& owner) const {
+  size_t user_count = 0;
+  for (const auto& [other, reservation] : reservations_)
+    user_count += other.second == owner.second ? reservation.use_count() : 0;
+  return user_count <= max_lane_count_ / kUserShareDivisor &&
+         std::cmp_less_equal(reservations_.at(owner).use_count(),
+                             max_lane_count_ / kOwnerShareDivisor);
 }
 
 void Agent::Discard(relay::LaneClient client) {

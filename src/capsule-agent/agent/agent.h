@@ -10,6 +10,7 @@
 #include <stop_token>
 
 #include "agent/link_log.h"
+#include "agent/link_quota.h"
 #include "lane/socket_directory.h"
 #include "relay/reach_proof.h"
 #include "relay/relay_thread.h"
@@ -47,6 +48,8 @@ class Agent {
 
   void AcceptClient();
   void HandleRequest(PendingClient pending);
+  // Whether the connections of `owner` and of its user are within their shares.
+  bool IsWithinQuota(const Owner& owner) const;
   void Discard(relay::LaneClient client);
 
   const Options options_;
@@ -57,6 +60,7 @@ class Agent {
   absl::flat_hash_map<Owner, std::weak_ptr<void>> reservations_;
   // Those that have sent nothing yet, oldest first.
   std::vector<PendingClient> pending_clients_;
+  LinkQuota link_quota_;
   // By packed address. The switches are dealt to the threads in turn.
   absl::flat_hash_map<Word, uint32_t> thread_indexes_;
   LinkLog link_log_;

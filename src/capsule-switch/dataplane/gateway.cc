@@ -1,12 +1,9 @@
 #include "dataplane/gateway.h"
 
-#include <spdlog/spdlog.h>
-#include <sys/epoll.h>
-#include <sys/socket.h>
-
 #include <cstring>
 
-#include "relay/reach_proof.h"
+#include "base/descriptor_limit.h"
+#include "lane/doorbell.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {
@@ -14,48 +11,17 @@ namespace {
 
 using relay::RecordType;
 
-// Of the links that have never presented a valid ticket. A new one displaces the oldest.
-constexpr size_t kMaxUnprovenLinkCount = 128;
-// Such a link ends after this many records.
-constexpr size_t kMaxUnprovenRecordCount = 1024;
-// For each link. A request costs the packet thread about 20 us.
-constexpr uint32_t kMaxNewLanesPerS = 2000;
+// For each tenant. A request for a lane costs the packet thread up to 20 us. Its burst lets all
+// lanes change their relay twice.
+constexpr uint32_t kMaxLaneRequestsPerS = 6000;
 // For each tenant. A tunnel costs about as much.
 constexpr uint32_t kMaxNewTunnelsPerS = 500;
-// For each link. Each of them takes a scan of all links.
-constexpr uint32_t kMaxSecretRecordsPerS = 100;
 // Includes the lanes that the switch has closed and whose tenants have yet to read that.
 constexpr uint32_t kMaxRemoteLanesPerTenant = 2 * LaneServer::kMaxLanesPerTenant;
 
 }  // namespace
 
-struct Gateway::RelayLink {
-  RelayLink(FileDescriptor socket, Address source)
-      : link(relay::Side::kSwitch, std::move(socket)), source(source) {}
-
-  void AnswerChallenge(const RelayLink& agent) {
-    for (const auto& [challenge, secret] : agent.secrets) {
-      if (challenge != open_challenge) continue;
-      open_challenge.reset();
-      link.AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
-    }
-  }
-
-  relay::Link link;
-  const Address source;
-  // Of an agent: its last two, which it accepts.
-  std::vector<std::pair<relay::Challenge, relay::ReachSecret>> secrets;
-  // Of a tenant.
-  std::optional<relay::Challenge> open_challenge;
-  // By stream ID.
-  absl::flat_hash_map<uint32_t, RemoteLane*> lanes;
-  bool has_had_lane = false;
-  size_t record_count = 0;
-  pipeline::RateLimiter request_limiter;
-  pipeline::RateLimiter secret_limiter;
-};
-
-struct Gateway::RemoteLane {
+struct RemoteLane {
   RemoteLane(const lane::Ticket& ticket, FileDescriptor connection)
       : ticket(ticket), connection(std::move(connection)) {}
 
@@ -68,11 +34,12 @@ struct Gateway::RemoteLane {
   // To the LaneServer.
   const FileDescriptor connection;
   // Null while no relay has the lane.
-  RelayLink* link = nullptr;
+  GatewayLink* link = nullptr;
   // Of the latest request.
   uint64_t generation = 0;
   // The present stream has had its RecordType::kStart.
   bool is_started = false;
+  uint32_t counted_frame_count = 0;
   TimePoint detach_time;
   // When the switch released its side.
   std::optional<TimePoint> close_time;
@@ -82,57 +49,60 @@ Gateway::Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socke
                  const LaneServer& lane_server)
     : pipeline_(pipeline),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      listener_(relay::OpenLinkSocket()),
       lane_server_(lane_server),
-      tunnels_(data_socket, epoll_) {
-  const Address data_address = data_socket.local_address();
-  const sockaddr_in address = data_address.ToSockaddr();
-  if (bind(listener_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
-      listen(listener_.get(), SOMAXCONN) != 0 || !Watch(listener_)) {
-    spdlog::warn("cannot listen on TCP {}, so tenants on other hosts use plain UDP: {}",
-                 data_address.ToString(), std::strerror(errno));
-    listener_ = FileDescriptor();
-  }
-}
+      tunnels_(data_socket, epoll_),
+      links_(data_socket.local_address(), epoll_,
+             {.count_input_frames = std::bind_front(&Gateway::CountInputFrames, this),
+              .detach_lanes = [this](GatewayLink& link, TimePoint now) {
+                while (!link.lanes.empty()) DetachLane(*link.lanes.begin()->second, now);
+              }}) {}
 
-Gateway::~Gateway() {
-  for (const auto& link : links_) {
-    while (link->link.SendNow() > 0) {
-    }
-  }
-}
+Gateway::~Gateway() = default;
 
-bool Gateway::Watch(const FileDescriptor& descriptor) const {
-  epoll_event event{EPOLLIN, {.fd = descriptor.get()}};
-  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0;
+bool Gateway::Watch(const FileDescriptor& descriptor, uint32_t events) const {
+  epoll_event event{events, {.fd = descriptor.get()}};
+  return !IsDescriptorScarce(descriptor.get()) &&
+         epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0;
 }
 
 void Gateway::ReadEvents(TimePoint now) {
   std::array<epoll_event, 16> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    if (const auto entry = links_by_descriptor_.find(event.data.fd);
-        entry != links_by_descriptor_.end()) {
-      RelayLink& link = *entry->second;
-      link.record_count +=
-          link.link.Receive(*receive_buffer_, [&](relay::RecordHeader header, auto body) {
-            return HandleRecord(link, header, body, now);
-          });
-    } else if (const auto lane = lanes_by_descriptor_.find(event.data.fd);
+    const int descriptor = event.data.fd;
+    if (GatewayLink* link = links_.FindLink(descriptor)) {
+      const auto handle_record = [&](relay::RecordHeader header, std::span<const Word> body) {
+        return HandleRecord(*link, header, body, now);
+      };
+      links_.Receive(*link, handle_record, now);
+    } else if (const auto lane = granted_lanes_.find(descriptor); lane != granted_lanes_.end()) {
+      if (lane->second->link != nullptr) links_.Activate(*lane->second->link);
+    } else if (const auto lane = lanes_by_descriptor_.find(descriptor);
                lane != lanes_by_descriptor_.end()) {
       HandleLaneEvent(*lane->second, now);
-    } else if (event.data.fd == listener_.get()) {
-      sockaddr_in source = {};
-      socklen_t size = sizeof(source);
-      FileDescriptor socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&source), &size,
-                                    SOCK_NONBLOCK | SOCK_CLOEXEC));
-      AddLink(std::move(socket), Address::FromSockaddr(source));
+    } else if (descriptor == links_.listener_descriptor()) {
+      links_.AcceptLink(now);
     } else {
-      tunnels_.HandleEvent(event.data.fd);
+      tunnels_.HandleEvent(descriptor);
     }
   }
-  if (count > 0) RemoveFailedLinks(now);
   next_event_time_ = now + kLinkAcceptInterval;
+}
+
+int64_t Gateway::CountInputFrames(GatewayLink& link, TimePoint now) {
+  int64_t count = 0;
+  for (auto entry = link.lanes.begin(); entry != link.lanes.end();) {
+    RemoteLane& lane = *entry++->second;
+    if (!lane.is_started) continue;
+    const uint32_t frame_number = lane.mirror.input_position().frame_number;
+    if (frame_number - lane.mirror.mapping().memory().to_switch_control.released_count >
+        lane::kRingLines) {
+      RemoveLane(lane, now);
+    } else {
+      count += frame_number - std::exchange(lane.counted_frame_count, frame_number);
+    }
+  }
+  return count;
 }
 
 void Gateway::ReceiveTunnelDatagram(const relay::TunnelDatagram& datagram, Address source,
@@ -146,12 +116,11 @@ void Gateway::ReceiveTunnelDatagram(const relay::TunnelDatagram& datagram, Addre
     if (may_refuse()) tunnels_.Refuse(header.relay_id, source);
   } else if (tenants_.at(lane->ticket.tenant_id)
                  .tunnel_limiter.TryAcquire(now, kMaxNewTunnelsPerS)) {
-    AddLink(tunnels_.Open(header.relay_id, source, now), source);
-    RemoveFailedLinks(now);
+    links_.AddLink(tunnels_.Open(header.relay_id, source, now), source, now);
   }
 }
 
-const Gateway::RemoteLane* Gateway::FindListedLane(std::span<const std::byte> secrets) const {
+const RemoteLane* Gateway::FindListedLane(std::span<const std::byte> secrets) const {
   for (relay::TicketSecret secret; secrets.size() >= sizeof(secret);
        secrets = secrets.subspan(sizeof(secret))) {
     std::memcpy(secret.data(), secrets.data(), sizeof(secret));
@@ -161,15 +130,8 @@ const Gateway::RemoteLane* Gateway::FindListedLane(std::span<const std::byte> se
   return nullptr;
 }
 
-void Gateway::AddLink(FileDescriptor socket, Address source) {
-  if (!Watch(socket)) return;
-  RelayLink& link = *links_.emplace_back(std::make_unique<RelayLink>(std::move(socket), source));
-  links_by_descriptor_[link.link.descriptor()] = &link;
-  link.link.AddRecord(RecordType::kGreeting, /*stream_id=*/0, relay::kGreetingWord);
-}
-
-bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
-                           TimePoint now) {
+bool Gateway::HandleRecord(GatewayLink& link, relay::RecordHeader header,
+                           std::span<const Word> body, TimePoint now) {
   if (header.type == RecordType::kSecret || header.type == RecordType::kChallenge)
     return MatchChallenges(link, header.type, body, now);
   const auto entry = link.lanes.find(header.stream_id);
@@ -187,7 +149,7 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
     lane->link = &link;
     lane->mirror.set_stream_id(header.stream_id);
     link.lanes[header.stream_id] = lane;
-    if (lane->is_granted()) SendAcceptance(*lane);
+    if (lane->is_granted()) SendAcceptance(*lane, now);
     return true;
   }
   if (lane == nullptr) return header.type == RecordType::kStart || header.type == RecordType::kEnd;
@@ -207,26 +169,50 @@ bool Gateway::HandleRecord(RelayLink& link, relay::RecordHeader header, std::spa
   return true;
 }
 
-bool Gateway::MatchChallenges(RelayLink& link, RecordType type, std::span<const Word> body,
+bool Gateway::MatchChallenges(GatewayLink& link, RecordType type, std::span<const Word> body,
                               TimePoint now) {
-  if (!link.secret_limiter.TryAcquire(now, kMaxSecretRecordsPerS)) return false;
+  link.budget.Add(-kSecretWork);
+  const auto answer_challenge = [this](GatewayLink& tenant, const relay::ReachSecret& secret) {
+    tenant.open_challenge.reset();
+    tenant.link.AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
+    links_.Activate(tenant);
+  };
   if (type == RecordType::kChallenge) {
     link.open_challenge = relay::ParseBody<relay::Challenge>(body);
     if (!link.open_challenge) return false;
-    for (const auto& agent : links_) link.AnswerChallenge(*agent);
+    ChallengeMatcher::Entry& entry = challenges_.GetEntry(*link.open_challenge, now);
+    entry.secret ? answer_challenge(link, *entry.secret)
+                 : entry.waiting_descriptors.push_back(link.link.descriptor());
     return true;
   }
   const auto secret = relay::ParseBody<relay::ReachSecret>(body);
   if (!secret) return false;
-  if (link.secrets.size() == 2) link.secrets.erase(link.secrets.begin());
-  link.secrets.emplace_back(relay::ComputeChallenge(*secret), *secret);
-  for (const auto& tenant : links_) tenant->AnswerChallenge(link);
+  const relay::Challenge challenge = relay::ComputeChallenge(*secret);
+  ChallengeMatcher::Entry& entry = challenges_.GetEntry(challenge, now);
+  entry.secret = secret;
+  for (const int descriptor : std::exchange(entry.waiting_descriptors, {})) {
+    GatewayLink* const tenant = links_.FindLink(descriptor);
+    if (tenant != nullptr && tenant->open_challenge == challenge)
+      answer_challenge(*tenant, *secret);
+  }
   return true;
+}
+
+bool Gateway::ChargeRequest(uint32_t tenant_id, TimePoint now) {
+  if (!tenants_.contains(tenant_id)) {
+    absl::erase_if(tenants_, [&](const auto& entry) {
+      return entry.second.lane_count == 0 &&
+             now >= entry.second.request_time + pipeline::RateLimiter::kBurstDuration;
+    });
+  }
+  Tenant& tenant = tenants_[tenant_id];
+  tenant.request_time = now;
+  return tenant.request_limiter.TryAcquire(now, kMaxLaneRequestsPerS);
 }
 
 // An endpoint proves its address by challenges. The pipeline checks the link of each capsule too,
 // because a channel's lane outlives the allocation of its ticket, and the networks can change.
-bool Gateway::IsAllowedSource(const RelayLink& link, const lane::Ticket& ticket,
+bool Gateway::IsAllowedSource(const GatewayLink& link, const lane::Ticket& ticket,
                               bool is_new) const {
   if (link.source.ip == wire::UnpackAddress(ticket.peer).ip) return true;
   // The switch does not hold the TCP port of its public address, so any user might be a proxy
@@ -237,21 +223,22 @@ bool Gateway::IsAllowedSource(const RelayLink& link, const lane::Ticket& ticket,
   return bounds == nullptr ? !is_new : bounds->IsAllowedAddress(link.source);
 }
 
-Gateway::RemoteLane* Gateway::FindOrAddLane(RelayLink& link, const relay::LaneRequest& request,
-                                            TimePoint now) {
+RemoteLane* Gateway::FindOrAddLane(GatewayLink& link, const relay::LaneRequest& request,
+                                   TimePoint now) {
   if (const auto entry = lanes_.find(request.ticket.secret); entry != lanes_.end()) {
     RemoteLane& lane = *entry->second;
     const bool is_authentic =
         lane.is_granted() &&
         request.signature == SignStatement(lane.key, lane::Statement::kClaim, request.generation);
-    return is_authentic && request.generation > lane.generation &&
-                   IsAllowedSource(link, lane.ticket, /*is_new=*/false)
-               ? &lane
-               : nullptr;
+    const bool is_allowed = is_authentic && request.generation > lane.generation &&
+                            IsAllowedSource(link, lane.ticket, /*is_new=*/false);
+    return is_allowed && ChargeRequest(lane.ticket.tenant_id, now) ? &lane : nullptr;
   }
-  if (request.generation != 1 || !IsAllowedSource(link, request.ticket, /*is_new=*/true) ||
-      !link.request_limiter.TryAcquire(now, kMaxNewLanesPerS))
+  if (request.generation != 1 || !lane_server_.HasIssued(request.ticket) ||
+      !IsAllowedSource(link, request.ticket, /*is_new=*/true) ||
+      !ChargeRequest(request.ticket.tenant_id, now)) {
     return nullptr;
+  }
   lane::Ticket ticket = request.ticket;
   ticket.is_relayed = 1;
   FileDescriptor connection =
@@ -276,17 +263,21 @@ void Gateway::HandleLaneEvent(RemoteLane& lane, TimePoint now) {
   if (received &&
       (tenant == tenants_.end() || tenant->second.lane_count < kMaxRemoteLanesPerTenant))
     mapping = lane::Mapping(received->file, received->grant.offset_index);
-  if (!received || !mapping.is_mapped() || lane.link == nullptr) return RemoveLane(lane, now);
+  if (!received || !mapping.is_mapped() || lane.link == nullptr ||
+      !Watch(received->doorbell, lane::kTenantDoorbellEvents))
+    return RemoveLane(lane, now);
+  granted_lanes_[received->doorbell.get()] = &lane;
   ++tenants_[tenant_id].lane_count;
   lane.key = received->grant.key;
   lane.mirror.SetMemory(std::move(mapping), std::move(received->doorbell), tenant_id);
   // An endpoint would send its next replies by UDP, which may lose them.
   lane.mirror.set_reports_closing(lane.ticket.role == lane::Role::kChannel);
-  SendAcceptance(lane);
+  SendAcceptance(lane, now);
 }
 
-void Gateway::SendAcceptance(const RemoteLane& lane) {
-  lane.link->has_had_lane = true;
+void Gateway::SendAcceptance(const RemoteLane& lane, TimePoint now) {
+  links_.CountGrantedLane(*lane.link, 1, now);
+  links_.Activate(*lane.link);
   lane.link->link.AddRecord(
       RecordType::kAccept, lane.mirror.stream_id(),
       relay::Acceptance{lane.mirror.input_position(), lane.ticket.tenant_id,
@@ -294,11 +285,13 @@ void Gateway::SendAcceptance(const RemoteLane& lane) {
 }
 
 void Gateway::DetachLane(RemoteLane& lane, TimePoint now) {
-  RelayLink* const link = std::exchange(lane.link, nullptr);
+  GatewayLink* const link = std::exchange(lane.link, nullptr);
   if (link == nullptr) return;
   link->link.RemoveLane(lane.mirror);
   link->link.AddRecord(RecordType::kEnd, lane.mirror.stream_id());
   link->lanes.erase(lane.mirror.stream_id());
+  links_.Activate(*link);
+  if (lane.is_granted()) links_.CountGrantedLane(*link, -1, now);
   lane.is_started = false;
   lane.detach_time = now;
   next_expiry_time_ = std::min(next_expiry_time_, now + kRemoteLaneCheckInterval);
@@ -306,8 +299,11 @@ void Gateway::DetachLane(RemoteLane& lane, TimePoint now) {
 
 void Gateway::RemoveLane(RemoteLane& lane, TimePoint now) {
   DetachLane(lane, now);
-  if (lane.is_granted() && --tenants_[lane.ticket.tenant_id].lane_count == 0)
-    tenants_.erase(lane.ticket.tenant_id);
+  if (lane.is_granted()) {
+    --tenants_.at(lane.ticket.tenant_id).lane_count;
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, lane.mirror.doorbell().get(), nullptr);
+    granted_lanes_.erase(lane.mirror.doorbell().get());
+  }
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, lane.connection.get(), nullptr);
   lanes_by_descriptor_.erase(lane.connection.get());
   lanes_.erase(lanes_.find(lane.ticket.secret));
@@ -333,30 +329,15 @@ void Gateway::RemoveExpiredLanes(TimePoint now) {
   }
 }
 
-void Gateway::RemoveFailedLinks(TimePoint now) {
-  size_t unproven_count = std::ranges::count(links_, false, &RelayLink::has_had_lane);
-  std::erase_if(links_, [&](const std::unique_ptr<RelayLink>& link) {
-    const bool is_displaced = !link->has_had_lane && (unproven_count-- > kMaxUnprovenLinkCount ||
-                                                      link->record_count > kMaxUnprovenRecordCount);
-    if (!link->link.has_failed() && !is_displaced) return false;
-    while (!link->lanes.empty()) DetachLane(*link->lanes.begin()->second, now);
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, link->link.descriptor(), nullptr);
-    links_by_descriptor_.erase(link->link.descriptor());
-    return true;
-  });
-}
-
 void Gateway::Send(TimePoint now) {
   send_time_ = now;
   if (now >= next_expiry_time_) RemoveExpiredLanes(now);
-  for (const auto& link : links_) link->link.Send(now);
+  links_.Send(now);
   tunnels_.Send(now);
 }
 
 TimePoint Gateway::GetWakeTime() const {
-  TimePoint wake_time = std::min(next_expiry_time_, tunnels_.send_time());
-  for (const auto& link : links_) wake_time = std::min(wake_time, link->link.GetSendTime());
-  return wake_time;
+  return std::min({next_expiry_time_, tunnels_.send_time(), links_.GetWakeTime()});
 }
 
 }  // namespace capsule::dataplane

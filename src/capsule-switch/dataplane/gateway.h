@@ -4,15 +4,16 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <memory>
-#include <vector>
 
+#include "dataplane/challenge_matcher.h"
 #include "dataplane/lane_server.h"
+#include "dataplane/link_table.h"
 #include "dataplane/tunnel_server.h"
 #include "pipeline/pipeline.h"
 #include "pipeline/rate_limiter.h"
-#include "relay/link.h"
 
 namespace capsule::dataplane {
 
@@ -23,7 +24,6 @@ class Gateway {
   // gateway.
   Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socket,
           const LaneServer& lane_server);
-  // Sends the lanes' last frames.
   ~Gateway();
 
   // Copies the frames that have arrived into the lanes.
@@ -45,56 +45,56 @@ class Gateway {
   }
 
  private:
-  struct RelayLink;
-  struct RemoteLane;
   struct Tenant {
     // Those that the LaneServer has granted.
     uint32_t lane_count = 0;
     pipeline::RateLimiter tunnel_limiter;
+    pipeline::RateLimiter request_limiter;
+    TimePoint request_time;
   };
 
-  bool Watch(const FileDescriptor& descriptor) const;
+  bool Watch(const FileDescriptor& descriptor, uint32_t events = EPOLLIN) const;
   void ReadEvents(TimePoint now);
-  // Ignores a closed socket.
-  void AddLink(FileDescriptor socket, Address source);
+  // For LinkTable. It removes the lanes that have had more frames than their rings hold.
+  int64_t CountInputFrames(GatewayLink& link, TimePoint now);
   // Returns the first granted lane among the TicketSecrets in `secrets`, or null.
   const RemoteLane* FindListedLane(std::span<const std::byte> secrets) const;
-  bool HandleRecord(RelayLink& link, relay::RecordHeader header, std::span<const Word> body,
+  bool HandleRecord(GatewayLink& link, relay::RecordHeader header, std::span<const Word> body,
                     TimePoint now);
-  // Takes kSecret from an agent or kChallenge from a tenant, which may come in either order.
-  bool MatchChallenges(RelayLink& link, relay::RecordType type, std::span<const Word> body,
+  // Takes kSecret from an agent or kChallenge from a tenant.
+  bool MatchChallenges(GatewayLink& link, relay::RecordType type, std::span<const Word> body,
                        TimePoint now);
-  bool IsAllowedSource(const RelayLink& link, const lane::Ticket& ticket, bool is_new) const;
+  bool IsAllowedSource(const GatewayLink& link, const lane::Ticket& ticket, bool is_new) const;
+  // Returns false if the tenant has exceeded its rate of requests.
+  bool ChargeRequest(uint32_t tenant_id, TimePoint now);
   // Returns null to refuse the request.
-  RemoteLane* FindOrAddLane(RelayLink& link, const relay::LaneRequest& request, TimePoint now);
+  RemoteLane* FindOrAddLane(GatewayLink& link, const relay::LaneRequest& request, TimePoint now);
   void HandleLaneEvent(RemoteLane& lane, TimePoint now);
-  void SendAcceptance(const RemoteLane& lane);
+  void SendAcceptance(const RemoteLane& lane, TimePoint now);
   // Ends the lane's stream. The lane then waits for another.
   void DetachLane(RemoteLane& lane, TimePoint now);
   void RemoveLane(RemoteLane& lane, TimePoint now);
   void RemoveExpiredLanes(TimePoint now);
-  void RemoveFailedLinks(TimePoint now);
 
   const pipeline::Pipeline& pipeline_;
   const FileDescriptor epoll_;
-  FileDescriptor listener_;
   const LaneServer& lane_server_;
-  // Oldest first.
-  std::vector<std::unique_ptr<RelayLink>> links_;
-  absl::flat_hash_map<int, RelayLink*> links_by_descriptor_;
   // By the secret of the ticket.
   absl::flat_hash_map<std::array<uint64_t, 2>, std::unique_ptr<RemoteLane>> lanes_;
   absl::flat_hash_map<int, RemoteLane*> lanes_by_descriptor_;
-  // By ID: those with a lane.
+  // By the descriptor of the doorbell.
+  absl::flat_hash_map<int, RemoteLane*> granted_lanes_;
+  // By ID: those with a lane or a recent request.
   absl::flat_hash_map<uint32_t, Tenant> tenants_;
+  ChallengeMatcher challenges_;
   TunnelServer tunnels_;
+  // Its last output needs the lanes and the tunnels.
+  LinkTable links_;
   // Of the last Send.
   TimePoint send_time_;
   // While there is no link.
   TimePoint next_event_time_;
   TimePoint next_expiry_time_ = TimePoint::max();
-  const std::unique_ptr<relay::Link::ReceiveBuffer> receive_buffer_ =
-      std::make_unique_for_overwrite<relay::Link::ReceiveBuffer>();
 };
 
 }  // namespace capsule::dataplane

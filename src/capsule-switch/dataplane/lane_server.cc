@@ -2,9 +2,9 @@
 
 #include <pthread.h>
 #include <sodium/randombytes.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
+#include "base/descriptor_limit.h"
 #include "lane/doorbell.h"
 #include "lane/socket_directory.h"
 #include "lane/unix_socket.h"
@@ -28,12 +28,6 @@ Value GenerateRandomValue() {
   return value;
 }
 
-uint32_t GetMaxLaneCount() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<uint64_t>(limit.rlim_cur / 4, pipeline::LaneTable::kMaxLaneCount);
-}
-
 bool IsDisconnected(const Lane& lane) {
   pollfd request{lane.resources.connection.get(), 0, 0};
   return poll(&request, 1, /*timeout=*/0) > 0;
@@ -52,8 +46,10 @@ LaneServer::LaneServer(wire::UdpSocket& socket, Address public_address, Notifier
     : socket_(socket),
       public_address_(public_address),
       packet_thread_(packet_thread),
-      max_lane_count_(GetMaxLaneCount()),
+      max_lane_count_(
+          std::min<uint64_t>(GetDescriptorLimit() / 4, pipeline::LaneTable::kMaxLaneCount)),
       socket_name_(GenerateRandomValue<uint64_t>()),
+      ticket_key_(GenerateRandomValue<lane::Key>()),
       listener_(lane::Listen(socket_name_)),
       mountable_path_(lane::GetSwitchSocketPath(socket.local_address())),
       mountable_listener_(lane::ListenAt(mountable_path_)),
@@ -64,15 +60,10 @@ LaneServer::LaneServer(wire::UdpSocket& socket, Address public_address, Notifier
       setup_thread_([this] { RunSetup(); }) {}
 
 LaneServer::~LaneServer() {
-  {
-    const std::scoped_lock lock(mutex_);
-    is_stopping_ = true;
-  }
+  is_stopping_ = true;
   wakeup_.Notify();
   setup_thread_.join();
   if (mountable_listener_.is_open()) unlink(mountable_path_.c_str());
-  has_garbage_.notify_one();
-  if (release_thread_.joinable()) release_thread_.join();
 }
 
 void LaneServer::SendOffer(lane::OfferRequest request) {
@@ -87,6 +78,11 @@ void LaneServer::SendChallenge(Address peer, const lane::AddressChallenge& chall
 void LaneServer::ReleaseLane(std::unique_ptr<Lane> lane) {
   CAPSULE_CHECK(closed_lanes_.TryPush(lane), "more than {} lanes are closed", max_lane_count_);
   wakeup_.Notify();
+}
+
+uint64_t LaneServer::SignTicket(const lane::Ticket& ticket) const {
+  const uint64_t id_hash = SignStatement(ticket_key_, lane::Statement::kTicket, ticket.GetLaneId());
+  return SignStatement(ticket_key_, lane::Statement::kTicket, id_hash + ticket.tenant_id);
 }
 
 void LaneServer::RunSetup() {
@@ -138,7 +134,8 @@ void LaneServer::IssueOffer(lane::OfferRequest request) {
     issued_offers_.erase(offer_expiries_.front().second);
     offer_expiries_.pop_front();
   }
-  request.ticket.secret = GenerateRandomValue<std::array<uint64_t, 2>>();
+  request.ticket.secret[0] = GenerateRandomValue<uint64_t>();
+  request.ticket.secret[1] = SignTicket(request.ticket);
   lane::Offer offer{.bound_address = wire::PackAddress(socket_.local_address()),
                     .public_address = wire::PackAddress(public_address_),
                     .socket_name = socket_name_,
@@ -152,7 +149,7 @@ void LaneServer::AcceptConnections(const FileDescriptor& listener) {
   // Few enough that the next poll sees the claim of each before a later one displaces it.
   for (size_t count = 0; count < kMaxPendingConnectionCount / 4; ++count) {
     std::unique_lock lock(mutex_);
-    const bool has_room = garbage_.size() < lane_count_ + kMaxGarbageConnectionCount;
+    const bool has_room = garbage_count_ < lane_count_ + kMaxGarbageConnectionCount;
     lock.unlock();
     FileDescriptor connection(
         has_room ? accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1);
@@ -199,7 +196,7 @@ void LaneServer::HandleClaim(FileDescriptor connection) {
 
 std::unique_ptr<Lane> LaneServer::GrantLane(const IssuedOffer& offer, FileDescriptor& connection) {
   const lane::Ticket& ticket = offer.request.ticket;
-  if (!HasRoom(ticket.tenant_id)) return nullptr;
+  if (!HasRoom(ticket.tenant_id) || IsDescriptorScarce(connection.get())) return nullptr;
   const lane::Grant grant{SignStatement(offer.key, lane::Statement::kGrant),
                           grant_count_++ % lane::Mapping::kOffsetCount,
                           ticket.is_relayed != 0 ? offer.key : lane::Key()};
@@ -222,34 +219,25 @@ bool LaneServer::HasRoom(uint32_t tenant_id) {
 }
 
 void LaneServer::Discard(Garbage garbage) {
-  if (!release_thread_.joinable()) release_thread_ = std::thread([this] { RunRelease(); });
-  {
-    const std::scoped_lock lock(mutex_);
-    garbage_.push_back(std::move(garbage));
-  }
-  has_garbage_.notify_one();
+  ++garbage_count_;
+  const FileDescriptor* connection =
+      garbage.lane == nullptr ? nullptr : &garbage.lane->resources.connection;
+  const auto release = [this](Garbage* owned) {
+    Release(std::move(*std::unique_ptr<Garbage>(owned)));
+    --garbage_count_;
+  };
+  release_queue_.Add(std::shared_ptr<Garbage>(new Garbage(std::move(garbage)), release),
+                     connection);
 }
 
-void LaneServer::RunRelease() {
-  pthread_setname_np(pthread_self(), "lane-release");
-  std::unique_lock lock(mutex_);
-  while (true) {
-    has_garbage_.wait(lock, [this] { return is_stopping_ || !garbage_.empty(); });
-    if (is_stopping_) return;
-    Garbage garbage = std::move(garbage_.front());
-    garbage_.pop_front();
-    lock.unlock();
-    std::optional<uint32_t> tenant_id;
-    if (garbage.lane != nullptr) {
-      tenant_id = garbage.lane->tenant_id;
-      if (IsDisconnected(*garbage.lane)) garbage.lane->resources.mapping.DiscardPages();
-    }
-    garbage = {};
-    lock.lock();
-    if (!tenant_id) continue;
-    --lane_count_;
-    if (--lane_counts_[*tenant_id] == 0) lane_counts_.erase(*tenant_id);
-  }
+void LaneServer::Release(Garbage garbage) {
+  if (garbage.lane == nullptr) return;
+  const uint32_t tenant_id = garbage.lane->tenant_id;
+  if (IsDisconnected(*garbage.lane)) garbage.lane->resources.mapping.DiscardPages();
+  garbage = {};
+  const std::scoped_lock lock(mutex_);
+  --lane_count_;
+  if (--lane_counts_[tenant_id] == 0) lane_counts_.erase(tenant_id);
 }
 
 }  // namespace capsule::dataplane

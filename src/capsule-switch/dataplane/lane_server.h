@@ -8,7 +8,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -17,6 +16,7 @@
 #include "dataplane/lane.h"
 #include "dataplane/notifier.h"
 #include "dataplane/spsc_queue.h"
+#include "relay/release_queue.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
@@ -31,6 +31,11 @@ class LaneServer {
 
   uint64_t socket_name() const { return socket_name_; }
   bool is_behind_nat() const { return public_address_ != socket_.local_address(); }
+
+  // Whether this server has made a ticket with that secret for that tenant, at any time.
+  bool HasIssued(const lane::Ticket& ticket) const {
+    return ticket.secret[1] == SignTicket(ticket);
+  }
 
   // These are for the packet thread.
 
@@ -54,6 +59,7 @@ class LaneServer {
     FileDescriptor connection{};
   };
 
+  uint64_t SignTicket(const lane::Ticket& ticket) const;
   void RunSetup();
   void IssueOffer(lane::OfferRequest request);
   void AcceptConnections(const FileDescriptor& listener);
@@ -64,7 +70,8 @@ class LaneServer {
   std::unique_ptr<Lane> GrantLane(const IssuedOffer& offer, FileDescriptor& connection);
   bool HasRoom(uint32_t tenant_id);
   void Discard(Garbage garbage);
-  void RunRelease();
+  // On the release thread.
+  void Release(Garbage garbage);
 
   wire::UdpSocket& socket_;
   const Address public_address_;
@@ -72,6 +79,7 @@ class LaneServer {
   // Each lane has two descriptors, which may take half of the process's limit.
   const uint32_t max_lane_count_;
   const uint64_t socket_name_;
+  const lane::Key ticket_key_;
   const FileDescriptor listener_;
   // For containers. Closed unless the socket directory exists and is writable.
   const std::filesystem::path mountable_path_;
@@ -95,14 +103,12 @@ class LaneServer {
   uint64_t grant_count_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable has_garbage_;
   // `mutex_` guards these. A lane counts from its grant until its files are closed.
-  std::deque<Garbage> garbage_;
   absl::flat_hash_map<uint32_t, uint32_t> lane_counts_;
   uint32_t lane_count_ = 0;
 
-  // Started by the first Discard.
-  std::thread release_thread_;
+  std::atomic<size_t> garbage_count_ = 0;
+  relay::ReleaseQueue release_queue_;
   std::thread setup_thread_;
 };
 

@@ -179,6 +179,11 @@ inline constexpr Duration kRemoteLaneClosingDelay = std::chrono::milliseconds(10
 
 // A polling switch without links notices the first within this time.
 inline constexpr Duration kLinkAcceptInterval = std::chrono::milliseconds(1);
+// A link without a lane ends after this time. An honest relay ends it sooner.
+inline constexpr Duration kLanelessLinkTimeout = std::chrono::seconds(10);
+inline constexpr Duration kLinkSourceCheckInterval = std::chrono::milliseconds(100);
+// For the links that have overdrawn their budgets.
+inline constexpr Duration kLinkResumeInterval = std::chrono::milliseconds(2);
 // For a lane without a relay to get another, and for the tenant of a closed lane to read its end.
 inline constexpr Duration kRemoteLaneTimeout = std::chrono::seconds(10);
 inline constexpr Duration kDetachedEndpointTimeout = std::chrono::seconds(2);

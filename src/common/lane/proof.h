@@ -24,6 +24,8 @@ enum class Statement : uint64_t {
   kNonce = 6,
   // Under the token. The value is the ID of the endpoint's latest lane for the allocation, or 0.
   kEndpointStart = 7,
+  // Under a key that only the switch has, for the secret of a ticket.
+  kTicket = 8,
 };
 
 uint64_t SignStatement(const Key& key, Statement statement, uint64_t value = 0);

@@ -1,5 +1,7 @@
 #include "lane/unix_socket.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -83,6 +85,15 @@ bool PeekBytes(const FileDescriptor& connection, std::span<std::byte> bytes) {
   shutdown(connection.get(), SHUT_RD);
   return recv(connection.get(), bytes.data(), bytes.size(), MSG_PEEK | MSG_TRUNC | MSG_DONTWAIT) ==
          std::ssize(bytes);
+}
+
+void DiscardInput(const FileDescriptor& connection) {
+  recv(connection.get(), nullptr, 0, MSG_DONTWAIT);
+}
+
+bool HasUnreadOutput(const FileDescriptor& connection) {
+  int byte_count = 0;
+  return ioctl(connection.get(), SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
 }
 
 }  // namespace capsule::lane

@@ -25,6 +25,13 @@ bool ReceiveBytes(const FileDescriptor& connection, std::span<std::byte> bytes,
 // the release of a descriptor that came with it could block.
 bool PeekBytes(const FileDescriptor& connection, std::span<std::byte> bytes);
 
+// Drops the message that PeekBytes has left, so that a close does not reset the connection. It can
+// block, as a close can.
+void DiscardInput(const FileDescriptor& connection);
+// Whether the peer has neither read every message nor closed its socket. Until then the kernel
+// counts the descriptors in those messages against a limit of the sender's user.
+bool HasUnreadOutput(const FileDescriptor& connection);
+
 template <typename Message>
 bool SendMessage(const FileDescriptor& connection, const Message& message,
                  const std::vector<int>& descriptors = {}) {

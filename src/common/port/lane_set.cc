@@ -1,7 +1,6 @@
 #include "port/lane_set.h"
 
-#include <sys/resource.h>
-
+#include "base/descriptor_limit.h"
 #include "base/host_addresses.h"
 #include "lane/doorbell.h"
 #include "lane/socket_directory.h"
@@ -9,19 +8,6 @@
 #include "relay/relayed_lane.h"
 
 namespace capsule::port {
-namespace {
-
-// The kernel assigns the lowest free number, so that tells how many descriptors are open. Lanes
-// leave the last quarter to the program, or this many.
-bool IsDescriptorScarce(int descriptor) {
-  constexpr rlim_t kMaxSpareCount = 2048;
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<rlim_t>(descriptor) >=
-         limit.rlim_cur - std::min(limit.rlim_cur / 4, kMaxSpareCount);
-}
-
-}  // namespace
 
 bool LaneSet::Control(int operation, int descriptor, uint32_t events) const {
   epoll_event event{events, {.fd = descriptor}};

@@ -37,6 +37,7 @@ struct Relay::Stream {
   // The relay is charged for the pages, also if the tenant keeps its mapping.
   ~Stream() {
     if (has_hung_up && lane.mapping().is_mapped()) lane.mapping().DiscardPages();
+    lane::DiscardInput(client.connection);
   }
 
   LaneClient client;
@@ -105,7 +106,8 @@ void Relay::AddClient(LaneClient client, TimePoint now) {
                                    stream.client.request);
 }
 
-// The stream never joins its link, so no event of the link reaches the tenant.
+// The stream never joins its link, so no event of the link reaches the tenant. It ends at once,
+// because anyone can ask for a challenge.
 void Relay::ChallengeTenant(Stream& stream, TimePoint now) {
   stream.state = Stream::State::kEnded;
   SwitchLink& link = *std::exchange(stream.link, nullptr);
@@ -114,6 +116,7 @@ void Relay::ChallengeTenant(Stream& stream, TimePoint now) {
     link.connection.link().AddRecord(RecordType::kSecret, /*stream_id=*/0, secret);
   link.idle_deadline = now + kLinkIdleTimeout;
   lane::SendMessage(stream.client.connection, ComputeChallenge(secret));
+  RemoveStream(stream);
 }
 
 size_t Relay::ServeTurn(TimePoint now) {
@@ -253,11 +256,13 @@ void Relay::RemoveStream(Stream& stream) {
   const int descriptor = stream.client.connection.get();
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream.lane.doorbell().get(), nullptr);
-  ReleaseFiles(std::move(streams_.extract(descriptor).mapped()));
+  const FileDescriptor* grant_connection =
+      stream.lane.mapping().is_mapped() ? &stream.client.connection : nullptr;
+  ReleaseFiles(std::move(streams_.extract(descriptor).mapped()), grant_connection);
 }
 
-void Relay::ReleaseFiles(std::shared_ptr<void> owner) {
-  if (kind_ == Kind::kAgent) release_queue_.Add(std::move(owner));
+void Relay::ReleaseFiles(std::shared_ptr<void> owner, const FileDescriptor* grant_connection) {
+  if (kind_ == Kind::kAgent) release_queue_.Add(std::move(owner), grant_connection);
 }
 
 void Relay::ReadProbeAnswers(TimePoint now) {

@@ -75,7 +75,7 @@ class Relay {
   void RemoveStream(Stream& stream);
   void RemoveClosingStreams();
   // A tenant's own relay shares its files with nobody else, and needs no thread to close them.
-  void ReleaseFiles(std::shared_ptr<void> owner);
+  void ReleaseFiles(std::shared_ptr<void> owner, const FileDescriptor* grant_connection = nullptr);
   void ReadProbeAnswers(TimePoint now);
   void CheckLinks(TimePoint now);
   // Returns the reason if the link must end.
