@@ -47,4 +47,17 @@ refuted four versions of it:
 | An end that its window had stopped also waited for the interval | 70% of a slow path | The echo releases it. Over 80% |
 
 **What it handles badly.** After a route becomes longer, the interval takes the difference for queueing until the link ends, so the latency is up to twice the round trip, and the window needs some seconds to follow.
-An idle link costs about 30 packets a second. Lane set-up still takes a TCP connection of the tenant, and competes with the plain UDP that it is to replace.
+An idle link costs about 30 packets a second.
+
+## Other paths, on one machine
+
+Single runs of the main job's mix, on eight cores of a busy machine. No answer was wrong.
+
+| Path | Verified | p50, p99 in ms |
+|---|---|---|
+| 2 hosts with 20,000 packets/s and 100,000 capsules/s each, 16 switches | 100% | 4.8, 19 |
+| 2,500 packets/s for 41,000 capsules/s, 12 switches | 100%, against 80% for 5569e67e | 16, 80 against 116, 1,107 |
+| 1% and 5% loss toward the tenants, 50,000 capsules/s | 100% | 0.7, 12 and 1.1, 45 |
+
+**A cold start remains the weak point.** Tenants begin on plain UDP, and the first row's hosts are full at a tenth of that load. Each lane's proof of reach then added a TCP connection of a dozen packets.
+A process now tries its last secret first. That cut a host's connections from 1,295 to 264 and 158. The first 6 s verified 99.0 and 96.9% against 96.2%, still with a p99 of 0.8 to 0.9 s.

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <bit>
+#include <map>
 
 #include "base/fork.h"
 #include "lane/socket_directory.h"
@@ -22,8 +23,46 @@ bool IsReadable(const FileDescriptor& descriptor) {
   return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
-FileDescriptor SendAgentRequest(const AgentRequest& request) {
-  return lane::ConnectAndSend(lane::GetAgentSocketPath(), request);
+// Identifies the network namespace of `socket`, which must be the caller's.
+uint64_t GetNamespaceId(const FileDescriptor& socket) {
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  // Before Linux 5.14 a thread stands for its namespace.
+  return getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie
+                                                                                    : gettid();
+}
+
+// The last secret that this process has fetched from each switch. While the agent accepts it,
+// further lanes need no connection to that switch, which takes a dozen packets.
+class FetchedSecrets {
+ public:
+  static ReachSecret Find(const FileDescriptor& socket, Word switch_address) {
+    const Key key(GetNamespaceId(socket), switch_address);
+    const std::scoped_lock lock(mutex_);
+    return secrets_ != nullptr && secrets_->contains(key) ? secrets_->at(key) : ReachSecret{};
+  }
+
+  static void Add(const FileDescriptor& socket, Word switch_address, const ReachSecret& secret) {
+    const Key key(GetNamespaceId(socket), switch_address);
+    const std::scoped_lock lock(mutex_);
+    if (secrets_ == nullptr) secrets_ = new Map;
+    if (secrets_->size() == kMaxCount) secrets_->clear();
+    (*secrets_)[key] = secret;
+  }
+
+ private:
+  using Key = std::pair<uint64_t, Word>;
+  using Map = std::map<Key, ReachSecret>;
+  static constexpr size_t kMaxCount = 4096;
+
+  static constinit inline ForkSafeMutex mutex_;
+  static constinit inline Map* secrets_ = nullptr;
+};
+
+FileDescriptor SendAgentRequest(const LaneRequest& request) {
+  FileDescriptor connection = lane::ConnectTo(lane::GetAgentSocketPath());
+  const AgentRequest message{request, FetchedSecrets::Find(connection, request.switch_address)};
+  return lane::SendMessage(connection, message) ? std::move(connection) : FileDescriptor();
 }
 
 // Returns nothing unless the next message has the size of a `Value`. The message stays.
@@ -38,7 +77,7 @@ std::optional<Value> PeekValue(const FileDescriptor& connection) {
 // they agree in both. `socket` must be the caller's. Returns null if resources are lacking.
 std::shared_ptr<RelayThread> GetRelayThread(const FileDescriptor& socket) {
   struct SharedThread {
-    uint64_t namespace_cookie = 0;
+    uint64_t namespace_id = 0;
     cpu_set_t cores = {};
     std::weak_ptr<RelayThread> thread;
     ProcessOwner owner;
@@ -47,10 +86,7 @@ std::shared_ptr<RelayThread> GetRelayThread(const FileDescriptor& socket) {
   static constinit std::vector<SharedThread>* threads = nullptr;
 
   SharedThread caller;
-  socklen_t size = sizeof(caller.namespace_cookie);
-  // Before Linux 5.14 a thread stands for its namespace.
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &caller.namespace_cookie, &size) != 0)
-    caller.namespace_cookie = gettid();
+  caller.namespace_id = GetNamespaceId(socket);
   sched_getaffinity(0, sizeof(caller.cores), &caller.cores);
 
   const std::scoped_lock lock(mutex);
@@ -59,8 +95,7 @@ std::shared_ptr<RelayThread> GetRelayThread(const FileDescriptor& socket) {
     return shared.owner.IsInherited() || shared.thread.expired();
   });
   for (const SharedThread& shared : *threads) {
-    if (shared.namespace_cookie != caller.namespace_cookie ||
-        !CPU_EQUAL(&shared.cores, &caller.cores)) {
+    if (shared.namespace_id != caller.namespace_id || !CPU_EQUAL(&shared.cores, &caller.cores)) {
       continue;
     }
     if (auto thread = shared.thread.lock()) return thread;
@@ -80,7 +115,7 @@ std::unique_ptr<RelayedLane> RelayedLane::Connect(const lane::VerifiedOffer& off
   if (!lane::CreateLaneFile().is_open()) return nullptr;
   std::unique_ptr<RelayedLane> lane(new RelayedLane(offer, epoll));
   lane->StartNextRequest();
-  lane->connection_ = SendAgentRequest({lane->request_});
+  lane->connection_ = SendAgentRequest(lane->request_);
   return lane->connection_.is_open() ? std::move(lane) : nullptr;
 }
 
@@ -127,7 +162,8 @@ RelayedLane::AttachResult RelayedLane::ContinueRequest(FileDescriptor& connectio
     ReplaceDescriptor(connection, ConnectLinkSocket(request_.switch_address), EPOLLIN);
   } else if (const std::optional<ReachSecret> secret = FetchReachSecret(connection, *challenge_)) {
     challenge_.reset();
-    ReplaceDescriptor(connection, SendAgentRequest({request_, *secret}), EPOLLIN);
+    FetchedSecrets::Add(connection, request_.switch_address, *secret);
+    ReplaceDescriptor(connection, SendAgentRequest(request_), EPOLLIN);
   } else if (errno != EAGAIN) {
     return AttachResult::kFailed;
   }
@@ -287,7 +323,7 @@ bool RelayedLane::CheckRelay() {
 void RelayedLane::AskAgent() {
   RestartWatchdog(watchdog_, kAgentSearchInterval);
   StartNextRequest();
-  ReplaceDescriptor(pending_connection_, SendAgentRequest({request_}), EPOLLIN);
+  ReplaceDescriptor(pending_connection_, SendAgentRequest(request_), EPOLLIN);
   state_ = pending_connection_.is_open() ? State::kAskingAgent : State::kInProcess;
 }
 

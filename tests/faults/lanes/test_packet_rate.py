@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY_DIRECTORY, check_promise, run_shell
+from harness.callers import Caller, read_network_counter
 from harness.tenant_hosts import LAN_NETWORK, TenantHost, start_fleet_on_lan
 
 SWITCH_COUNT = 12
@@ -24,6 +25,14 @@ phases = [
   { at_s = 6, traffic = { rate_per_switch = 3400 } },
   { at_s = 14, traffic = { rate_per_switch = 300 } },
 ]
+"""
+
+OPEN_LANES_CODE = """
+channels = []
+for count in range(2, 22):
+    channels.append(capsule.Channel())
+    while open("/proc/self/maps").read().count("capsule-lane") < count:
+        channels[-1].call(allocation, program)
 """
 
 
@@ -54,3 +63,15 @@ def test_tenants_keep_their_rate_with_far_fewer_packets_than_capsules():
         print(counts, phase["rtt_p50_us"], phase["rtt_p99_us"])
         check_promise(counts["verified"] > 0.9 * counts["scheduled"], counts)
         check_promise(phase["rtt_p50_us"] < 50_000, phase["rtt_p50_us"])
+
+
+def test_further_lanes_of_a_process_need_no_connection_to_the_switch():
+    fleet, host = start_fleet_on_lan(), TenantHost(2)
+    caller = Caller(fleet, host)
+    caller.wait_for_lane()
+    open_count = read_network_counter(host, "TcpActiveOpens")
+    start_time = time.monotonic()
+    caller.take_outcomes(OPEN_LANES_CODE)
+    open_count = read_network_counter(host, "TcpActiveOpens") - open_count
+    # A secret is valid for at least 2 s.
+    check_promise(open_count <= 2 + (time.monotonic() - start_time) / 2, open_count)
