@@ -35,3 +35,41 @@ At 50 ms that is 640 capsules/s. The others waited in the channel, where no time
 
 **Costs.** On a path with stalls, a dead switch is bypassed after up to 600 ms instead of 200 ms, and a dead endpoint's reads are repeated after up to 500 ms instead of 50 ms.
 In overload such a path keeps a queue of up to an eighth of the timeout. A remote endpoint that stops with a full ring holds up its allocation's forwards for 500 ms, once.
+
+## Overload
+
+With paced links, each host was limited to 6.4 MB/s, and was offered about 1.4 times what that carries. Single runs on shared cores. Latencies include up to 1 s for which the generator offers a refused capsule again.
+
+| | Verified | Timeouts | p99 | Verified from 1 s after the load fell, and p99 |
+|---|---|---|---|---|
+| The design above | 42% | 26% | 6.7 s | 84%, 3.9 s |
+| With the four changes below | 68%, at a full link | 0.3% | 1.4 s | 100%, 146 ms as before |
+
+**A wrong guess:** that replies always show a queue. Some links starved for a second or more. Their flows saw no reply in time, took that for an outage, and opened their credits.
+The generator then emptied a second of refused capsules into the lane, where all timed out, and the next ones waited behind the dead frames. These four were measured only together:
+
+- Silence ends no congestion while the switch answers probes.
+- A capsule that stays unread for the path timeout, or times out, is a congestion if its flow has no replies.
+- The reply to a first attempt is a sample even if the capsule has been repeated, and nothing is repeated during a congestion.
+- The limit on held capsules lasts for 1 s after the sender has last reached it.
+
+## Cold start
+
+Each host started 87 channels at 120,000 capsules/s, with a limit of 10,000 packets/s and a queue of 1,000. Plain UDP filled the link, and the set-up of lanes lost its packets. Single runs.
+
+| Change | Verified in the first 3 s | In the next 3 s |
+|---|---|---|
+| A window of 2 datagrams that doubles every 0.4 s, and a backlog that changes to the new lane | 32% | 43% |
+| And a window for bypasses, no bypass while a switch answers other datagrams, 100 ms between requests for a lane, and slower doubling behind a queue | 96% | 100% |
+
+After a warm-up of 1 s, the first row alone took the first 4 s from 59% to 100%. To hold every capsule until the lane exists was rejected: 1% of the tenants move or join at any time, and would set the p99.
+
+**Waits.** A burst for a slow endpoint must be able to wait for longer than its timeout (K17), so no fixed deadline applies in the channel. A capsule expires there once another of its flow has timed out.
+In the collapse below, that took the p99 from 10.4 to 1.9 s.
+
+## What it still handles badly
+
+- With 4,000 packets/s and a queue of 200 for 145 channels, lanes are never set up, and 12 to 40% is verified. Paced UDP needs about 25 packets/s for each channel, and a burst of probes finds the queue full.
+  The hosts of the main job have ten times that.
+- A flow keeps up to 256 capsules before it is refused. A path that carries fewer in a timeout times them out.
+- By reading, an endpoint's ring takes 1,000 to 2,000 forwards, because a chunk of 64 lines is left after 26 and 50 chunks are reserved. At a round trip of 15 ms that limits one endpoint to about 100,000 forwards/s.

@@ -269,6 +269,24 @@ TEST_F(LaneChannelTest, BurstBeyondTheRingWaitsForRoomAndNeverUsesUdp) {
   EXPECT_TRUE(node_.Receive().empty());
 }
 
+// B754
+TEST_F(LaneChannelTest, FullRingOfRepliesStopsTheTimeoutsOfUnreadCapsules) {
+  OpenChannel({.timeout = 200ms});
+  constexpr Word kCount = 3000;
+  for (Word index = 0; index < kCount; ++index) Submit(index);
+  for (size_t count = 0; count < kCount;) {
+    for (std::vector<LaneRequest> requests;
+         lane_->HasRoom(lane::kChunkCount / 4) && !(requests = lane_->ReadCapsules(1)).empty();) {
+      lane_->Reply(requests[0], ReplyStatus::kOk, std::vector<Word>(kMaxResultWords));
+    }
+    std::this_thread::sleep_for(100ms);
+    for (const Completion& completion : channel_->Poll()) {
+      ASSERT_EQ(completion.outcome, Outcome::kReplied);
+      ++count;
+    }
+  }
+}
+
 TEST_F(LaneChannelTest, StoppedSwitchGivesTruthfulOutcomes) {
   OpenChannel({.timeout = 100ms});
   constexpr Word kCount = 10'000;

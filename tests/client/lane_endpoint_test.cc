@@ -129,6 +129,31 @@ TEST_F(LaneEndpointTest, RepliesThatAClosedLaneHasNotReadGoByUdp) {
   EXPECT_THAT(AwaitUdpReplies(1), ElementsAre(3));
 }
 
+// B753, B757 and B771
+TEST_F(LaneEndpointTest, LaneThatEndsWithoutACloseFrameLosesNoReply) {
+  const std::array<std::function<void(ScriptedLane&)>, 3> ends = {
+      [](ScriptedLane& lane) { lane.Crash(); },
+      [this](ScriptedLane&) { endpoint_->Remove(allocation_.GetId()); },
+      [this](ScriptedLane&) { endpoint_.reset(); }};
+  for (const auto& end_lane : ends) {
+    endpoint_ = Endpoint::Open(kLoopback).value();
+    ASSERT_TRUE(endpoint_->Accept(allocation_).ok());
+    ScriptedLane lane;
+    ASSERT_TRUE(OfferLane(lane, node_.MakeInfo().token, 15s));
+    for (const uint64_t id : {1, 2, 3})
+      lane.WriteToEndpoint(FrameType::kForward, 0, MakeFields(id), {});
+    const std::span<const Forward> forwards = endpoint_->Poll(15s);
+    ASSERT_EQ(forwards.size(), 3);
+    endpoint_->Reply(forwards[0].target, {});
+    endpoint_->Reply(forwards[1].target, {});
+    ASSERT_EQ(lane.ReadEndpointReplies().size(), 2);
+    lane.WriteToEndpoint(FrameType::kReturnedReply, lane::kRetryFlag, MakeFields(2), {});
+    endpoint_->Reply(forwards[2].target, {});
+    end_lane(lane);
+    EXPECT_THAT(AwaitUdpReplies(2), testing::UnorderedElementsAre(2, 3));
+  }
+}
+
 TEST_F(LaneEndpointTest, FlushAloneDeliversAReplyWhoseLaneHasClosed) {
   const ReplyTarget target = ReceiveForward(1);
   lane_.Close();
@@ -152,8 +177,9 @@ TEST_F(LaneEndpointTest, ReturnedReplyGoesByUdpOrIsWrittenAgain) {
   EXPECT_EQ(replies[0].flags, 0);
 }
 
+// B755
 TEST_F(LaneEndpointTest, RepliesWaitForRoomInTheRing) {
-  constexpr size_t kCount = 10'000;
+  constexpr size_t kCount = 30'000;
   for (size_t index = 0; index < kCount; ++index) endpoint_->Reply(ReceiveForward(index), {});
   size_t reply_count = lane_.ReadEndpointReplies().size();
   EXPECT_LT(reply_count, kCount);

@@ -7,8 +7,8 @@
 namespace capsule::client {
 namespace {
 
-// Further replies go by UDP.
-constexpr size_t kMaxHeldReplyCount = 16384;
+// Further replies go by UDP. It exceeds the largest replies to a channel's default max_pending.
+constexpr size_t kMaxHeldReplyBytes = 256 << 20;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ void EndpointLanes::UpdateLanes(
                      lane->accepted.acceptance_number == accepted->acceptance_number)) {
       lane->accepted = *accepted;
     } else {
-      EndLane(*lane);
+      AbandonLane(*lane);
     }
   }
 }
@@ -53,6 +53,35 @@ void EndpointLanes::EndLane(EndpointLane& lane) {
   socket_.lanes().Remove(lane);
 }
 
+[[gnu::noinline]] void EndpointLanes::AbandonLane(EndpointLane& lane) {
+  // Loaded first: the switch returns a reply before it releases it.
+  const uint32_t released_count = lane.writer.GetReleasedCount();
+  for (uint32_t count = 0; count < lane::kRingLines && !lane.has_ended && lane.reader.HasFrame();
+       ++count) {
+    const lane::FrameHeader header = lane.reader.LoadHeader();
+    if (header.type() != lane::FrameType::kForward) HandleOtherFrame(lane, header, Clock::now());
+    lane.reader.Consume(header);
+  }
+  // By its close frame.
+  if (lane.has_ended) return;
+  EndLane(lane);
+  ResendReplies(lane, lane.writer.GetFirstRetainedPosition(), released_count);
+}
+
+void EndpointLanes::ResendReplies(EndpointLane& lane, lane::RingPosition start,
+                                  uint32_t first_number) {
+  lane::RingReader reader(lane.tenant_lane->to_switch(), start);
+  for (uint32_t count = std::min(lane.writer.write_count() - start.frame_number, lane::kRingLines);
+       count > 0; --count) {
+    const lane::FrameHeader header = reader.LoadHeader();
+    const auto reply =
+        lane::ParseEndpointFrame(lane::FrameType::kEndpointReply, header, reader.frame());
+    if (reply && static_cast<int32_t>(reader.read_count() - first_number) >= 0)
+      SendByUdp(header.flags(), *reply);
+    reader.Consume(header);
+  }
+}
+
 void EndpointLanes::RemoveEndedLanes() {
   has_ended_lanes_ = false;
   const auto ended = std::ranges::remove_if(lanes_, &EndpointLane::has_ended);
@@ -74,26 +103,7 @@ void EndpointLanes::RemoveEndedLanes() {
     ++counters_.malformed_datagrams;
     return;
   }
-  SendUnreadByUdp(lane, *position);
-}
-
-[[gnu::noinline]] void EndpointLanes::EndDisconnectedLane(EndpointLane& lane) {
-  EndLane(lane);
-  if (const auto position = lane.tenant_lane->GetUnsentPosition()) SendUnreadByUdp(lane, *position);
-}
-
-void EndpointLanes::SendUnreadByUdp(const EndpointLane& lane, lane::RingPosition first_unread) {
-  lane::RingReader unread(lane.tenant_lane->to_switch(), first_unread);
-  for (uint32_t count =
-           std::min(lane.writer.write_count() - first_unread.frame_number, lane::kRingLines);
-       count > 0; --count) {
-    const lane::FrameHeader reply_header = unread.LoadHeader();
-    if (const auto reply = lane::ParseEndpointFrame(lane::FrameType::kEndpointReply, reply_header,
-                                                    unread.frame())) {
-      SendByUdp(reply_header.flags(), *reply);
-    }
-    unread.Consume(reply_header);
-  }
+  ResendReplies(lane, *position, position->frame_number);
 }
 
 void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
@@ -109,12 +119,18 @@ void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
 
 [[gnu::noinline]] void EndpointLanes::HoldReply(uint32_t lane_number, uint8_t flags,
                                                 const lane::EndpointView& reply, TimePoint now) {
-  if (held_replies_.size() == kMaxHeldReplyCount) return SendByUdp(flags, reply);
-  held_replies_.push_back({lane_number,
-                           flags,
-                           *reply.frame,
-                           {reply.results.begin(), reply.results.end()},
-                           {reply.payload.begin(), reply.payload.end()}});
+  if (held_byte_count_ >= kMaxHeldReplyBytes) return SendByUdp(flags, reply);
+  AddHeldReply({lane_number,
+                flags,
+                *reply.frame,
+                {reply.results.begin(), reply.results.end()},
+                {reply.payload.begin(), reply.payload.end()}},
+               now);
+}
+
+void EndpointLanes::AddHeldReply(HeldReply held, TimePoint now) {
+  held_byte_count_ += sizeof(held) + held.results.size() * sizeof(Word) + held.payload.size();
+  held_replies_.push_back(std::move(held));
   if (retry_time_ != TimePoint::max()) return;
   // A client that has stopped makes the switch return each reply again.
   const bool has_persisted = now < last_retry_time_ + kMaxReplyRetryDelay;
@@ -129,7 +145,8 @@ void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
   retry_time_ = TimePoint::max();
   last_retry_time_ = Clock::now();
   has_urgent_output_ = true;
-  for (const HeldReply& held : std::exchange(held_replies_, {})) {
+  held_byte_count_ = 0;
+  for (HeldReply& held : std::exchange(held_replies_, {})) {
     const lane::EndpointView reply{&held.fields, {}, held.results, held.payload};
     EndpointLane* const lane = FindLane(held.lane_number);
     if (lane == nullptr) {
@@ -139,18 +156,13 @@ void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
                                held.fields, held.results, held.payload);
       needs_flush_ = true;
     } else {
-      HoldReply(held.lane_number, held.flags, reply, last_retry_time_);
+      AddHeldReply(std::move(held), last_retry_time_);
     }
   }
 }
 
 void EndpointLanes::Close() {
-  // The forwards are dropped, but the lanes may also hold returned replies and close frames.
-  Forward unused;
-  Receive([&unused]() -> Forward& { return unused; }, TimePoint());
-  for (const auto& lane : lanes_) {
-    if (!lane->has_ended && lane->tenant_lane->GetUnsentPosition()) EndDisconnectedLane(*lane);
-  }
+  for (const std::unique_ptr<EndpointLane>& lane : lanes_) AbandonLane(*lane);
   for (const HeldReply& held : std::exchange(held_replies_, {}))
     SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
 }

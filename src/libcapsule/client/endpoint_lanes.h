@@ -94,10 +94,13 @@ class EndpointLanes {
   // For any frame but a valid forward.
   void HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header, TimePoint now);
   void EndLane(EndpointLane& lane);
-  // Also sends the replies that no relay has taken by UDP.
-  void EndDisconnectedLane(EndpointLane& lane);
-  void SendUnreadByUdp(const EndpointLane& lane, lane::RingPosition first_unread);
+  // Ends a lane that may have had no close frame, and drops its forwards. Each reply that the
+  // switch has returned or may not have handled goes by UDP. A channel ignores a second copy.
+  void AbandonLane(EndpointLane& lane);
+  // Sends the replies with frame numbers from `first_number` on by UDP. `start` is not after it.
+  void ResendReplies(EndpointLane& lane, lane::RingPosition start, uint32_t first_number);
   void RemoveEndedLanes();
+  void AddHeldReply(HeldReply held, TimePoint now);
   void HoldReply(uint32_t lane_number, uint8_t flags, const lane::EndpointView& reply,
                  TimePoint now);
   void SendByUdp(uint8_t flags, const lane::EndpointView& reply);
@@ -117,6 +120,7 @@ class EndpointLanes {
   wire::Outbox& outbox_;
   // The replies for which the ring to the switch, or the client's ring, had no room.
   std::vector<HeldReply> held_replies_;
+  size_t held_byte_count_ = 0;
   Duration retry_delay_{};
   TimePoint last_retry_time_;
 };
@@ -163,7 +167,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
     for (uint32_t forward_count = 0; !lane.has_ended;) {
       const lane::FrameHeader header = lane.reader.LoadHeader();
       if (!lane.reader.IsFrame(header)) {
-        if (lane.is_disconnected) EndDisconnectedLane(lane);
+        if (lane.is_disconnected) AbandonLane(lane);
         break;
       }
       if (chunk_count == kMaxChunkCount) {

@@ -154,6 +154,25 @@ Attempt LaneTransport::GetAttempt(const CapsuleSlot& slot, TimePoint now) const 
   return attempt;
 }
 
+[[gnu::noinline]] void LaneTransport::RestartBlockedTimeouts(ChannelLane& lane,
+                                                             lane::RingReader reader) {
+  const TimePoint now = ReadPollingClock();
+  if (now - capsules_.last_poll_time() < kLaneCheckInterval) return;
+  uint32_t chunk_count = 0;
+  while (reader.read_count() != lane.reader.read_count()) {
+    const lane::FrameHeader header = reader.LoadHeader();
+    chunk_count += header.next_line() % lane::kChunkLines == 0 ? 1 : 0;
+    reader.Consume(header);
+  }
+  if (chunk_count < kFullRingChunkCount) return;
+  lane.progress_time = now;
+  for (uint32_t slot_index = 0; slot_index < capsules_.slot_count(); ++slot_index) {
+    CapsuleSlot& slot = capsules_[slot_index];
+    if (IsInLane(slot, lane) && GetAttempt(slot, now).is_in_flight)
+      slot.attempt_time = CompactTime(now);
+  }
+}
+
 void LaneTransport::HandleUdpRequest(uint32_t slot_index, TimePoint now) {
   Flow& flow = *capsules_[slot_index].flow;
   if (now >= flow.udp_end_time) {

@@ -159,6 +159,9 @@ class LaneTransport {
   static constexpr uint8_t kFailedLaneIndex = 255;
   static_assert(port::LaneSet::kMaxLaneCount < kClosedLaneIndex);
 
+  // A switch stops reading a lane somewhat after this many chunks of replies, each with a frame.
+  static constexpr uint32_t kFullRingChunkCount = lane::kChunkCount / 2;
+
   void WriteAttempt(ChannelLane& lane, uint32_t slot_index, const CapsuleContents& contents,
                     TimePoint now);
   bool SendAttemptSlowly(uint32_t slot_index);
@@ -169,6 +172,9 @@ class LaneTransport {
   // Dispatches a capsule whose frame the switch has not executed and never will.
   void TakeBackAttempt(uint32_t slot_index);
   void CompleteOneWayCapsules(ChannelLane& lane, TimePoint now);
+  // If the replies from `reader` on have filled their ring, only the caller has held up the unread
+  // capsules. Must precede the release of those replies.
+  void RestartBlockedTimeouts(ChannelLane& lane, lane::RingReader reader);
   void MarkClosing(ChannelLane& lane);
   void AddLanes();
   // `first_unread_number` is from the close frame, if there is one. Destroys the lane.
@@ -256,9 +262,13 @@ void LaneTransport::Receive(Function handle_reply) {
   // Backward, because a lane may be removed.
   for (size_t index = lane_set.lanes().size(); index-- > 0;) {
     auto& lane = static_cast<ChannelLane&>(*lane_set.lanes()[index]);
+    const lane::RingReader first_reader = lane.reader;
     for (uint32_t count = 0;; ++count) {
       const lane::FrameHeader header = lane.reader.LoadHeader();
       if (!lane.reader.IsFrame(header) || count == kMaxFrameCount) {
+        if (count >= kFullRingChunkCount) [[unlikely]] {
+          RestartBlockedTimeouts(lane, first_reader);
+        }
         lane.reader.Release();
         if (lane.is_disconnected) RemoveLane(lane, /*close_position=*/std::nullopt);
         break;
