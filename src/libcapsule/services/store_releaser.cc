@@ -19,22 +19,24 @@ absl::StatusOr<std::unique_ptr<StoreReleaser>> StoreReleaser::Start() {
 }
 
 StoreReleaser::~StoreReleaser() {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   is_stopping_ = true;
+  has_work_.notify_one();
 }
 
 void StoreReleaser::Add(std::unique_ptr<StoreSet> stores) {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   queue_.push_back(std::move(stores));
+  has_work_.notify_one();
 }
 
 void StoreReleaser::ReleaseStores() {
   StorePool::MarkStoreThread();
-  const auto has_work = [this] { return is_stopping_ || !queue_.empty(); };
   while (true) {
     // Destroyed after the lock.
     std::vector<std::unique_ptr<StoreSet>> released;
-    const absl::MutexLock lock(&mutex_, absl::Condition(&has_work));
+    std::unique_lock lock(mutex_);
+    has_work_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
     if (queue_.empty()) return;
     released.swap(queue_);
   }

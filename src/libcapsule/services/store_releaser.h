@@ -1,9 +1,9 @@
 // Releases the stores that a CacheServer no longer needs.
 #pragma once
 
-#include <absl/synchronization/mutex.h>
-
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/thread.h"
@@ -26,7 +26,8 @@ class StoreReleaser {
 
   void ReleaseStores();
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
+  std::condition_variable has_work_;
   // These two are guarded by mutex_.
   std::vector<std::unique_ptr<StoreSet>> queue_;
   bool is_stopping_ = false;
