@@ -39,6 +39,8 @@ Three cores of a busy host ran 22 switches, 3 allocators and their etcd members.
 | 10 of 22 switches with 100,000 allocations fail with the leader: `lost` | 8.2 s and 4 elections, or never | 1.4 s, one election |
 | The same with room for all: all are placed, longest turn, a neighbor's slowest resize | | 26 s, 23 ms, 0.37 s |
 | The takeover in that run | | 145 ms |
+| `liveness_bench --switches 2048`, in simulated time: all told, all serve | 1.37 s, 2.85 s | 1.38 s, 3.05 s |
+| Its longest steps: the takeover, and the tick with 512 failures | | 138 ms, 41 ms |
 
 The first version left the placement in bulk as it was. That held every request, and the neighbor's resize took 7.4 s. The hold now ends after 400 ms unless memory is short.
 

@@ -19,9 +19,10 @@
 each shard's switch separately, and none that frees no block. Shards prefer switches that need no shrink. A draining allocation is a donor of its own move.
 If only moves of neighbors or of its group can help, it shrinks once those have a plan at the smaller size.
 
-**Tests.** In `tests/allocator/elastic_test.cc`: `AShardedCreateThatCannotFitReclaimsNothing`, `AShardedCreateShrinksOnlyWhatEachShardNeeds`,
-`ShardsOfAnAffinityGroupReclaimInARackThatCanHoldAll`, `AResizeThatCannotMoveReclaimsNothing`, `ABlockedDrainShrinksNothing`,
-`ADrainShrinksItsAllocationOnlyUntilItFits` and `ADrainShrinksAnAffinityGroupThatThenFitsAnotherRack`.
+**Tests.** In `tests/allocator/elastic_test.cc`: `AShardedCreateThatCannotFitReclaimsNothing`,
+`ShardsOfAnAffinityGroupReclaimInARackThatCanHoldAll`, `AResizeThatCannotMoveReclaimsNothing`, `ABlockedDrainShrinksNothing` and
+`ADrainShrinksItsAllocationOnlyUntilItFits` fail at 5569e67e. `AShardedCreateShrinksOnlyWhatEachShardNeeds` and
+`ADrainShrinksAnAffinityGroupThatThenFitsAnotherRack` guard what already worked.
 
 **Cost.** 1.4 KB for each switch with surplus blocks, and one count for each array of an elastic allocation.
 
