@@ -37,7 +37,7 @@ One link for each pair of hosts was not built, because a real switch has a host 
 ## The window
 
 Fair shares apply before the link's buffer, the kernel's and the path's queues, which held seconds at 1 Mbit/s (B864). The window bounds all three in time. `LinkPacerTest` simulates the links of a host on a shared path, and
-refuted four versions of it:
+refuted five versions of it:
 
 | Version | Failure in the simulation | Now |
 |---|---|---|
@@ -45,6 +45,7 @@ refuted four versions of it:
 | It shrinks above 50 ms of delay | 400 links at 10,000 packets/s carried 19%, because packets and not bytes made that delay | 100 ms, above a base that rises if the smallest window does not help. All is carried after 4.5 s |
 | The rate is the bytes in flight over one round trip | Bytes that had arrived without an echo counted, and 229 ms were queued | The time counts from the first of those bytes |
 | An end that its window had stopped also waited for the interval | 70% of a slow path | The echo releases it. Over 80% |
+| Any late echo at the smallest window counts toward a rise of the base | Stalls of 600 ms left a standing queue of 327 ms. A fault test had shown it once | Only echoes of sends that span 0.5 s at that window |
 
 **What it handles badly.** After a route becomes longer, the interval takes the difference for queueing until the link ends, so the latency is up to twice the round trip, and the window needs some seconds to follow.
 An idle link costs about 30 packets a second.

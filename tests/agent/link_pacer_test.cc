@@ -179,6 +179,23 @@ TEST(LinkPacerTest, FloodFillsASlowPathButNotItsQueue) {
   }
 }
 
+TEST(LinkPacerTest, QueueOfASlowPathIsShortAgainAfterRepeatedStalls) {
+  for (const int stall_ms : {200, 300, 400, 600}) {
+    for (const int gap_ms : {10, 20, 40, 80}) {
+      SimulatedHost host(1, {.bytes_per_s = 125e3});
+      host.Run(seconds(2), 5000, /*max_backlog=*/500);
+      for (int count = 0; count < 4; ++count) {
+        host.Stall(milliseconds(stall_ms));
+        host.Run(milliseconds(stall_ms + gap_ms), 5000, /*max_backlog=*/500);
+      }
+      host.Run(seconds(10), 5000, /*max_backlog=*/500);
+      EXPECT_LT(host.Run(seconds(2), 5000, /*max_backlog=*/500).max_queueing_delay,
+                2 * kMaxQueueingDelay)
+          << "stalls of " << stall_ms << " ms with gaps of " << gap_ms << " ms";
+    }
+  }
+}
+
 TEST(LinkPacerTest, CarriesTheLoadAfterARouteBecomesLonger) {
   SimulatedHost host(4, {});
   host.Run(seconds(1), 100'000);

@@ -123,9 +123,14 @@ void LinkPacer::UpdateWindow(const UnechoedSend& send, Duration sample, TimePoin
   window_ = std::clamp(estimate_window(sample), std::max(window_ / 2, kMinWindowBytes), window_);
   if (window_ > kMinWindowBytes) return;
   // The delay is not this link's own: the route has changed, or other traffic fills a queue.
-  starved_round_trip_time_ = starvation_time_ ? std::min(starved_round_trip_time_, sample) : sample;
-  if (!starvation_time_) starvation_time_ = now;
-  if (now < *starvation_time_ + kMaxStarvationDuration) return;
+  if (!starvation_time_) {
+    starvation_time_ = now;
+    starved_round_trip_time_ = Duration::max();
+  }
+  // An earlier send may have waited behind a larger window.
+  if (send.time < *starvation_time_) return;
+  starved_round_trip_time_ = std::min(starved_round_trip_time_, sample);
+  if (send.time < *starvation_time_ + kMaxStarvationDuration) return;
   base_round_trip_time_ = starved_round_trip_time_;
   starvation_time_.reset();
 }

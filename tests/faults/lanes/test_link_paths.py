@@ -126,11 +126,12 @@ def test_firewall_rejects_both_protocols_briefly(fleet):
     check_all_replied(caller, 1)
 
 
+@pytest.mark.own_cores
 def test_flood_on_slow_uplink_times_out_no_call_of_a_neighbor(fleet):
     host = TenantHost(2)
     flooder = start_caller(fleet, host, timeout_s=10.0)
     neighbor = start_caller(fleet, host, name="beta", timeout_s=1.0)
-    host.run_shell("tc qdisc add dev eth0 root tbf rate 1mbit burst 2k latency 100ms")
+    host.run_shell("tc qdisc add dev eth0 root tbf rate 1mbit burst 2k latency 2s")
     flooder.take_outcomes("batch_size, payload = 250, os.urandom(1000)")
     time.sleep(3)
     neighbor.take_outcomes()
