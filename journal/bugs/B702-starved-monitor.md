@@ -24,5 +24,6 @@ the tests disturb each other although they have separate cores. Under systemd th
 **Cost.** The monitor preempts other threads of its core for about 20 us every 200 ms, and for 170 us while its switch is starved.
 
 **Still open.** Without that limit or root, no process of the host is outside the shares, and from another host a tree of processes that gets no CPU time
-looks like a stopped one. That case is as reliable as before, so the starvation tests keep their lock. J7, a switch that was declared down on a host with heavy steal, was not repeated, since it needs such hosts. No policy helps a
+looks like a stopped one. That case is as reliable as before, so the starvation tests keep their lock.
+`test_unprivileged_monitor_that_waits_for_its_share` is its expected failure. J7, a switch that was declared down on a host with heavy steal, was not repeated, since it needs such hosts. No policy helps a
 virtual machine that does not run.

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import INCREMENT, check_promise, poll_until, start_fleet, start_process
+from harness import INCREMENT, check_promise, known_bug, poll_until, start_fleet, start_process
 from harness.processes import list_process_tree
 
 import capsule
@@ -94,6 +94,19 @@ def test_unprivileged_switch_on_an_overloaded_core():
     os.sched_setscheduler(get_monitor_pid(fleet), os.SCHED_OTHER, os.sched_param(0))
 
     starve_switch(fleet)
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
+@known_bug("B702", is_deterministic=False)
+def test_unprivileged_monitor_that_waits_for_its_share():
+    fleet = start_fleet()
+    allocation_id, monitor_pid = create_counter(fleet), get_monitor_pid(fleet)
+    os.sched_setscheduler(monitor_pid, os.SCHED_OTHER, os.sched_param(0))
+    starve_switch(fleet)
+
+    # It stands for the wait that follows a check which is charged too much CPU time.
+    os.kill(monitor_pid, signal.SIGSTOP)
 
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
 
