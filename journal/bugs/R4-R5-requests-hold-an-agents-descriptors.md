@@ -7,7 +7,7 @@ After 1,385 unread grants, an agent with a limit of 4,096 descriptors granted no
 The kernel counts the descriptors of an unread message against the sender's user, but the agent and the switch returned the quota at the hang-up.
 
 **Fix.** The agent closes a connection after its challenge, and all namespaces of a user share half of its lanes. `LinkQuota` limits each user's requests for addresses that have not answered.
-`ReleaseQueue` keeps a lane, and so its quota, while its grant is unread. The switch now uses that class in place of a thread of its own.
+`ReleaseQueue` keeps a lane, and so its quota, while its grant is unread. A tenant may have 32 of those in an agent, because other tenants may share its user. The switch now uses that class in place of a thread of its own.
 
 **Tests.** The three tests of an agent's limits in `tests/faults/lanes/test_link_limits.py` fail without the fix. `LanePortTest.AnUnreadGrantCountsAgainstItsTenantUntilTheSocketIsClosed` covers the switch.
 Two tests of `AgentTest` expected a challenged connection to stay silent. They now expect it to end without a further byte, and one checks that it does so before the server has answered.

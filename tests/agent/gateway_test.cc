@@ -78,6 +78,7 @@ class TestRelay {
   }
 
   const relay::Acceptance& acceptance() const { return acceptance_; }
+  bool has_record() const { return type_.has_value(); }
   relay::Link& link() { return link_; }
 
  private:
@@ -271,6 +272,23 @@ TEST_F(GatewayTest, EveryRequestNeedsTheKeyOfItsLane) {
     EXPECT_EQ(relay.acceptance().signature,
               SignStatement(offer.key, lane::Statement::kGrant, generation));
   }
+}
+
+TEST_F(GatewayTest, EndsALaneThatGetsMoreFramesThanItsRingHolds) {
+  TestRelay relay(thread_->local_address());
+  ASSERT_EQ(relay.Open(RequestOffer(), 1), RecordType::kAccept);
+  relay.Start(mirror_, {});
+  // The switch reads no more once the unreleased replies have filled their ring.
+  relay.ServeUntil([&] {
+    for (int count = 0; count < 100 && writer_.write_count() - mirror_.output_frame_number() < 100;
+         ++count) {
+      mirror_.mapping().to_switch().control->released_count = mirror_.output_frame_number();
+      if (writer_.HasRoom()) WriteIncrement();
+    }
+    relay.link().SendNow();
+    return relay.has_record();
+  });
+  EXPECT_EQ(relay.AwaitRecord(), RecordType::kEnd);
 }
 
 TEST_F(GatewayTest, ExecutesTheLastFramesOfATenantThatLeavesAndReleasesItsLane) {

@@ -87,8 +87,10 @@ bool PeekBytes(const FileDescriptor& connection, std::span<std::byte> bytes) {
          std::ssize(bytes);
 }
 
-void DiscardInput(const FileDescriptor& connection) {
-  recv(connection.get(), nullptr, 0, MSG_DONTWAIT);
+void ShutDownConnection(const FileDescriptor& connection) {
+  shutdown(connection.get(), SHUT_RDWR);
+  while (recv(connection.get(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0) {
+  }
 }
 
 bool HasUnreadOutput(const FileDescriptor& connection) {

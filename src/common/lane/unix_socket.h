@@ -25,9 +25,10 @@ bool ReceiveBytes(const FileDescriptor& connection, std::span<std::byte> bytes,
 // the release of a descriptor that came with it could block.
 bool PeekBytes(const FileDescriptor& connection, std::span<std::byte> bytes);
 
-// Drops the message that PeekBytes has left, so that a close does not reset the connection. It can
-// block, as a close can.
-void DiscardInput(const FileDescriptor& connection);
+// Ends the connection even if a forked process holds it, and drops its unread input. A close would
+// otherwise reset it, and the peer would count that input against a quota. It can block as a close
+// can, if the peer has sent such a descriptor.
+void ShutDownConnection(const FileDescriptor& connection);
 // Whether the peer has neither read every message nor closed its socket. Until then the kernel
 // counts the descriptors in those messages against a limit of the sender's user.
 bool HasUnreadOutput(const FileDescriptor& connection);

@@ -15,6 +15,8 @@ namespace {
 
 // Input waits for at most this many sends.
 constexpr size_t kSendsPerTurn = 2;
+// For each tenant of an owner, so that it leaves the owner's quota to the others.
+constexpr int kMaxUnreadGrantCount = 32;
 
 }  // namespace
 
@@ -37,12 +39,14 @@ struct Relay::Stream {
   // The relay is charged for the pages, also if the tenant keeps its mapping.
   ~Stream() {
     if (has_hung_up && lane.mapping().is_mapped()) lane.mapping().DiscardPages();
-    lane::DiscardInput(client.connection);
+    lane::ShutDownConnection(client.connection);
   }
 
   LaneClient client;
   MirroredLane lane;
   Watchdog watchdog;
+  // See `unread_grants_`.
+  std::shared_ptr<void> unread_grant;
   // Null in State::kEnded.
   SwitchLink* link;
   State state = State::kOpening;
@@ -190,6 +194,9 @@ bool Relay::HandleRecord(SwitchLink& link, RecordHeader header, std::span<const 
 
 void Relay::GrantLane(Stream& stream, const Acceptance& acceptance) {
   const LaneRequest& request = stream.client.request;
+  const auto unread = unread_grants_.find({stream.client.reservation.get(), acceptance.tenant_id});
+  if (unread != unread_grants_.end() && unread->second.use_count() >= kMaxUnreadGrantCount)
+    return EndStream(stream, EndReason::kNoResources);
   const FileDescriptor file = lane::CreateLaneFile();
   lane::Mapping mapping(file, GetOffsetIndex(request.ticket));
   if (!mapping.is_mapped()) return EndStream(stream, EndReason::kNoResources);
@@ -258,6 +265,13 @@ void Relay::RemoveStream(Stream& stream) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream.lane.doorbell().get(), nullptr);
   const FileDescriptor* grant_connection =
       stream.lane.mapping().is_mapped() ? &stream.client.connection : nullptr;
+  if (grant_connection != nullptr && lane::HasUnreadOutput(*grant_connection)) {
+    absl::erase_if(unread_grants_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<void>& count =
+        unread_grants_[{stream.client.reservation.get(), stream.lane.tenant_id()}];
+    stream.unread_grant = count.lock();
+    if (stream.unread_grant == nullptr) count = stream.unread_grant = std::make_shared<char>();
+  }
   ReleaseFiles(std::move(streams_.extract(descriptor).mapped()), grant_connection);
 }
 

@@ -97,6 +97,8 @@ class Relay {
   absl::flat_hash_map<int, Stream*> granted_streams_;
   // Their tenants have left, but their rings still hold frames.
   std::vector<Stream*> closing_streams_;
+  // By reservation and tenant ID. Each removed stream with unread output holds a reference.
+  absl::flat_hash_map<std::pair<const void*, uint32_t>, std::weak_ptr<void>> unread_grants_;
   size_t next_link_index_ = 0;
   TimePoint next_check_time_;
   TimePoint next_heartbeat_time_;

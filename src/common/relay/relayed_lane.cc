@@ -145,7 +145,7 @@ void RelayedLane::ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor r
   // A forked process may hold the descriptor open, so closing it would end neither its events nor
   // its connection.
   Unwatch(descriptor);
-  shutdown(descriptor.get(), SHUT_RDWR);
+  lane::ShutDownConnection(descriptor);
   std::swap(descriptor, replacement);
   Watch(descriptor, events);
 }

@@ -207,7 +207,7 @@ def test_requests_for_silent_ports_leave_few_links_in_the_agent():
     assert count_descriptors(host.agent.pid) < 1100
 
 
-def test_unread_grants_count_against_their_owner():
+def test_unread_grants_count_against_their_tenant():
     """R5."""
     tenant, host = RawTenant(), start_host_with_small_agent()
     connections = []
@@ -222,7 +222,8 @@ def test_unread_grants_count_against_their_owner():
             return len(connections[-1].recv(64, socket.MSG_PEEK)) == 16
         return False
 
-    assert 32 <= sum(ask_for_lane() for _ in range(100)) <= 64
+    assert 32 <= sum(ask_for_lane() for _ in range(100)) <= 48
+    check_tenant_gets_a_lane(tenant.fleet, host)
     connections.clear()
     wait_until(ask_for_lane)
 
