@@ -5,7 +5,7 @@ and trusted the wall clock (J3). The store cannot say whose answers are needed, 
 
 | Whose tenant log is needed | Verdict |
 |---|---|
-| Any one switch's | Rejected: copies are sent without a confirmation, so each holder can be the only one with a change |
+| Any one switch's | Rejected: a change waits for only one holder, so each holder can be the only one with a change |
 | Every switch's | Rejected: a large fleet always has a dead switch, so operators would always pass the override. It also misses a restart, which answers with an empty log |
 | Those of the holders that the leader has announced last | Chosen. The announcement names their incarnations, and goes to every switch, so that a silent set of holders is noticed |
 
@@ -18,11 +18,15 @@ and trusted the wall clock (J3). The store cannot say whose answers are needed, 
 holders with complete, empty logs. A random ID of the history in the store would show that, but it needs a new key and a rule for backups without it. The logs
 already hold a copy of every stored tenant record, so a record without a copy shows it too, and that check was chosen. It misses a backup without any tenant.
 
+**A change that no holder has.** The first version left this: the voters confirm a change by UDP, so it was acknowledged although every TCP connection to the holders had failed.
+A change now reads its copy back, by a read that names its time. A new kind of acknowledgement was rejected, because a switch of 0.3.0 would never send it.
+That switch answers the read with its whole log. A refill is still not confirmed, but the check above notices a stored record that no holder has.
+
 **The list of switches.** Equal fleet files prove nothing if all are outdated, so the holders also get the registered addresses. With that list, a silent
 allocator need not block a recovery.
 
 **The time.** The leader hears only the switches of the backup. The announcement therefore has the time, which each switch advances on its monotonic clock.
 
 **Cost.** The leader reads a sample of its switches every 100 ms, instead of every 250 ms for each cell, and the sample has every node address. Each change of the
-holders or the registered switches sends one small message to every switch, 32 in a tick. A restore after a power loss needs two options, and a
+holders or the registered switches sends one small message to every switch, 32 in a tick. A tenant change costs up to 12 more reads, and fails while no holder can be reached. A restore after a power loss needs two options, and a
 refusal for a silent switch takes 10 s.

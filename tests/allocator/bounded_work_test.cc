@@ -120,6 +120,35 @@ TEST(BoundedWorkTest, ANewLeaderFinishesTheUpdateOfALargeTenant) {
   EXPECT_TRUE(std::ranges::all_of(fleet.allocations, is_rewritten));
 }
 
+TEST(BoundedWorkTest, ANewLeaderFinishesARecoveryWhileTheLedgerStaysHalted) {
+  LargeFleet fleet;
+  const auto count_losses = [&](const proto::Allocation& allocation) {
+    proto::AllocationRecord record;
+    EXPECT_TRUE(record.ParseFromString(fleet.store.values.at(GetAllocationKey(allocation.id()))));
+    return record.epoch() - record.skipped_epoch_count() - 1;
+  };
+  fleet.RestoreBackup(fleet.store);
+  // A simulated switch would poll all its allocations after the removal of each.
+  for (SwitchId id = 1; id <= kFullSwitchCount; ++id) fleet.RestartSwitch(id);
+  const auto call = fleet.Submit(MakeRecover());
+  ASSERT_TRUE(fleet.RunUntil([&] { return count_losses(fleet.allocations[10'000]) > 0; }));
+  EXPECT_THAT(fleet.Run(MakeGet(fleet.allocations[0])),
+              FailsWith(StatusCode::kFailedPrecondition, "a recovery has begun"));
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_FALSE(call->response);
+
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+
+  EXPECT_EQ(std::ranges::count(fleet.allocations, 1, count_losses), kLargeTenantAllocationCount);
+  const auto serves_new_epoch = [](const proto::Allocation& allocation) {
+    return allocation.epoch() > 2 && allocation.state() == proto::ALLOCATION_STATE_SERVING;
+  };
+  for (int count = 0; count < 200 && !fleet.AreAllWatched(serves_new_epoch); ++count)
+    fleet.RunFor(milliseconds(100));
+  EXPECT_TRUE(fleet.AreAllWatched(serves_new_epoch));
+  EXPECT_EQ(fleet.event_counts["leader_elected"], 3);
+}
+
 TEST(BoundedWorkTest, AMassLossIsAnnouncedBeforeItsRecordsAreRewritten) {
   LargeFleet fleet;
   const proto::Allocation neighbor = fleet.CreateInRack(0, 1);

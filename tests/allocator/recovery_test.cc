@@ -135,6 +135,31 @@ TEST(RecoveryTest, ARollbackToTheMiddleOfARecoveryHaltsTheCell) {
   EXPECT_THAT(fleet.GetCellStatus().halt_reason(), HasSubstr("ahead of the store"));
 }
 
+TEST(RecoveryTest, ARollbackBetweenTwoSlicesOfARecoveryReusesNoEpoch) {
+  RunningFleet fleet({.max_slice_work = 1});
+  const proto::Allocation first = fleet.Create(100);
+  for (int count = 0; count < 20; ++count) fleet.Create(100);
+  fleet.RestoreBackup(fleet.store);
+  const std::string key = GetAllocationKey(first.id());
+  const std::string saved_value = fleet.store.values.at(key);
+  const auto call = fleet.Submit(MakeRecover());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.store.values.at(key) != saved_value; }));
+  const MemoryStore interrupted = fleet.store;
+  const auto other_call = fleet.Submit(MakeRecover());
+  ASSERT_OK(GetStatus(fleet.Wait(call)));
+  EXPECT_THAT(fleet.Wait(other_call), FailsWith(StatusCode::kCancelled, "another call"));
+  const proto::Allocation recovered = fleet.WaitUntilServing(first, 2);
+
+  RestoreStore(fleet, interrupted);
+  fleet.RunFor(seconds(2));
+  EXPECT_THAT(fleet.GetCellStatus().halt_reason(), HasSubstr("a recovery has begun"));
+  ASSERT_OK(GetStatus(fleet.Run(call->request)));
+
+  const proto::Allocation next = fleet.WaitUntilServing(first, 2);
+  EXPECT_GT(next.epoch(), recovered.epoch());
+  EXPECT_NE(next.token(), recovered.token());
+}
+
 TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfACrashLoop) {
   RunningFleet fleet;
   proto::Allocation allocation = fleet.Create(100);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/origin_generation.h"
 #include "base/status.h"
 #include "ledger/validation.h"
 #include "request_handling/queries.h"
@@ -15,12 +14,6 @@ namespace {
 
 using SwitchRequest = proto::ChangeSwitchRequest;
 
-// Recovery assumes that the fleet creates fewer than 2^16 allocations a second.
-constexpr int kAllocationsPerSecondBits = 16;
-// Versions matter only within an epoch. The jump keeps them rising in all but extreme cases.
-constexpr uint32_t kRecoveryVersionJump = 1 << 20;
-constexpr char kRecoveryLossReason[] = "the store was restored from a backup";
-
 bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
 }
@@ -29,7 +22,8 @@ bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right
 
 Administration::Administration(Context& context, Ledger& ledger, LedgerState& state,
                                RequestLog& requests, SwitchMonitor& monitor,
-                               RollbackDetector& detector, VoterSet& voters, Lifecycle& lifecycle)
+                               RollbackDetector& detector, VoterSet& voters, Lifecycle& lifecycle,
+                               JobQueue& jobs)
     : context_(context),
       ledger_(ledger),
       state_(state),
@@ -37,7 +31,8 @@ Administration::Administration(Context& context, Ledger& ledger, LedgerState& st
       monitor_(monitor),
       detector_(detector),
       voters_(voters),
-      lifecycle_(lifecycle) {}
+      recovery_job_(context, ledger, state, requests, monitor, detector, lifecycle, retired_, jobs,
+                    [this] { recovery_ = {context_.now}; }) {}
 
 void Administration::Bootstrap() {
   // A recovery registers the switches of a halted ledger.
@@ -129,106 +124,6 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
                          switch_id, record->draining() ? "is being drained" : "was added");
     state_.StoreSwitch(*std::move(record), std::move(mutation));
   }
-}
-
-bool Administration::HasRecoveredSince(const proto::RecoveryStep& request) const {
-  return request.has_observed_sequence() &&
-         request.observed_sequence() < state_.fleet().recovery_sequence();
-}
-
-void Administration::Recover(const std::string& key, const proto::RecoveryStep& request) {
-  if (!state_.IsHalted() || HasRecoveredSince(request)) {
-    return requests_.Fail(key, absl::CancelledError("another call has recovered the ledger"));
-  }
-  const absl::StatusOr<uint64_t> time_us = GetRecoveryTimeUs(request.min_unix_time_ms());
-  if (!time_us.ok()) return requests_.Fail(key, time_us.status());
-  // The steps take several transactions. A leader that finds only some of them stays halted.
-  proto::FleetRecord fleet = state_.fleet();
-  fleet.set_halt_reason(kRecoveryHaltReason);
-  const uint64_t unix_us = *time_us;
-  const uint64_t unix_s = unix_us / 1'000'000;
-  detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
-  fleet.set_last_allocation_number(
-      std::max(fleet.last_allocation_number(), unix_s << kAllocationsPerSecondBits));
-  state_.StoreFleet(std::move(fleet));
-  RecoverSwitches(request);
-  for (const RecordPointer& record : state_.allocations().ListRecords()) {
-    RecoverAllocation(*record, unix_us);
-  }
-
-  context_.RecordEvent("recovery_started", "every allocation has a new epoch");
-  recovery_ = {context_.now};
-  fleet = state_.fleet();
-  fleet.clear_halt_reason();
-  fleet.set_recovering(true);
-  fleet.set_recovery_sequence(ledger_.head().sequence() + 1);
-  Mutation mutation;
-  requests_.RecordLostResults(mutation);
-  requests_.Finish(key, {}, mutation);
-  state_.StoreFleet(std::move(fleet), std::move(mutation));
-}
-
-absl::StatusOr<uint64_t> Administration::GetRecoveryTimeUs(int64_t remembered_time_ms) const {
-  // The switches keep the steady clock, which is ahead of a wall clock that has been set back.
-  const uint64_t time_us = std::max({context_.options.get_unix_time_ms(),
-                                     context_.GetSteadyTimeMs(), remembered_time_ms}) *
-                           1000;
-  // A sequence is at least the time of the last recovery.
-  const uint64_t min_time_us =
-      std::max({static_cast<uint64_t>(state_.fleet().backup_unix_ms()) * 1000,
-                ledger_.head().sequence(), detector_.max_seen().sequence});
-  if (time_us >= min_time_us) return time_us;
-  return MakeError(
-      absl::StatusCode::kFailedPrecondition,
-      "the clock of allocator {} is {:.1f} s behind the backup or an earlier recovery, "
-      "so IDs and epochs could be reused; correct it, and run `capsule recover` again",
-      context_.options.replica_id, static_cast<double>(min_time_us - time_us) / 1e6);
-}
-
-void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
-  retired_.RetireUnlisted(request.switches());
-  std::set<SwitchId> unlisted_ids;
-  for (const auto& [switch_id, record] : state_.switches()) unlisted_ids.insert(switch_id);
-  for (const proto::SwitchSpec& spec : request.switches()) {
-    unlisted_ids.erase(spec.id());
-    RecoverSwitch(spec);
-  }
-  for (const SwitchId switch_id : unlisted_ids) state_.EraseSwitch(switch_id, {});
-}
-
-void Administration::RecoverSwitch(const proto::SwitchSpec& spec) {
-  proto::SwitchRecord record;
-  if (const proto::SwitchRecord* current = state_.FindSwitch(spec.id());
-      current != nullptr && current->spec().node_address() == spec.node_address()) {
-    record = *current;
-  } else {
-    context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
-  }
-  *record.mutable_spec() = spec;
-  record.clear_unregistered_data_address();
-  // Its grantors may have changed since the backup, so only its own confirmation fences it.
-  if (record.generation() == 0) record.set_generation(state_.IssueGeneration());
-  monitor_.DeclareDown(std::move(record));
-}
-
-void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
-  if (!IsVisible(record)) return;
-  record.set_last_version(record.last_version() + kRecoveryVersionJump);
-  record.set_revision(std::max(record.revision(), unix_us));
-  proto::AllocationSpec& spec = *record.mutable_spec();
-  spec.set_metadata_version(std::max(spec.metadata_version(), unix_us));
-  // The store may have lost the record of a cache's origin.
-  spec.set_origin_generation(kUnknownOriginGeneration);
-  spec.clear_origin_socket_id();
-  // The store may have lost the revocation of these tokens.
-  record.set_token(context_.GenerateToken());
-  record.clear_previous_token();
-  record.clear_earlier_tokens();
-  record.set_awaits_first_use(true);
-  const uint32_t epoch = std::max(record.epoch(), static_cast<uint32_t>(unix_us / 1'000'000));
-  record.set_skipped_epoch_count(record.skipped_epoch_count() + epoch - record.epoch());
-  record.set_epoch(epoch);
-  lifecycle_.DeclareLost(std::move(record), kRecoveryLossReason);
 }
 
 void Administration::Tick() {

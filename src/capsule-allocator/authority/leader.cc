@@ -9,6 +9,11 @@
 #include "scheduling/shard_sets.h"
 
 namespace capsule::allocator {
+namespace {
+
+constexpr size_t kLookupsPerAdvancedId = 6;
+
+}  // namespace
 
 Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
     : context_(context),
@@ -25,8 +30,8 @@ Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
       maintenance_(context, state_, scheduler_, jobs_),
       consolidator_(context, state_, relocator_, scheduler_.shortages()),
       filler_(context, state_),
-      administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
-                      lifecycle_),
+      administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_, lifecycle_,
+                      jobs_),
       verifier_(context, ledger_, state_, administration_) {
   FinishLoad();
 }
@@ -213,6 +218,12 @@ void Leader::GrantFreedMemory() {
     relocator_.PlaceLostAllocations();
   }
   if (!relocator_.IsPlacingInBulk()) scheduler_.ServeQueue();
+}
+
+void Leader::AdvanceAllocationInSlice(AllocationId id) {
+  // RunWorkList() looks each up again after the slice, which must leave room for that.
+  context_.work.AddLookups(kLookupsPerAdvancedId);
+  AdvanceAllocation(id);
 }
 
 void Leader::AdvanceAllocation(AllocationId id) {

@@ -69,6 +69,7 @@ class Leader {
   // Freed memory goes first to lost allocations, then to the queue, then to new requests.
   void GrantFreedMemory();
   void AdvanceAllocation(AllocationId id);
+  void AdvanceAllocationInSlice(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::LedgerResponse> Dispatch(RequestHandle handle, proto::LedgerRequest request);
   std::optional<proto::LedgerResponse> DispatchChange(RequestHandle handle,
@@ -108,7 +109,7 @@ class Leader {
   Administration administration_;
   Verifier verifier_;
   PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_, jobs_};
-  SwitchJobs switch_jobs_{state_, jobs_, [this](AllocationId id) { AdvanceAllocation(id); }};
+  SwitchJobs switch_jobs_{state_, jobs_, [this](AllocationId id) { AdvanceAllocationInSlice(id); }};
   // Since the last RunWorkList() that has started the changes which waited for them.
   std::vector<AllocationId> advanced_ids_;
   // FinishLoad() leaves it to Flush(), so that its own duration is not taken for silence.

@@ -118,6 +118,9 @@ void Leader::ForwardTenantLogEntry(const Request& request) {
   for (const SwitchId switch_id : request.tenant_log_switch_ids()) {
     if (const proto::SwitchRecord* record = state_.FindSwitch(switch_id)) {
       context_.Send(record->spec().node_address(), request.tenant_log_message());
+      if (request.has_tenant_log_read()) {
+        context_.Send(record->spec().node_address(), request.tenant_log_read());
+      }
     }
   }
 }
@@ -136,7 +139,7 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
 
 void Leader::StartChange(RequestIdentity identity, Request request) {
   if (request.has_recover()) {
-    administration_.Recover(identity.key, request.recovery_step());
+    administration_.recovery_job().Start(identity.key, request.recovery_step());
   } else if (request.has_create() && !request.has_tenant()) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
@@ -195,7 +198,7 @@ void Leader::RefuseWaitingChanges() {
 
 proto::LedgerResponse Leader::DescribeFleet() {
   proto::LedgerResponse response;
-  response.set_recovery_refusal(administration_.DescribeRecoveryRefusal());
+  response.set_recovery_refusal(administration_.recovery_job().DescribeRefusal());
   proto::CellStatus& status = *response.mutable_cell_status();
   status.set_leader_id(context_.options.replica_id);
   status.set_term(ledger_.head().term());

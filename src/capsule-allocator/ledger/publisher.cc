@@ -57,8 +57,7 @@ void Publisher::UpdatePlacements(const Record* before, const Record* after) {
 }
 
 void Publisher::Announce(const Record& record) {
-  (withheld_allocations_ ? (*withheld_allocations_)[record.id()] : *batch_.add_allocations()) =
-      DescribeAllocation(record);
+  if (!is_withholding_) *batch_.add_allocations() = DescribeAllocation(record);
   // A loss notice can overtake the commit of an earlier revision.
   const auto announced = announced_revisions_.find(record.id());
   if (has_begun_term_ &&
@@ -82,11 +81,7 @@ void Publisher::BeginTerm() {
 void Publisher::ApplyFleet(const proto::FleetRecord& record) {
   grantor_histories_ = record.grantor_histories();
   have_switches_changed_ = true;
-  if (record.recovering() || !record.halt_reason().empty()) {
-    if (!withheld_allocations_) withheld_allocations_.emplace();
-  } else if (auto allocations = std::exchange(withheld_allocations_, std::nullopt)) {
-    for (auto& [id, allocation] : *allocations) *batch_.add_allocations() = std::move(allocation);
-  }
+  is_withholding_ = record.recovering() || !record.halt_reason().empty();
 }
 
 void Publisher::FinishTransaction() {
@@ -95,7 +90,7 @@ void Publisher::FinishTransaction() {
   if (batch_.base_sequence() == 0) batch_.set_base_sequence(head.sequence());
   batch_.set_term(head.term());
   batch_.set_sequence(head.sequence());
-  if (!withheld_allocations_) batch_.set_digest(digest_.value());
+  if (!is_withholding_) batch_.set_digest(digest_.value());
   context_.effects.change_batches.push_back(std::exchange(batch_, {}));
   batch_.set_base_sequence(head.sequence());
 }

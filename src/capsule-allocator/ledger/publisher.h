@@ -4,8 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
-#include <optional>
 #include <vector>
 
 #include "ledger/grantor_sets.h"
@@ -60,8 +58,9 @@ class Publisher {
   // What a complete mirror has. Before the term, these are the committed records.
   absl::flat_hash_map<AllocationId, uint64_t> announced_revisions_;
   RevisionDigest digest_;
-  // Present from a halt to the end of its recovery, until which the earlier epochs may answer.
-  std::optional<std::map<AllocationId, proto::Allocation>> withheld_allocations_;
+  // From a halt to the end of its recovery, until which the earlier epochs may answer. The first
+  // digest after that makes every mirror list the ledger.
+  bool is_withholding_ = false;
 };
 
 proto::Peer MakePeer(const proto::SwitchRecord& record);

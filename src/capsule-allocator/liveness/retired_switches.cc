@@ -1,5 +1,7 @@
 #include "liveness/retired_switches.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,11 +20,10 @@ void RetiredSwitches::RetireUnlisted(const Specs& fleet_switches) {
   for (const auto& [switch_id, record] : state_.switches()) *candidates.Add() = record.spec();
   proto::FleetRecord fleet = state_.fleet();
   fleet.clear_retired_switches();
+  absl::flat_hash_set<std::string> addresses;
+  for (const proto::SwitchSpec& spec : fleet_switches) addresses.insert(spec.node_address());
   for (const proto::SwitchSpec& spec : candidates) {
-    if (!HasNodeAddress(fleet_switches, spec.node_address()) &&
-        !HasNodeAddress(fleet.retired_switches(), spec.node_address())) {
-      *fleet.add_retired_switches() = spec;
-    }
+    if (addresses.insert(spec.node_address()).second) *fleet.add_retired_switches() = spec;
   }
   state_.StoreFleet(std::move(fleet));
 }

@@ -16,6 +16,8 @@ namespace {
 
 // The messages of a refill in one tick, so that they delay no other message.
 constexpr size_t kRefillBatchSize = 32;
+// For a holder's confirmation, after the voters have confirmed the change.
+constexpr Duration kCopyConfirmationTimeout = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -37,30 +39,72 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   proto::TenantLogEntry entry;
   entry.set_name(std::move(name));
   *entry.mutable_record() = std::move(record);
-  const std::function<Task<Selection>()> read = [this] { return ChooseHolders(); };
-  const auto selection = co_await holder_read_.Get(read);
-  SendEntry(entry, selection->holders);
+  const uint64_t call_id = ++append_count_ << 32 | bus_.own_id();
+  appends_[call_id].entry_message = MakeEntryMessage(entry);
+  absl::Status status = co_await TryAppend(call_id, /*is_repeat=*/false, deadline);
+  Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);
+  while (absl::IsFailedPrecondition(status)) {
+    const Duration delay = backoff.TakeDelay();
+    if (Clock::now() + delay + kCopyConfirmationTimeout >= deadline) {
+      status = MakeError(absl::StatusCode::kUnavailable, "the change is stored, but {}",
+                         GetMessage(status));
+      break;
+    }
+    co_await SleepFor(delay);
+    status = co_await TryAppend(call_id, /*is_repeat=*/true, deadline);
+  }
+  appends_.erase(call_id);
+  co_return status;
+}
 
-  const absl::Status confirmation = host_.CheckConfirmation();
-  // The record is committed, so the error must be an unknown outcome.
-  if (!confirmation.ok()) co_return absl::UnavailableError(confirmation.message());
+Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
+                                              TimePoint deadline) {
+  const PendingAppend& append = appends_.at(call_id);
+  const std::function<Task<Selection>()> choose = [this] { return ChooseHolders(); };
+  const auto selection = co_await holder_read_.Get(choose);
   proto::LedgerRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
   barrier.set_fails_while_waiting(true);
-  *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
-  for (const Holder& holder : selection->holders)
+  *barrier.mutable_tenant_log_message() = append.entry_message;
+  proto::NodeMessage& read = *barrier.mutable_tenant_log_read();
+  read.set_read_tenant_log(call_id);
+  read.set_tenant_change_unix_us(append.entry_message.tenant_change_unix_us());
+  for (const Holder& holder : selection->holders) {
     barrier.add_tenant_log_switch_ids(holder.switch_id);
-  for (Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);;) {
-    const absl::Status status = (co_await router_.Call(barrier, deadline)).status();
-    if (!absl::IsFailedPrecondition(status)) co_return status;
-    const Duration delay = backoff.TakeDelay();
-    if (Clock::now() + delay >= deadline) {
-      co_return MakeError(absl::StatusCode::kUnavailable, "the change is stored, but {}",
-                          GetMessage(status));
-    }
-    co_await SleepFor(delay);
   }
+  SendToHolders(append.entry_message, selection->holders);
+  // The leader may reach no holder.
+  if (is_repeat) SendToHolders(read, selection->holders);
+
+  const absl::Status confirmation = host_.CheckConfirmation();
+  // The record is committed, so the error must be an unknown outcome.
+  if (!confirmation.ok()) co_return absl::UnavailableError(confirmation.message());
+  CAPSULE_CO_RETURN_IF_ERROR((co_await router_.Call(barrier, deadline)).status());
+  const TimePoint end_time = std::min(deadline, Clock::now() + kCopyConfirmationTimeout);
+  while (!append.is_confirmed && !selection->holders.empty()) {
+    if (Clock::now() >= end_time) {
+      co_return absl::FailedPreconditionError(
+          "no switch has confirmed its copy; the allocators must reach the switches over TCP");
+    }
+    co_await SleepFor(std::chrono::milliseconds(1));
+  }
+  co_return absl::OkStatus();
+}
+
+void TenantChangeLog::HandleLog(const proto::TenantLog& log) {
+  if (const auto found = appends_.find(log.call_id()); found != appends_.end()) {
+    const proto::NodeMessage& entry = found->second.entry_message;
+    // A recovery notices an eviction.
+    found->second.is_confirmed |= log.max_evicted_unix_us() >= entry.tenant_change_unix_us() ||
+                                  std::ranges::count(log.entries(), entry.tenant_log_entry()) > 0;
+    return;
+  }
+  const auto replica_id = static_cast<uint32_t>(log.call_id());
+  if (replica_id == bus_.own_id() || !fleet_.FindAllocator(replica_id).ok()) return;
+  proto::ReplicaMessage message;
+  *message.mutable_tenant_log() = log;
+  bus_.SendToReplica(replica_id, std::move(message));
 }
 
 Task<TenantChangeLog::Selection> TenantChangeLog::ChooseHolders() {
@@ -97,8 +141,8 @@ proto::NodeMessage TenantChangeLog::MakeEntryMessage(const proto::TenantLogEntry
   return message;
 }
 
-void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const {
-  const proto::NodeMessage message = MakeEntryMessage(entry);
+void TenantChangeLog::SendToHolders(const proto::NodeMessage& message,
+                                    const Holders& holders) const {
   for (const Holder& holder : holders) bus_.SendToNode(holder.node_address, message);
 }
 
@@ -119,6 +163,8 @@ Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock&
     Holders unfilled;
     std::ranges::set_difference(selection.holders, filled.holders,
                                 std::inserter(unfilled, unfilled.end()));
+    // A holder that has left may have been the only one to receive a change.
+    if (unfilled.empty() && selection.holders != filled.holders) unfilled = selection.holders;
     const absl::Status status = co_await SendStoredRecords(store, unfilled);
     if (!status.ok()) continue;
     co_await AnnounceHolders(selection, leader.term, clock);
@@ -135,7 +181,7 @@ Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store,
     entry.set_name(name);
     *entry.mutable_record() = std::move(record);
     entry.mutable_record()->clear_requests();
-    SendEntry(entry, holders);
+    SendToHolders(MakeEntryMessage(entry), holders);
     if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
   }
   co_return absl::OkStatus();
@@ -160,7 +206,7 @@ Task<void> TenantChangeLog::AnnounceHolders(Selection selection, uint64_t term, 
     holder_ids.push_back(holder.switch_id);
     std::erase(addresses, peer.node_address());
   }
-  for (const Holder& holder : selection.holders) bus_.SendToNode(holder.node_address, message);
+  SendToHolders(message, selection.holders);
   spdlog::info("the switches {} hold the tenant changes", fmt::join(holder_ids, ", "));
   announcement.clear_registered_node_addresses();
   for (size_t count = 0; const std::string& text : addresses) {

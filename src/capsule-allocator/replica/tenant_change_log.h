@@ -30,8 +30,12 @@ class TenantChangeLog {
                   const LedgerHost& host, LedgerRouter& router)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
 
-  // Sends the committed `record`. Returns once its loss from the store would be noticed.
+  // Sends the committed `record`. Returns once a holder has it, and its loss from the store would
+  // be noticed.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
+
+  // Takes a switch's confirmation, or passes it on to the replica that waits for it.
+  void HandleLog(const proto::TenantLog& log);
 
   // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
   // from all copies.
@@ -61,11 +65,18 @@ class TenantChangeLog {
     bool operator==(const Selection&) const = default;
   };
 
+  struct PendingAppend {
+    proto::NodeMessage entry_message;
+    bool is_confirmed = false;
+  };
+
+  // Sends the entry and the read of it once. FAILED_PRECONDITION: another attempt may succeed.
+  Task<absl::Status> TryAppend(uint64_t call_id, bool is_repeat, TimePoint deadline);
   Task<Selection> ChooseHolders();
   Task<void> AnnounceHolders(Selection selection, uint64_t term, FleetClock& clock);
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);
   proto::NodeMessage MakeEntryMessage(const proto::TenantLogEntry& entry) const;
-  void SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const;
+  void SendToHolders(const proto::NodeMessage& message, const Holders& holders) const;
   std::string ComputeEntryMac(std::string_view body) const;
 
   const Fleet& fleet_;
@@ -74,6 +85,9 @@ class TenantChangeLog {
   const LedgerHost& host_;
   LedgerRouter& router_;
   SharedRead<Selection> holder_read_;
+  // By call ID, whose low 32 bits are the ID of this replica.
+  std::map<uint64_t, PendingAppend> appends_;
+  uint64_t append_count_ = 0;
   uint64_t announcement_count_ = 0;
 };
 

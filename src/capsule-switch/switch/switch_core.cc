@@ -65,7 +65,7 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
     case proto::NodeMessage::kTenantLogHolders:
       return tenant_log_.SetHolders(now, message.tenant_log_holders());
     case proto::NodeMessage::kReadTenantLog:
-      return SendTenantLog(sender, message.read_tenant_log());
+      return SendTenantLog(sender, message);
     default:
       return;
   }
@@ -202,11 +202,11 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
   context_.effects.AddJob(MakeInspectionJob(/*takes_used_times=*/false), send_inspection);
 }
 
-void SwitchCore::SendTenantLog(Address recipient, uint64_t call_id) {
+void SwitchCore::SendTenantLog(Address recipient, const proto::NodeMessage& read) {
   proto::TenantLog& log = *context_.effects.AddMessage(recipient).mutable_tenant_log();
-  log.set_call_id(call_id);
+  log.set_call_id(read.read_tenant_log());
   log.set_incarnation(context_.incarnation);
-  tenant_log_.CopyTo(context_.now, log);
+  tenant_log_.CopyTo(context_.now, read.tenant_change_unix_us(), log);
 }
 
 AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {

@@ -58,7 +58,7 @@ class SwitchCore {
   void DetectPeerFailures(const proto::Membership& membership);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);
-  void SendTenantLog(Address recipient, uint64_t call_id);
+  void SendTenantLog(Address recipient, const proto::NodeMessage& read);
 
   // Returns the allocation's driver, marked for polling, or null if it has none.
   AllocationDriver* ActivateDriver(AllocationId allocation_id);

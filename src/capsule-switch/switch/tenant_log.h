@@ -32,10 +32,15 @@ class TenantLog {
     holders_time_ = now;
   }
 
-  void CopyTo(TimePoint now, proto::TenantLog& log) const {
-    for (const auto& [unix_us, bytes] : entries_) log.add_entries(bytes);
+  // Unless `change_unix_us` is 0, it copies only the entries of that time, and no holders.
+  void CopyTo(TimePoint now, int64_t change_unix_us, proto::TenantLog& log) const {
+    for (auto entry = entries_.lower_bound({change_unix_us, ""});
+         entry != entries_.end() && (change_unix_us == 0 || entry->first == change_unix_us);
+         ++entry) {
+      log.add_entries(entry->second);
+    }
     log.set_max_evicted_unix_us(max_evicted_unix_us_);
-    if (!holders_) return;
+    if (!holders_ || change_unix_us != 0) return;
     *log.mutable_holders() = *holders_;
     log.mutable_holders()->set_unix_time_ms(holders_->unix_time_ms() +
                                             (now - holders_time_) / std::chrono::milliseconds(1));

@@ -10,7 +10,9 @@ from control_api.test_wall_clock_steps import set_clock_offset, start_allocators
 from harness import (
     Fleet,
     Host,
+    add_filter_rules,
     check_promise,
+    clear_filter_rules,
     create_lan,
     make_request_id,
     run_in_background,
@@ -120,6 +122,25 @@ def test_recovery_needs_every_holder(fault):
 
     fleet.run_cli("recover", "--accept-lost-tenant-changes")
     check_tenant_changes(fleet)
+
+
+def test_tenant_change_is_acknowledged_only_once_a_holder_has_it():
+    fleet = start_fleet(3)
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    api = fleet.connect_api()
+    add_filter_rules("ip daddr 127.77.2.0/24 tcp dport 7411 reject with tcp reset")
+
+    suspension = api.try_call("UpdateTenant", timeout_s=3, name="acme", suspended=True)
+
+    move_disks_aside(fleet)
+    clear_filter_rules()
+    fleet.start(*fleet.allocators, arguments=["--restore", "ledger.backup"])
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    fleet.run_cli("recover")
+    assert not fleet.run_cli("tenant", "show", "acme")["suspended"]
+    check_promise(not suspension.ok, "the recovery lifted an acknowledged suspension")
+    assert suspension.code in ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 
 
 def test_recovery_needs_no_switch_that_holds_no_copies():
