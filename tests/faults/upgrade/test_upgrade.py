@@ -258,13 +258,15 @@ def test_previous_switch_serves_but_gets_no_allocation():
 def test_commands_and_allocators_of_different_releases_refuse_each_other():
     fleet = start_previous_fleet(1, allocator_count=1)
 
-    def assert_refused(directory, *command):
+    def assert_refused(directory, *command, code="failed_precondition"):
         fleet.binary_directory = directory
-        output = json.dumps(fleet.try_cli(*command))
-        assert "failed_precondition" in output and UPGRADE_DOCUMENT in output
+        error = fleet.try_cli(*command)["error"]
+        assert error["code"] == code and UPGRADE_DOCUMENT in error["message"]
 
     assert_refused(BINARY_DIRECTORY, "tenant", "create", "acme")
-    assert_refused(BINARY_DIRECTORY, "alloc", "create", "--request-id", make_request_id())
+    # An earlier call with the same ID may have run.
+    request_options = ["--request-id", make_request_id()]
+    assert_refused(BINARY_DIRECTORY, "alloc", "create", *request_options, code="unknown")
     fleet.binary_directory = PREVIOUS_DIRECTORY
     upgrade_allocators(fleet, [])
     assert_refused(PREVIOUS_DIRECTORY, "tenant", "create", "acme")
