@@ -1,0 +1,212 @@
+"""The libraries beside a program's signals, children, other libraries and resource limits."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY_DIRECTORY, Fleet, check_promise, known_bug, start_fleet, start_python
+
+import capsule
+
+C_LIBRARY = BINARY_DIRECTORY.parent / "lib/libcapsule-c.so"
+GO_DIRECTORY = Path(__file__).parents[3] / "go"
+
+SIGNAL_SOURCE = """
+import capsule, os, signal, sys, time
+client = capsule.Client(sys.argv[1], timeout=60)
+client.list_allocations()
+signal.signal(signal.SIGTERM, signal.SIG_DFL)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+time.sleep(0.5)
+assert signal.sigtimedwait([signal.SIGTERM], 0)
+"""
+
+EXEC_SOURCE = """
+import capsule, os, sys
+client = capsule.Client(sys.argv[1], timeout=60)
+client.list_allocations()
+os.execvp("ls", ["ls", "-l", "/proc/self/fd/"])
+"""
+
+# Arguments: the library, the profile, the function, the resource and its limit.
+LIMITED_SOURCE = """
+import ctypes, os, resource, sys
+path, profile, function, resource_name, limit = sys.argv[1:]
+library, handle = ctypes.CDLL(path), ctypes.c_void_p()
+# The limit of threads does not apply to root.
+user_id = 100000 + os.getpid()
+os.chown(profile, user_id, 0)
+os.chdir(os.path.dirname(profile))
+os.chmod(".", 0o755)
+os.setuid(user_id)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+resource.setrlimit(getattr(resource, resource_name), (int(limit), int(limit)))
+print("limited")
+if function == "cache_server_start":
+    library.capsule_cache_server_start(b"127.0.0.1:0", ctypes.byref(handle))
+else:
+    library.capsule_client_connect.restype = ctypes.c_void_p
+    name = os.path.basename(profile).encode()
+    if not library.capsule_client_connect(name, ctypes.c_int64(1000), ctypes.byref(handle)):
+        library.capsule_client_fetch_request_id(handle, ctypes.create_string_buffer(256))
+os._exit(0)
+"""
+
+LANES_SOURCE = """
+import capsule, os, resource, sys, time
+client = capsule.Client(sys.argv[1], timeout=60)
+allocations = [
+    client.create_allocation([capsule.Table(16)], allowed_racks=[rack]) for rack in range(3)
+]
+hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, hard_limit))
+program, channels = capsule.Program("reply"), [capsule.Channel(timeout=60) for _ in range(30)]
+assert len(os.listdir("/proc/self/fd")) < 150
+for _ in range(40):
+    for channel in channels:
+        channel.poll()
+        for allocation in allocations:
+            channel.submit(allocation, program)
+    time.sleep(0.05)
+resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+print(256 - len(os.listdir("/proc/self/fd")))
+"""
+
+FORKING_SOURCE = """
+import capsule, os, signal, sys, threading
+client = capsule.Client(sys.argv[1], timeout=60)
+allocation = client.find_allocation("balancer")
+thread = threading.Thread(target=lambda: capsule.LoadBalancer(allocation, timeout=60))
+read_end, write_end = os.pipe()
+signal.alarm(30)
+thread.start()
+worker_pids = []
+for _ in range(8):
+    if (pid := os.fork()) == 0:
+        os.dup2(2, 1)
+        os.close(write_end)
+        os.read(read_end, 1)
+        signal.alarm(8)
+        client = capsule.Client(sys.argv[1], timeout=60)
+        capsule.LoadBalancer(client.find_allocation("balancer"), timeout=60)
+        os._exit(0)
+    worker_pids.append(pid)
+os.close(write_end)
+print(*(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in worker_pids))
+"""
+
+# No allocator runs, so each call outlasts its context. Go aborts at 10,000 threads.
+GO_SOURCE = """
+package main
+
+import (
+    "capsule"
+    "context"
+    "fmt"
+    "runtime/pprof"
+    "time"
+)
+
+func main() {
+    client, err := capsule.Connect(capsule.ClientOptions{})
+    if err != nil {
+        panic(err)
+    }
+    for index := 0; index < 600; index++ {
+        ctx, cancel := context.WithTimeout(context.Background(), 2*time.Millisecond)
+        client.FindAllocation(ctx, "counts")
+        cancel()
+    }
+    fmt.Println(pprof.Lookup("threadcreate").Count())
+}
+"""
+
+
+def run_python(source, *arguments):
+    """Returns the exit code and the output."""
+    process = start_python(source, *arguments)
+    output = process.communicate(timeout=120)[0]
+    return process.returncode, output
+
+
+@known_bug("B690")
+def test_c_library_loads_beside_python_package():
+    source = "import capsule, ctypes, sys; ctypes.CDLL(sys.argv[1])"
+    exit_code, _ = run_python(source, C_LIBRARY)
+    assert exit_code <= 0
+    check_promise(exit_code == 0, f"the exit code is {exit_code}")
+
+
+@known_bug("B870")
+def test_signal_blocked_after_connect_stays_pending():
+    exit_code, _ = run_python(SIGNAL_SOURCE, start_fleet(1, allocator_count=1).profile)
+    assert exit_code in (0, -signal.SIGTERM)
+    check_promise(exit_code == 0, "a thread of the library took SIGTERM")
+
+
+@known_bug("B797")
+def test_executed_program_inherits_no_socket():
+    exit_code, output = run_python(EXEC_SOURCE, start_fleet(1, allocator_count=1).profile)
+    assert exit_code == 0 and "pipe:" in output
+    check_promise("socket:" not in output, f"the descriptors after exec are:\n{output}")
+
+
+@known_bug("B790", is_deterministic=False)
+@pytest.mark.parametrize(
+    ("function", "resource_name", "limits"),
+    [
+        ("client_connect", "RLIMIT_NPROC", range(1, 4)),
+        ("client_connect", "RLIMIT_NOFILE", range(4, 10)),
+        ("cache_server_start", "RLIMIT_NPROC", range(1, 4)),
+    ],
+    ids=["client_threads", "client_descriptors", "server_threads"],
+)
+def test_c_library_returns_at_resource_limit(function, resource_name, limits):
+    profile = start_fleet(1, allocator_count=1).create_tenant("tenant")
+    for limit in limits:
+        arguments = [C_LIBRARY, profile, function, resource_name, limit]
+        exit_code, output = run_python(LIMITED_SOURCE, *arguments)
+        assert exit_code <= 0 and output == "limited\n"
+        check_promise(exit_code == 0, f"the exit code is {exit_code} with {resource_name}={limit}")
+
+
+@known_bug("B756", is_deterministic=False)
+def test_concurrent_lane_setups_leave_quarter_of_descriptors_free():
+    exit_code, output = run_python(LANES_SOURCE, start_fleet(3, allocator_count=1).profile)
+    assert exit_code == 0
+    # The lanes of one channel may pass the threshold.
+    check_promise(int(output) >= 256 // 4 - 8, f"{int(output)} of 256 descriptors are free")
+
+
+@known_bug("B788", is_deterministic=False)
+def test_worker_forked_during_first_balancer_call_opens_its_own():
+    fleet = start_fleet(1, allocator_count=1)
+    tables = capsule.LoadBalancer.make_tables(50_000)
+    allocation = fleet.connect_client(timeout=60).create_allocation(tables, name="balancer")
+    capsule.LoadBalancer(allocation, timeout=60).set_backend("127.0.0.1:9000")
+    deadline = time.monotonic() + 4
+    while time.monotonic() < deadline:
+        output = start_python(FORKING_SOURCE, fleet.profile).stdout.readline()
+        check_promise(set(output.split()) == {"0"}, f"the workers' exit codes are {output}")
+
+
+@known_bug("R2", is_deterministic=False)
+def test_expired_go_calls_hold_bounded_thread_count():
+    fleet = Fleet(1, allocator_count=1)
+    fleet.write_fleet_file()
+    Path("main.go").write_text(GO_SOURCE)
+    module = f"module tenant\ngo 1.19\nrequire capsule v0.0.0\nreplace capsule => {GO_DIRECTORY}\n"
+    Path("go.mod").write_text(module)
+    environment = os.environ | {
+        "CAPSULE_PROFILE": fleet.profile,
+        "CGO_CFLAGS": "-O0",
+        "GOCACHE": str(Path("go-cache").absolute()),
+        "GOPATH": str(Path("go").absolute()),
+        "PKG_CONFIG_PATH": str(C_LIBRARY.parent / "pkgconfig"),
+    }
+    thread_count = int(subprocess.check_output(["go", "run", "-p=1", "."], env=environment))
+    check_promise(thread_count < 500, f"600 expired calls hold {thread_count} threads")
