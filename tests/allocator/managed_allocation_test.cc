@@ -70,6 +70,19 @@ TEST_F(PendingClearTest, AMemoryCommandWaitsForTheNewEpoch) {
   EXPECT_EQ(fleet_.Wait(call).allocation().epoch(), 2);
 }
 
+TEST_F(PendingClearTest, AnotherClearOrLoadWaitsForTheNewEpoch) {
+  proto::LedgerRequest lookup = MakeGet(allocation_);
+  lookup.set_authorizes_memory_command(true);
+  lookup.mutable_memory_change()->set_request_id("second clear");
+  lookup.mutable_memory_change()->set_epoch(1);
+  const auto call = fleet_.Submit(lookup);
+  fleet_.RunFor(milliseconds(100));
+  fleet_.node_message_filter = nullptr;
+  const proto::LedgerResponse response = fleet_.Wait(call);
+  EXPECT_EQ(GetStatus(response), absl::OkStatus());
+  EXPECT_EQ(response.allocation().epoch(), 2);
+}
+
 TEST_F(PendingClearTest, ACrashOfTheSwitchEndsTheClearInALaterEpoch) {
   fleet_.KillSupervisedSwitch(allocation_.switch_id());
   EXPECT_EQ(fleet_.Wait(call_).change().allocation().epoch(), 3);

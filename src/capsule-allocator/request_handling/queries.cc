@@ -47,6 +47,9 @@ proto::LedgerResponse AuthorizeChangeOfEpoch(LedgerState& state, RequestLog& req
   proto::LedgerResponse response = GetAllocation(state, request);
   if (epoch < response.allocation().epoch()) return response;
   if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
+  // Only a missing allocation or another epoch is a reason for the stored refusal below.
+  const auto code = static_cast<absl::StatusCode>(response.status_code());
+  if (code != absl::StatusCode::kOk && code != absl::StatusCode::kNotFound) return response;
   const RecordPointer record = state.allocations().Find(identity.allocation_id);
   if (requests.MayHaveDroppedResult(identity)) {
     return MakeResponse(requests::MakeExpiredRequestError());
