@@ -120,17 +120,16 @@ void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
 [[gnu::noinline]] void EndpointLanes::HoldReply(uint32_t lane_number, uint8_t flags,
                                                 const lane::EndpointView& reply, TimePoint now) {
   if (held_byte_count_ >= kMaxHeldReplyBytes) return SendByUdp(flags, reply);
-  AddHeldReply({lane_number,
-                flags,
-                *reply.frame,
-                {reply.results.begin(), reply.results.end()},
-                {reply.payload.begin(), reply.payload.end()}},
-               now);
+  std::deque<HeldReply>& queue = held_replies_[lane_number];
+  queue.push_back({flags,
+                   *reply.frame,
+                   {reply.results.begin(), reply.results.end()},
+                   {reply.payload.begin(), reply.payload.end()}});
+  held_byte_count_ += queue.back().CountBytes();
+  ScheduleRetry(now);
 }
 
-void EndpointLanes::AddHeldReply(HeldReply held, TimePoint now) {
-  held_byte_count_ += sizeof(held) + held.results.size() * sizeof(Word) + held.payload.size();
-  held_replies_.push_back(std::move(held));
+void EndpointLanes::ScheduleRetry(TimePoint now) {
   if (retry_time_ != TimePoint::max()) return;
   // A client that has stopped makes the switch return each reply again.
   const bool has_persisted = now < last_retry_time_ + kMaxReplyRetryDelay;
@@ -145,26 +144,30 @@ void EndpointLanes::AddHeldReply(HeldReply held, TimePoint now) {
   retry_time_ = TimePoint::max();
   last_retry_time_ = Clock::now();
   has_urgent_output_ = true;
-  held_byte_count_ = 0;
-  for (HeldReply& held : std::exchange(held_replies_, {})) {
-    const lane::EndpointView reply{&held.fields, {}, held.results, held.payload};
-    EndpointLane* const lane = FindLane(held.lane_number);
-    if (lane == nullptr) {
-      SendByUdp(held.flags, reply);
-    } else if (lane->writer.HasRoom()) {
-      lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, held.flags,
-                               held.fields, held.results, held.payload);
-      needs_flush_ = true;
-    } else {
-      AddHeldReply(std::move(held), last_retry_time_);
+  for (auto& [lane_number, queue] : held_replies_) {
+    EndpointLane* const lane = FindLane(lane_number);
+    for (; !queue.empty() && (lane == nullptr || lane->writer.HasRoom()); queue.pop_front()) {
+      const HeldReply& held = queue.front();
+      held_byte_count_ -= held.CountBytes();
+      if (lane == nullptr) {
+        SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
+      } else {
+        lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, held.flags,
+                                 held.fields, held.results, held.payload);
+        needs_flush_ = true;
+      }
     }
   }
+  std::erase_if(held_replies_, [](const auto& entry) { return entry.second.empty(); });
+  if (!held_replies_.empty()) ScheduleRetry(last_retry_time_);
 }
 
 void EndpointLanes::Close() {
   for (const std::unique_ptr<EndpointLane>& lane : lanes_) AbandonLane(*lane);
-  for (const HeldReply& held : std::exchange(held_replies_, {}))
-    SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
+  for (const auto& [lane_number, queue] : std::exchange(held_replies_, {})) {
+    for (const HeldReply& held : queue)
+      SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
+  }
 }
 
 }  // namespace capsule::client

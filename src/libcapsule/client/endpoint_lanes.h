@@ -5,6 +5,8 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -80,7 +82,10 @@ class EndpointLanes {
   };
 
   struct HeldReply {
-    uint32_t lane_number;
+    size_t CountBytes() const {
+      return sizeof(HeldReply) + results.size() * sizeof(Word) + payload.size();
+    }
+
     uint8_t flags;
     lane::EndpointFrame fields;
     std::vector<Word> results;
@@ -100,7 +105,7 @@ class EndpointLanes {
   // Sends the replies with frame numbers from `first_number` on by UDP. `start` is not after it.
   void ResendReplies(EndpointLane& lane, lane::RingPosition start, uint32_t first_number);
   void RemoveEndedLanes();
-  void AddHeldReply(HeldReply held, TimePoint now);
+  void ScheduleRetry(TimePoint now);
   void HoldReply(uint32_t lane_number, uint8_t flags, const lane::EndpointView& reply,
                  TimePoint now);
   void SendByUdp(uint8_t flags, const lane::EndpointView& reply);
@@ -119,7 +124,8 @@ class EndpointLanes {
 
   wire::Outbox& outbox_;
   // The replies for which the ring to the switch, or the client's ring, had no room.
-  std::vector<HeldReply> held_replies_;
+  // By lane number, so that a retry takes no time for the replies of a full lane.
+  std::map<uint32_t, std::deque<HeldReply>> held_replies_;
   size_t held_byte_count_ = 0;
   Duration retry_delay_{};
   TimePoint last_retry_time_;
