@@ -37,6 +37,8 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [What the client says when a switch goes silent](client-notices.md)
 - [Objects that a fork inherits](forked-clients.md)
 - [Merging separate tenants' traffic between hosts](host-agent.md), and its replacement: [lanes between hosts](remote-lanes.md), and [their speed](remote-lane-speed.md)
+- [Pacing a link by its path](link-pacing.md), [fewer bytes on it](frame-encoding.md), and [the library on slow paths](slow-paths.md)
+- [Who is at a lane's other end](lane-identity.md), and [what one peer may cost a link](link-budgets.md)
 - [One capsule per datagram](unbatched-traffic.md)
 - [The cost of a capsule on the tenants' side](tenant-cost.md)
 - [Tenants that sleep](sleeping-tenants.md)
@@ -52,6 +54,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Where a change's time goes](one-ledger-latency.md)
 - [One allocator architecture](one-allocator-architecture.md)
 - [The cost of a change in the cell leader](cell-core-cost.md)
+- [Bounding the work of each event](bounded-work.md)
 - [The allocator at 1,000 switches](allocator-scale.md)
 - [The latency of one change](change-latency.md)
 - [The tail of a resize](resize-tail.md)
@@ -95,6 +98,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [When an etcd member may start](store-member-start.md)
 - [Allocator failover in under a second](store-failover.md)
 - [Short rollbacks, and what a recovery brings back](rollback-and-recovery.md)
+- [The evidence that a recovery needs](recovery-evidence.md)
 
 ## Services
 
@@ -123,6 +127,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [14.4 M capsules/s on one machine](whole-machine-throughput.md)
 - [Running a fleet on one machine, with real faults](local-cluster.md)
 - [Running the fleet on separate machines](multi-host.md)
+- [Where the time goes between machines](separate-machines.md)
 - [Soak: does memory grow under churn?](soak.md)
 - [First use on a clean machine](first-use.md)
 - [The time of CI](ci-time.md)
