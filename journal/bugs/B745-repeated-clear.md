@@ -11,12 +11,12 @@
 - If it has the request as an update, it says so, and the relay fetches that result. That needs no record of the allocation.
 - When the switch is ahead of the lookup, the relay asks the leader again instead of passing the error on.
 
-The guards in Python and the command line, which demanded an epoch with a request ID, are gone (last in 5569e67e).
+Python and the command line still demand an epoch with a request ID; see [B930](B930-repeated-clear-during-upgrade.md).
 
 Comparing the ID's time with the start of the epoch would store nothing. But an ID may lead the clock by 1 s, so that rule either lets a repeat
 through or refuses fresh clears for 1 s after each loss. Sending every managed clear to the ledger first would repeat one that ran before the allocation was marked.
 
-**Tests.** The four cases for clears in `test_repeated_requests.py`. `test_repeated_clear_does_not_run_in_a_new_epoch` now expects the first epoch's error instead of the guard's.
+**Tests.** The four cases for clears in `test_repeated_requests.py`.
 
 **Cost.** Each clear or load adds about 90 bytes to the stored results, in the commit that its lookup already waited for. So frequent clears shorten how long
 results are kept beyond 12 s. A clear whose first copy reached a leader of release 0.3.0 has no stored epoch.

@@ -154,6 +154,13 @@ void Delete(ClosableClient& self, const Allocation& allocation) {
 MemorySnapshot AccessMemory(ClosableClient& self, const Allocation& allocation, MemoryAccess access,
                             const std::string& request_id, std::optional<uint32_t> epoch) {
   access.epoch = epoch.value_or(allocation.GetEpoch());
+  // A switch knows request IDs only within an epoch, and the leader may lack the epoch of a first
+  // attempt that preceded an upgrade.
+  if (!request_id.empty() && !epoch && access.epoch > 1 && (access.clear || !access.load.empty())) {
+    throw StatusError{MakeInvalidArgument(
+        "request_id needs epoch, that of the first attempt; the handle is in epoch {}",
+        access.epoch)};
+  }
   return GetOrThrow(self.Run([&](Client& client) {
     return client.AccessMemory(allocation.GetId(), access, {.request_id = request_id});
   }));

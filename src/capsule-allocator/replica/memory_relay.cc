@@ -135,6 +135,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::RepeatCommand(proto::LedgerRe
     if (response.has_first_copy_epoch()) {
       request.set_epoch(response.first_copy_epoch());
       lookup.mutable_memory_change()->set_epoch(request.epoch());
+      continue;
     }
     if (response.knows_request())
       co_return co_await StartNewEpoch(std::move(lookup), request, deadline);

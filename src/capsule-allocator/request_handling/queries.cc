@@ -137,12 +137,14 @@ proto::LedgerResponse AuthorizeMemoryChange(LedgerState& state, RequestLog& requ
   const absl::StatusOr<uint32_t> epoch = requests.BindToEpoch(identity, change.epoch());
   if (!epoch.ok()) return MakeResponse(epoch.status());
   proto::LedgerResponse response;
-  if (change.clear() && requests.HasReceived(key)) {
+  if (*epoch != change.epoch()) {
+    // Without an allocation and a peer, no relay can run the command in this copy's epoch.
+    response.set_first_copy_epoch(*epoch);
+  } else if (change.clear() && requests.HasReceived(key)) {
     response.set_knows_request(true);
   } else {
     response = AuthorizeChangeOfEpoch(state, requests, request, identity, *epoch);
   }
-  if (*epoch != change.epoch()) response.set_first_copy_epoch(*epoch);
   return response;
 }
 

@@ -194,8 +194,16 @@ absl::Status ExplainTimeout(const absl::Status& status, const AllocationInfo& in
 using MemoryAction = absl::Status (*)(Context&, Client&, const AllocationInfo&,
                                       const MemoryOptions&);
 
+// A switch remembers a request ID only within an epoch, and the leader may lack the epoch of a
+// first attempt that preceded an upgrade. So a repeat must name the same epoch.
 absl::Status RunAction(MemoryAction action, Context& context, Client& client,
                        const AllocationInfo& info, MemoryOptions& options) {
+  if (!options.call.request_id.empty() && !options.epoch && info.epoch > 1) {
+    return MakeInvalidArgument(
+        "--request-id needs --epoch, because the allocation has lost its contents before; pass "
+        "the epoch of the first attempt, or {} for a new request",
+        info.epoch);
+  }
   CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options.call));
   absl::Status status = ExplainTimeout(action(context, client, info, options), info);
   if (!absl::IsUnavailable(status)) return status;

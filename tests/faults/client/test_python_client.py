@@ -155,8 +155,10 @@ def test_repeated_clear_does_not_run_in_a_new_epoch():
     assert poll_until(lambda: allocation.info.epoch == 2, 30)
     allocation.adopt_epoch(2)
 
-    with pytest.raises(capsule.StateLostError):
+    with pytest.raises(capsule.CapsuleError, match="request_id needs epoch"):
         client.clear_memory(allocation, request_id=request_id)
+    with pytest.raises(capsule.StateLostError):
+        client.clear_memory(allocation, request_id=request_id, epoch=2)
     with pytest.raises(capsule.StateLostError):
         client.clear_memory(allocation, request_id=request_id, epoch=1)
 

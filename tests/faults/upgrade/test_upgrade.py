@@ -130,6 +130,41 @@ def test_upgrade_from_0_3_0_keeps_contents_and_epochs(is_rolling):
     fleet.run_cli("verify")
 
 
+@pytest.mark.parametrize("is_leader_upgraded", [False, True])
+def test_clear_repeated_through_a_replica_of_release_0_3_0_keeps_a_later_epoch(is_leader_upgraded):
+    fleet = start_previous_fleet(3, binary_directory=RELEASE_0_3_0_DIRECTORY)
+    fleet.wait_until_steady()
+    fleet.binary_directory = BINARY_DIRECTORY
+    *other_nodes, old_node = fleet.allocators
+    if is_leader_upgraded:
+        for node in other_nodes:
+            restart_nodes(fleet, node)
+            fleet.wait_until_steady()
+        while fleet.wait_for_leader() == old_node:
+            fleet.binary_directory = RELEASE_0_3_0_DIRECTORY
+            restart_nodes(fleet, old_node)
+            fleet.binary_directory = BINARY_DIRECTORY
+            fleet.wait_until_steady()
+    profile = fleet.restrict_profile([old_node])
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(1)], name="counts")
+    command = ["alloc", "clear", "counts", "--request-id", make_request_id()]
+    fleet.run_cli(*command, profile=profile)
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: allocation.info.epoch == 2 and allocation.info.state == "serving")
+    allocation.adopt_epoch(2)
+    capsule.Channel(timeout=10).call(allocation, INCREMENT)
+
+    result = fleet.try_cli(*command, profile=profile)
+    check_promise("--request-id needs --epoch" in str(result), f"the repeat got {result}")
+    if is_leader_upgraded:
+        # The bindings for C and Go name the current epoch, as this command does.
+        result = fleet.try_cli(*command, "--epoch", "2", profile=profile)
+        check_promise("error" in result, f"the repeat for epoch 2 got {result}")
+        assert result["error"]["code"] == "data_loss", result
+    assert list(client.take_snapshot(allocation).arrays[0]) == [1]
+
+
 @pytest.mark.parametrize(
     ("switch_count", "cell_count", "drained_switches"),
     [(1, 1, ["s2"]), (2, 1, ["s1"]), (5, 1, ["s1"]), (6, 3, ["s1", "s3", "s5"])],
