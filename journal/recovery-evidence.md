@@ -20,7 +20,7 @@ already hold a copy of every stored tenant record, so a record without a copy sh
 
 **A change that no holder has.** The first version left this: the voters confirm a change by UDP, so it was acknowledged although every TCP connection to the holders had failed.
 A change now reads its copy back, by a read that names its time. A new kind of acknowledgement was rejected, because a switch of 0.3.0 would never send it.
-That switch answers the read with its whole log. A refill is still not confirmed, but the check above notices a stored record that no holder has.
+That switch answers the read with its whole log. Refills and announcements are read back too: see [B940](bugs/B940-undelivered-tenant-change.md).
 
 **The list of switches.** Equal fleet files prove nothing if all are outdated, so the holders also get the registered addresses. With that list, a silent
 allocator need not block a recovery.

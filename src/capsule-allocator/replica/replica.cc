@@ -317,7 +317,7 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     });
   } else if (message.has_tenant_log()) {
     asio::post(io_context_, [this, sender, message = std::move(message)] {
-      tenant_log_->HandleLog(message.tenant_log());
+      tenant_log_->HandleLog(sender, message.tenant_log());
       evidence_collector_->HandleTenantLog(sender, message.tenant_log());
     });
   } else if (!message.has_heartbeat() ||
@@ -362,7 +362,7 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return host_->event_log().AddEvents(message.events());
     case proto::ReplicaMessage::kTenantLog:
       return asio::post(io_context_, [this, message = std::move(message)] {
-        tenant_log_->HandleLog(message.tenant_log());
+        tenant_log_->ConfirmAppend(message.tenant_log());
       });
     case proto::ReplicaMessage::kFleetFileRequest:
     case proto::ReplicaMessage::kFleetFileReport:

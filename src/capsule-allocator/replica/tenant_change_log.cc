@@ -4,6 +4,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
+#include <string_view>
+#include <unordered_set>
+#include <utility>
 
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
@@ -18,6 +22,18 @@ namespace {
 constexpr size_t kRefillBatchSize = 32;
 // For a holder's confirmation, after the voters have confirmed the change.
 constexpr Duration kCopyConfirmationTimeout = std::chrono::milliseconds(200);
+// Between the repetitions of an unconfirmed refill or announcement.
+constexpr Duration kMinRefillResendDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxRefillResendDelay = std::chrono::seconds(4);
+
+// An evicted entry counts, because a recovery notices the eviction.
+bool HasAllEntries(const proto::TenantLog& log, std::span<const proto::NodeMessage> messages) {
+  const std::unordered_set<std::string_view> entries(log.entries().begin(), log.entries().end());
+  return std::ranges::all_of(messages, [&](const proto::NodeMessage& message) {
+    return log.max_evicted_unix_us() >= message.tenant_change_unix_us() ||
+           entries.contains(message.tenant_log_entry());
+  });
+}
 
 }  // namespace
 
@@ -39,7 +55,7 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   proto::TenantLogEntry entry;
   entry.set_name(std::move(name));
   *entry.mutable_record() = std::move(record);
-  const uint64_t call_id = ++append_count_ << 32 | bus_.own_id();
+  const uint64_t call_id = MakeCallId();
   appends_[call_id].entry_message = MakeEntryMessage(entry);
   absl::Status status = co_await TryAppend(call_id, /*is_repeat=*/false, deadline);
   Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);
@@ -92,19 +108,27 @@ Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
   co_return absl::OkStatus();
 }
 
-void TenantChangeLog::HandleLog(const proto::TenantLog& log) {
-  if (const auto found = appends_.find(log.call_id()); found != appends_.end()) {
-    const proto::NodeMessage& entry = found->second.entry_message;
-    // A recovery notices an eviction.
-    found->second.is_confirmed |= log.max_evicted_unix_us() >= entry.tenant_change_unix_us() ||
-                                  std::ranges::count(log.entries(), entry.tenant_log_entry()) > 0;
-    return;
-  }
+void TenantChangeLog::HandleLog(Address sender, const proto::TenantLog& log) {
   const auto replica_id = static_cast<uint32_t>(log.call_id());
-  if (replica_id == bus_.own_id() || !fleet_.FindAllocator(replica_id).ok()) return;
-  proto::ReplicaMessage message;
-  *message.mutable_tenant_log() = log;
-  bus_.SendToReplica(replica_id, std::move(message));
+  if (replica_id != bus_.own_id()) {
+    if (!fleet_.FindAllocator(replica_id).ok()) return;
+    proto::ReplicaMessage message;
+    *message.mutable_tenant_log() = log;
+    bus_.SendToReplica(replica_id, std::move(message));
+  } else if (log.call_id() == refill_.call_id) {
+    ConfirmRefill(sender, log);
+  } else if (log.call_id() != announcement_.call_id) {
+    ConfirmAppend(log);
+  } else if (std::pair(log.holders().term(), log.holders().number()) >=
+             std::pair(announcement_.term, announcement_.number)) {
+    announcement_.unconfirmed_addresses.erase(sender);
+  }
+}
+
+void TenantChangeLog::ConfirmAppend(const proto::TenantLog& log) {
+  const auto found = appends_.find(log.call_id());
+  if (found == appends_.end()) return;
+  found->second.is_confirmed |= HasAllEntries(log, {&found->second.entry_message, 1});
 }
 
 Task<TenantChangeLog::Selection> TenantChangeLog::ChooseHolders() {
@@ -147,70 +171,133 @@ void TenantChangeLog::SendToHolders(const proto::NodeMessage& message,
 }
 
 Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock& clock) {
-  Selection filled;
+  Selection current;
+  bool is_announced = false;
+  Backoff backoff(kMinRefillResendDelay, kMaxRefillResendDelay);
+  TimePoint send_time;
   for (bool is_leading = false;;) {
     // No recovery has evidence before the first announcement.
-    const bool is_urgent = is_leading && filled.holders.empty();
+    const bool is_urgent = is_leading && current.holders.empty();
     co_await SleepFor(is_urgent ? allocator::kTickInterval : kTenantLogRefillInterval);
     const LeaderHint leader = host_.GetLeader();
     is_leading = leader.replica_id == bus_.own_id();
     if (!is_leading || !host_.CheckConfirmation().ok()) {
-      filled = {};
+      current = {};
+      refill_ = {};
       continue;
     }
     Selection selection = co_await ChooseHolders();
-    if (selection == filled || selection.registered_node_addresses.empty()) continue;
-    Holders unfilled;
-    std::ranges::set_difference(selection.holders, filled.holders,
-                                std::inserter(unfilled, unfilled.end()));
-    // A holder that has left may have been the only one to receive a change.
-    if (unfilled.empty() && selection.holders != filled.holders) unfilled = selection.holders;
-    const absl::Status status = co_await SendStoredRecords(store, unfilled);
-    if (!status.ok()) continue;
-    co_await AnnounceHolders(selection, leader.term, clock);
-    filled = std::move(selection);
+    if (selection.registered_node_addresses.empty()) continue;
+    if (selection != current) {
+      if (selection.holders != current.holders) StartRefill(current.holders, selection.holders);
+      current = std::move(selection);
+      is_announced = false;
+      backoff.Reset();
+      send_time = Clock::now();
+    }
+    const bool is_due = Clock::now() >= send_time;
+    if (is_due) {
+      const absl::Status status = co_await SendStoredRecords(store);
+      if (!status.ok()) continue;
+      // Any holder can stand in for one that this replica does not reach.
+      if (!refill_.is_confirmed) refill_.unfilled = current.holders;
+      send_time = Clock::now() + backoff.TakeDelay();
+    }
+    // Until then the former announcement makes a recovery ask for the former holders.
+    if (!refill_.is_confirmed || (is_announced && !is_due)) continue;
+    if (!std::exchange(is_announced, true)) StartAnnouncement(current, leader.term);
+    co_await SendAnnouncement(current, clock);
   }
 }
 
-Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store, Holders holders) {
-  if (holders.empty()) co_return absl::OkStatus();
+void TenantChangeLog::StartRefill(const Holders& former_holders, const Holders& holders) {
+  Refill refill;
+  for (const Holder& holder : holders) {
+    if (!former_holders.contains(holder) || refill_.unfilled.contains(holder)) {
+      refill.unfilled.insert(holder);
+    }
+  }
+  // A holder that has left may have been the only one to receive a change.
+  if (refill.unfilled.empty()) refill.unfilled = holders;
+  refill_ = std::move(refill);
+}
+
+Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store) {
+  if (refill_.unfilled.empty()) co_return absl::OkStatus();
   CAPSULE_CO_ASSIGN_OR_RETURN(Records records, co_await ReadTenantRecords(store));
-  for (size_t count = 0; auto& [name, record] : records) {
+  std::vector<proto::NodeMessage> messages;
+  for (auto& [name, record] : records) {
     if (record.change_unix_us() == 0) continue;
     proto::TenantLogEntry entry;
     entry.set_name(name);
     *entry.mutable_record() = std::move(record);
     entry.mutable_record()->clear_requests();
-    SendToHolders(MakeEntryMessage(entry), holders);
-    if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
+    SendToHolders(messages.emplace_back(MakeEntryMessage(entry)), refill_.unfilled);
+    if (messages.size() % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
+  }
+  refill_.entry_messages = std::move(messages);
+  refill_.call_id = MakeCallId();
+  proto::NodeMessage read;
+  read.set_read_tenant_log(refill_.call_id);
+  SendToHolders(read, refill_.unfilled);
+  const TimePoint end_time = Clock::now() + kTenantLogRefillInterval;
+  while (!refill_.is_confirmed && Clock::now() < end_time) {
+    co_await SleepFor(std::chrono::milliseconds(1));
   }
   co_return absl::OkStatus();
 }
 
-Task<void> TenantChangeLog::AnnounceHolders(Selection selection, uint64_t term, FleetClock& clock) {
+void TenantChangeLog::ConfirmRefill(Address sender, const proto::TenantLog& log) {
+  const auto holder = std::ranges::find(refill_.unfilled, sender, &Holder::node_address);
+  if (holder == refill_.unfilled.end() || !HasAllEntries(log, refill_.entry_messages)) return;
+  refill_.is_confirmed = true;
+  refill_.unfilled.erase(holder);
+  if (refill_.unfilled.empty()) refill_.entry_messages.clear();
+}
+
+void TenantChangeLog::StartAnnouncement(const Selection& selection, uint64_t term) {
+  announcement_ = {term, ++announcement_count_, MakeCallId(), {}};
+  for (const std::string& text : selection.registered_node_addresses) {
+    const absl::StatusOr<Address> address = Address::Parse(text);
+    if (address.ok()) announcement_.unconfirmed_addresses.insert(*address);
+  }
+  std::vector<SwitchId> holder_ids;
+  for (const Holder& holder : selection.holders) holder_ids.push_back(holder.switch_id);
+  spdlog::info("the switches {} hold the tenant changes", fmt::join(holder_ids, ", "));
+}
+
+Task<void> TenantChangeLog::SendAnnouncement(Selection selection, FleetClock& clock) {
+  std::set<Address> recipients = announcement_.unconfirmed_addresses;
+  if (recipients.empty()) co_return;
   proto::NodeMessage message;
   proto::TenantLogHolders& announcement = *message.mutable_tenant_log_holders();
-  announcement.set_term(term);
-  announcement.set_number(++announcement_count_);
+  announcement.set_term(announcement_.term);
+  announcement.set_number(announcement_.number);
   // A recovery raises the term above its own time in seconds.
   announcement.set_unix_time_ms(
-      std::max(clock.GetTimeMs(), (static_cast<int64_t>(term) - 1) * 1000));
-  std::vector<std::string>& addresses = selection.registered_node_addresses;
+      std::max(clock.GetTimeMs(), (static_cast<int64_t>(announcement_.term) - 1) * 1000));
+  const std::vector<std::string>& addresses = selection.registered_node_addresses;
   announcement.mutable_registered_node_addresses()->Assign(addresses.begin(), addresses.end());
-  std::vector<SwitchId> holder_ids;
   for (const Holder& holder : selection.holders) {
     proto::Peer& peer = *announcement.add_holders();
     peer.set_switch_id(holder.switch_id);
     peer.set_incarnation(holder.incarnation);
     peer.set_node_address(holder.node_address.ToString());
-    holder_ids.push_back(holder.switch_id);
-    std::erase(addresses, peer.node_address());
   }
-  SendToHolders(message, selection.holders);
-  spdlog::info("the switches {} hold the tenant changes", fmt::join(holder_ids, ", "));
+  proto::NodeMessage read;
+  read.set_read_tenant_log(announcement_.call_id);
+  // No entry has this time, so the answer has only the announcement's term and number.
+  read.set_tenant_change_unix_us(-1);
+  const auto send_to = [&](Address address) {
+    bus_.SendToNode(address, message);
+    bus_.SendToNode(address, read);
+  };
+  for (const Holder& holder : selection.holders) {
+    if (recipients.erase(holder.node_address) > 0) send_to(holder.node_address);
+  }
   announcement.clear_registered_node_addresses();
-  for (size_t count = 0; const std::string& text : addresses) {
-    if (const auto address = Address::Parse(text); address.ok()) bus_.SendToNode(*address, message);
+  for (size_t count = 0; const Address address : recipients) {
+    send_to(address);
     if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
   }
 }

@@ -35,14 +35,17 @@ class TenantChangeLog {
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Takes a switch's confirmation, or passes it on to the replica that waits for it.
-  void HandleLog(const proto::TenantLog& log);
+  void HandleLog(Address sender, const proto::TenantLog& log);
+  // Takes a switch's answer to the read of an Append.
+  void ConfirmAppend(const proto::TenantLog& log);
 
   // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
   // from all copies.
   void MergeEntries(const proto::TenantLog& log, Records& records) const;
 
   // While this replica leads a confirmed ledger, sends the stored records to each holder that
-  // is new or has restarted, and then announces the holders.
+  // is new or has restarted, and announces the holders once one of them has all. Repeats both
+  // until each recipient has confirmed them.
   Task<void> RefillForever(store::StoreClient& store, FleetClock& clock);
 
  private:
@@ -70,11 +73,33 @@ class TenantChangeLog {
     bool is_confirmed = false;
   };
 
+  struct Refill {
+    // The holders that have not confirmed `entry_messages`.
+    Holders unfilled;
+    uint64_t call_id = 0;
+    std::vector<proto::NodeMessage> entry_messages;
+    // A holder has confirmed the stored records since the holders last changed.
+    bool is_confirmed = false;
+  };
+
+  struct Announcement {
+    uint64_t term = 0;
+    uint64_t number = 0;
+    uint64_t call_id = 0;
+    std::set<Address> unconfirmed_addresses;
+  };
+
+  uint64_t MakeCallId() { return ++call_count_ << 32 | bus_.own_id(); }
   // Sends the entry and the read of it once. FAILED_PRECONDITION: another attempt may succeed.
   Task<absl::Status> TryAppend(uint64_t call_id, bool is_repeat, TimePoint deadline);
   Task<Selection> ChooseHolders();
-  Task<void> AnnounceHolders(Selection selection, uint64_t term, FleetClock& clock);
-  Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);
+  void StartRefill(const Holders& former_holders, const Holders& holders);
+  // Sends to `refill_.unfilled`, and waits briefly for the first confirmation.
+  Task<absl::Status> SendStoredRecords(store::StoreClient& store);
+  void ConfirmRefill(Address sender, const proto::TenantLog& log);
+  void StartAnnouncement(const Selection& selection, uint64_t term);
+  // Sends to `announcement_.unconfirmed_addresses`.
+  Task<void> SendAnnouncement(Selection selection, FleetClock& clock);
   proto::NodeMessage MakeEntryMessage(const proto::TenantLogEntry& entry) const;
   void SendToHolders(const proto::NodeMessage& message, const Holders& holders) const;
   std::string ComputeEntryMac(std::string_view body) const;
@@ -87,7 +112,9 @@ class TenantChangeLog {
   SharedRead<Selection> holder_read_;
   // By call ID, whose low 32 bits are the ID of this replica.
   std::map<uint64_t, PendingAppend> appends_;
-  uint64_t append_count_ = 0;
+  Refill refill_;
+  Announcement announcement_;
+  uint64_t call_count_ = 0;
   uint64_t announcement_count_ = 0;
 };
 

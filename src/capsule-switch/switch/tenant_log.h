@@ -32,7 +32,8 @@ class TenantLog {
     holders_time_ = now;
   }
 
-  // Unless `change_unix_us` is 0, it copies only the entries of that time, and no holders.
+  // Unless `change_unix_us` is 0, it copies only the entries of that time, and of the holders
+  // only the term and the number.
   void CopyTo(TimePoint now, int64_t change_unix_us, proto::TenantLog& log) const {
     for (auto entry = entries_.lower_bound({change_unix_us, ""});
          entry != entries_.end() && (change_unix_us == 0 || entry->first == change_unix_us);
@@ -40,7 +41,12 @@ class TenantLog {
       log.add_entries(entry->second);
     }
     log.set_max_evicted_unix_us(max_evicted_unix_us_);
-    if (!holders_ || change_unix_us != 0) return;
+    if (!holders_) return;
+    if (change_unix_us != 0) {
+      log.mutable_holders()->set_term(holders_->term());
+      log.mutable_holders()->set_number(holders_->number());
+      return;
+    }
     *log.mutable_holders() = *holders_;
     log.mutable_holders()->set_unix_time_ms(holders_->unix_time_ms() +
                                             (now - holders_time_) / std::chrono::milliseconds(1));

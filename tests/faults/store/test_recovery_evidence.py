@@ -32,6 +32,8 @@ from store.test_recovery_replaced_switch import add_switch
 from store.test_store_recovery import TENANT_LOG_CAPACITY, restart_switches
 
 OVERRIDES = (*RESTART_OVERRIDES, "--accept-unlisted-switches")
+# The leader repeats an unconfirmed refill or announcement after at most 4 s.
+RESEND_WAIT_S = 7
 
 
 def change_tenants_after_backup(fleet):
@@ -141,6 +143,52 @@ def test_tenant_change_is_acknowledged_only_once_a_holder_has_it():
     assert not fleet.run_cli("tenant", "show", "acme")["suspended"]
     check_promise(not suspension.ok, "the recovery lifted an acknowledged suspension")
     assert suspension.code in ("UNAVAILABLE", "DEADLINE_EXCEEDED")
+
+
+def reject_connections_to(fleet, *nodes):
+    clear_filter_rules()
+    addresses = ", ".join(fleet.get_ip(node) for node in nodes)
+    add_filter_rules(f"ip daddr {{ {addresses} }} tcp dport 7411 reject with tcp reset")
+
+
+@pytest.mark.parametrize("rejecting_nodes", [["s1"], ["s1", "s2", "s3"]], ids="-".join)
+def test_lost_refill_is_repeated_after_the_only_holder_of_a_change_restarts(rejecting_nodes):
+    fleet = start_fleet(3)
+    save_backup(fleet)
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3])
+    reject_connections_to(fleet, "s2", "s3")
+    fleet.connect_api().call("CreateTenant", name="acme")
+    reject_connections_to(fleet, *rejecting_nodes)
+    fleet.kill("s1")
+    fleet.start("s1")
+    wait_until(lambda: fleet.read_log("s1").count("receives capsules") == 2)
+    time.sleep(2)
+    clear_filter_rules()
+    time.sleep(RESEND_WAIT_S)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+
+    names = [tenant["name"] for tenant in fleet.run_cli("tenant", "list")["tenants"]]
+    check_promise(names == ["acme"], f"the tenants are {names}")
+
+
+def test_lost_announcement_is_repeated():
+    fleet = start_fleet(5)
+    save_backup(fleet)
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3, 4, 5])
+    reject_connections_to(fleet, "s5")
+    fleet.kill("s1")
+    assert poll_for_tenant_log_holders(fleet, [2, 3, 4, 5])
+    time.sleep(1)
+    clear_filter_rules()
+    time.sleep(RESEND_WAIT_S)
+
+    restore_backup(fleet)
+    fleet.kill("s2", "s3", "s4")
+
+    # The former announcement would name switch 1 first.
+    check_refusal(fleet, "hold tenant changes, switch 2 at", ["--accept-lost-tenant-changes"])
 
 
 def test_recovery_needs_no_switch_that_holds_no_copies():
