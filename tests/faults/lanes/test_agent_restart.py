@@ -1,8 +1,10 @@
-"""The agent restarts while its tenant makes no call."""
+"""The agent restarts or stalls while its tenant makes no call."""
 
+import signal
 import time
 
-from harness import check_promise, run_in_background, wait_until
+import pytest
+from harness import check_promise, known_bug, run_in_background, wait_until
 from harness.callers import Caller
 from harness.tenant_hosts import LAN_NETWORK, TenantHost, has_lane, start_fleet_on_lan
 
@@ -46,6 +48,26 @@ def test_idle_channel_continues_after_the_switch_has_forgotten_its_lane():
     time.sleep(12)
     caller.take_outcomes()
     outcomes = caller.take_outcomes("assert max(totals) == len(totals), 'a capsule ran twice'")
+    check_promise(outcomes == {"replied": 20}, outcomes)
+
+
+@pytest.mark.parametrize(
+    ("idle_s", "poll_delay_s"),
+    [
+        pytest.param(1, 2, marks=known_bug("B882", is_deterministic=False)),
+        pytest.param(25, 0, marks=known_bug("B883", is_deterministic=False)),
+    ],
+)
+def test_capsules_that_a_stalled_agent_has_not_sent_are_answered(idle_s, poll_delay_s):
+    fleet, host = start_fleet_on_lan(), TenantHost(2)
+    caller = Caller(fleet, host, timeout_s=1.0)
+    caller.wait_for_lane()
+    caller.take_outcomes("batch_size, interval_s = 0, 600")
+    host.agent.send_signal(signal.SIGSTOP)
+    time.sleep(idle_s)
+    submit = "for _ in range(20): channel.submit(allocation, program)"
+    caller.take_outcomes(f"{submit}\nchannel.flush()\ntime.sleep({poll_delay_s})")
+    outcomes = caller.take_outcomes()
     check_promise(outcomes == {"replied": 20}, outcomes)
 
 
