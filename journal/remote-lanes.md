@@ -99,6 +99,6 @@ Ten runs of each, on 16 cores with a load of 150 to 200. No answer was wrong. Th
 ## Not done
 
 - Plain UDP is unchanged: sleeping tenants, and floods that displace other plain UDP tenants (K25).
-- Separate machines. Start an agent on each load host, open TCP to the data ports, and run the command in [performance.md](../docs/performance.md#the-whole-fleet) with 12 shards.
+- Separate machines. Start an agent on each load host, open TCP to the data ports, and run the command in [performance.md](../docs/performance.md#a-whole-site) with 12 shards.
 - The old agent left a host under 40,000 datagrams/s on plain UDP. Lanes have no such rule, so a quiet tenant pays for two more wake-ups.
 - With 4% loss and a faulty agent, on overloaded cores, a later history run had four timeouts. Their cause is not established. Three seeds passed on cores of their own.

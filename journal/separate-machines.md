@@ -55,3 +55,90 @@ alternating with 9.5 and 7.9 for release 0.2.1. There the last hosts were mostly
 2. Fixed timeouts of 25 to 150 ms take the resulting delay for a failure.
 3. Each fallback sends more packets than the path that it replaces: bypasses, each tenant's own relay, and tunnels.
 4. Credits do not bound the wait, so the fleet is still behind after the load has fallen.
+
+## After: 101e97b5
+
+Three runs on one set of hosts, alternating with 5569e67e and release 0.2.1, which has no agent. Steal on the load hosts was 3 to 11%. Latencies are the median host's.
+
+| Offered, M/s | Verified | p50, ms | p99, ms | 5569e67e: verified | p50, ms | 0.2.1: verified | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 0.48 | 100, 100, 100% | 16, 11, 11 | 79, 77, 108 | 87, 94, 95% | 25, 20, 16 | 96, 96, 95% | 12, 9, 18 | 147, 249, 224 |
+| 3.6 | 100, 100, 100% | 14, 12, 11 | 55, 78, 45 | 46, 72, 68% | 246, 106, 105 | 44, 46, 42% | 144, 122, 162 | 4,500 to 7,000 |
+| 7.2 | 99.99, 100, 100% | 14, 12, 12 | 54, 118, 42 | 19, 24, 21% | 766, 276, 387 | 40, 39, 33% | 83, 87, 110 | 4,000 to 12,000 |
+| **14.4** | **14.16, 14.33, 14.35 M** | **17, 12, 14** | **358, 276, 131** | 1.04, 1.18, 0.97 M | About 1,500 | 4.1, 5.1, 3.9 M | 89, 72, 83 | 5,700 to 9,100 |
+| 0.48 again | 100, 100, 99.99% | 10, 9, 10 | 40, 56, 115 | 71, 77, 65% | 35, 21, 82 | 93, 96, 89% | 11, 9, 9 | 302, 241, 887 |
+
+At 14.4 M/s the median host verified 100.00% in each run. No answer of 101e97b5 or 5569e67e was wrong. One run of 0.2.1 sent two packets of a balancer to a backend outside the pool.
+0.2.1 did much worse than on the earlier hosts, where it verified 7.9 and 9.5 M/s, and 99% at 3.6. The cause was not sought.
+
+**The limit on these hosts.** Before each round, bare links carried the same bytes with a send every 4 ms: a p50 of 3.6 and a p99 of 34 ms at 18 MB/s, and 4.5 and 63 ms at 66 MB/s.
+Those times start at the send. For 1.5 round trips, and 2 ms of waiting for each of the 1.5 sends of a load host, the limit is a p50 of about 8.5 ms at 3.6 M/s and 10 ms at 14.4.
+The p50 is **1.2 to 1.7 times that limit**, and 3 to 4 times one bare round trip. The p99 at 3.6 M/s is 1.3 to 2.3 times that of one bare round trip, and at 14.4 M/s **2.1 to 5.7 times**.
+
+### The hosts' time
+
+The third run. Slashes separate the median load host, the 90th percentile and the last.
+
+| Offered, M/s | 0.48 | 3.6 | 7.2 | 14.4 | 43.2, another run |
+|---|---|---|---|---|---|
+| p50, ms | 11 / 15 / 15 | 11 / 13 / 14 | 12 / 13 / 14 | 14 / 19 / 24 | 62 / 692 / 883 |
+| p99, ms | 108 / 137 / 138 | 45 / 50 / 51 | 42 / 46 / 46 | 131 / 1,091 / 1,127 | 1,187 / 1,582 / 2,123 |
+| A bare round trip beside it, p50 in ms | 4 | 4 | 4 | 4 | 6 |
+| A load host's packets, thousands/s; none dropped | 19 | 18 | 16 | 15 | 9 |
+| Its MB/s, and bytes for each capsule | 4, 100 | 19, 62 | 34, 57 | 66, 55 | 164, 52 |
+| Its UDP datagrams, thousands/s | 0.7 | 0.7 | 0.7 | 0.8 | 0.8 |
+| Its agent's cores: computing, sending | 0.3, 0.5 | 0.3, 0.5 | 0.4, 0.4 | 0.4, 0.4 | 0.7, 0.3 |
+| Its generator's cores: user, kernel. Polling counts | 3.4, 0.4 | 3.4, 0.4 | 3.4, 0.4 | 3.4, 0.4 | 3.6, 0.2 |
+| Four packet threads' cores: computing, sending, waiting or stolen | 0.4, 0.5, 3.1 | 0.7, 0.7, 2.6 | 0.9, 0.7, 2.4 | 1.2, 0.6, 2.2 | 2.2, 0.7, 1.1 |
+
+A host now sends fewer packets as its load rises. At the customer's load the machines still mostly wait, but only for the round trip. The allocators waited for their disks 4% of the time.
+
+**Why the last were last.** Ten of the 36 hosts of the three runs had a p99 near 1 s at 14.4 M/s. Four of them had 10 to 39% steal. The other six had under 4%, an idle network, and 1 to 11% of their capsules refused.
+
+### What each change gains
+
+Single runs on different hosts, so only the large steps are certain.
+
+| With | Verified of 3.6 M/s | Of 14.4 M/s | A load host at 3.6 M/s |
+|---|---|---|---|
+| 5569e67e | 64% | 1.1 M | 85,000 packets/s, 59 MB/s |
+| [Pacing](link-pacing.md) and the [frame encoding](frame-encoding.md) | 94 to 98% | 4.7 to 10.0 M | 12,000 to 17,000, 18 MB/s |
+| And [the library's timeouts and credits](slow-paths.md) | 100% | 14.15 M, or 12.1 from a cold start | 16,000, 18 MB/s |
+| And its rules for overload and a cold start | 100% | 14.40 M, or 14.3 from a cold start | 15,000, 18 MB/s |
+
+### Beyond the customer's load, and faults
+
+One run each, of 101e97b5.
+
+| Case | Result |
+|---|---|
+| 14.4 M/s from a cold start, then 19.2, 24 and 43.2 | 14.35, 18.95, 22.9 and **37.5 M/s**. Of 43.2, 12.6% were refused and 0.07% timed out. Earlier commits reached 32 to 39 |
+| Then 0.48 M/s | All verified, at a p50 of 11 ms. The p99 over the 10 s was 654 ms, which includes the generator's backlog of up to 1 s |
+| At 7.2 M/s an agent is killed, and a rack is cut off for 8 s | 99.0% verified in that phase. All 54 loss notices came within 1.6 s |
+| At 7.2 M/s all 12 agents are killed and restarted | 100.00% verified, at a p99 of 109 ms. Two earlier commits timed out 0.05 and 0.07% |
+
+Twice the peak was not run: at 43.2 M/s the generators already lag by up to 1 s.
+
+### On one machine
+
+Three alternating runs on 32 idle vCPUs, of 5569e67e and fdfd6570, with up to 2.2% steal.
+
+| Case | 5569e67e | New |
+|---|---|---|
+| Saturation on local lanes, M/s | 20.6, 20.4, 22.7 | 21.0, 20.0, 23.1 |
+| p99 at 4.8 M/s through agents, ms | 3.6, 5.3, 2.8 | 4.6, 5.5, 3.1 |
+
+So local lanes lost nothing, and the p99 through agents is 0.2 to 1 ms worse. It misses the target of 3 ms.
+
+## What stands in the way
+
+The tail at 14.4 M/s belongs to a few hosts whose capsules are refused although their network is idle. By reading, the cause is a hot tenant's endpoint, whose ring holds 1,000 to 2,000 forwards for a round trip of 15 ms (B902).
+**That is not confirmed.** A build with rings of four times the size ran twice, around one run without it, from a cold start:
+
+| Rings | Verified of 14.4, 19.2 and 24 M/s | The median host's p99, ms |
+|---|---|---|
+| Four times the size, with 13% steal | 92.8, 94.4, 93.9% | 1,200, 759, 945 |
+| Unchanged, with 6% | 99.99, 98.6, 92.0% | 38, 48, 1,064 |
+| Four times the size, with 8% | 100, 99.5, 99.4% | 79, 90, 228 |
+
+The hosts' noise exceeds the effect. Larger rings would also quadruple the memory that a tenant can make a switch hold, so they were not kept. The next step is to count refusals by tenant and cause.

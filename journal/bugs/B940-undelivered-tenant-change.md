@@ -21,5 +21,5 @@ The leader repeats an unconfirmed refill or announcement, at intervals that grow
 **Cost.** A refilled holder sends its whole log once, and each switch answers an announcement. A registered switch that is down or runs 0.3.0 gets the
 announcement again every 2 to 4 s.
 
-**What remains.** A switch can confirm a change before any announcement that names it has arrived. A recovery misses that change if no announced holder
+**What remains (B942).** A switch can confirm a change before any announcement that names it has arrived. A recovery misses that change if no announced holder
 received it, that switch fails, and the store is lost before the next refill. This follows from the code, and no test shows it.
