@@ -77,6 +77,12 @@ Task<void> FleetClock::SynchronizeForever() {
   }
 }
 
+Task<void> FleetClock::WaitUntilShared() {
+  const milliseconds lead(GetTimeMs() - absl::ToUnixMillis(absl::Now()));
+  // One interval to store it, one to read it, and one for a conflict or a slow store.
+  if (lead > kClockSynchronizationInterval) co_await SleepFor(3 * kClockSynchronizationInterval);
+}
+
 Task<absl::Status> FleetClock::Synchronize() {
   store::Transaction transaction;
   transaction.guard_key = kClockKey;

@@ -39,6 +39,9 @@ class FleetClock {
   // Adopts the stored time if that is later, and otherwise replaces it. ABORTED: a new offset of
   // the wall clock is not stored yet.
   Task<absl::Status> Synchronize();
+  // If the fleet's time is ahead of the wall clock, waits until the other replicas have had time to
+  // reach its present value. Until then, their request IDs seem older than this replica's results.
+  Task<void> WaitUntilShared();
 
  private:
   // This replica's wall clock, or the most advanced other one if that is over 1 s behind.

@@ -94,6 +94,8 @@ Task<absl::Status> OperatorApi::PrepareRecovery(Caller caller,
   step.set_min_unix_time_ms(evidence.unix_time_ms);
   CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, std::move(evidence.copies),
                                                           recovery.keep_credentials(), fence));
+  // A copy of the call on another replica needs the new time for its own wait at the end.
+  co_await clock_.WaitUntilShared();
   if (!recovery.keep_credentials()) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials(fence, caller.deadline));
   }
@@ -139,6 +141,8 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
     result.add_recovered_cells(cell);
   // A replica refuses tenants' calls until it has heard that the halt is over.
   co_await SleepFor(2 * kHeartbeatInterval);
+  // The leader refuses IDs from before its time of the recovery, and an adopted time lags.
+  co_await clock_.WaitUntilShared();
   co_return result;
 }
 

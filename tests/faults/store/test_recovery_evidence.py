@@ -286,6 +286,8 @@ def test_recovery_takes_the_time_from_a_switch_that_the_backup_lacks():
 
     restore_backup(fleet)
     fleet.run_cli("recover")
+    times_ms = [fleet.connect_api(node).call("GetAllocators").time_ms for node in fleet.allocators]
+    check_promise(max(times_ms) - min(times_ms) < 100_000, f"the fleet's times are {times_ms}")
     fleet.run_cli("switch", "remove", 1, "--force")
 
     fleet.wait_until_ready()
