@@ -9,3 +9,6 @@
 **Test.** `test_client_keeps_its_connection_after_it_cancels_all_its_calls`.
 
 **Cost.** A hostile client gets more resets from each connection. Its reading time and its calls are limited as before.
+
+That test first paused the switches, and failed once in CI before it reached its check: without voters the allocator refuses the creates after about 1 s, so a slow start left too few to cancel.
+It now pauses the allocator, and requires that all 2,000 calls are cancelled instead of 1,500. It fails on 5569e67e in 6 of 6 runs.

@@ -65,11 +65,12 @@ def test_client_keeps_its_connection_after_it_cancels_all_its_calls():
         return {line.split()[2] for line in lines}
 
     addresses = list_client_addresses()
-    fleet.pause(*fleet.switches)
+    # A running allocator would refuse some of the calls before they are cancelled.
+    fleet.pause("a1")
     calls = [api.start_call("CreateAllocation", spec=make_spec(1)) for _ in range(2000)]
     time.sleep(0.3)
-    assert sum(call.future.cancel() for call in calls) > 1500
-    fleet.resume(*fleet.switches)
+    assert all(call.future.cancel() for call in calls)
+    fleet.resume("a1")
 
     wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
     check_promise(list_client_addresses() <= addresses, "the client needed a new connection")
