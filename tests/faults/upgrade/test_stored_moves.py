@@ -44,6 +44,10 @@ def list_backups():
 
 def create_fleet(directory):
     """Has the stored fleet file and credential key, with new certificates. No node runs."""
+    # The test binds the stored endpoints, whose ports the kernel could give to any other socket.
+    specs = [entry["spec"] for entry in read_json(directory, "expected.json")["allocations"]]
+    ports = {address.split(":")[1] for spec in specs for address in spec.get("endpoints", [])}
+    Path("/proc/sys/net/ipv4/ip_local_reserved_ports").write_text(",".join(ports))
     fleet = Fleet(9, 3, allocator_count=1)
     fleet.write_fleet_file()
     shutil.copyfile(directory / "fleet.toml", fleet.fleet_path)
