@@ -15,6 +15,7 @@ namespace capsule::history {
 namespace {
 
 constexpr auto kTimeout = std::chrono::seconds(30);
+constexpr Micros kMovePollInterval = kMillisecond;
 
 // Stops the thread named "packet" of the child process `pid`, and returns its ID.
 absl::StatusOr<pid_t> StopPacketThread(pid_t pid) {
@@ -42,17 +43,19 @@ absl::StatusOr<FaultKind> GetLauncherFault(const std::string& kind) {
 FaultInjector::FaultInjector(Recording& recording, LocalCluster& cluster)
     : recording_(recording), cluster_(cluster), random_(recording.MakeRandom()) {}
 
-void FaultInjector::ObserveRecord(const AllocationInfo& info) {
-  if (info.state != AllocationState::kMoving || info.move_destination_switch_id == 0) return;
-  const std::lock_guard lock(mutex_);
-  move_ = info;
-  move_started_.notify_one();
-}
-
+// Reads the leader's records, because a watch skips a move that ends within one tick of the leader.
 absl::StatusOr<AllocationInfo> FaultInjector::WaitForMove() {
-  std::unique_lock lock(mutex_);
-  move_.reset();
-  if (move_started_.wait_for(lock, kTimeout, [&] { return move_.has_value(); })) return *move_;
+  const std::unique_ptr<Client> client = ConnectClient(recording_.operator_options());
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    for (AllocationInfo& info : client->ListAllocations().value_or(std::vector<AllocationInfo>{})) {
+      if (info.tenant.starts_with(recording_.tenant_prefix()) &&
+          info.state == AllocationState::kMoving && info.move_destination_switch_id != 0) {
+        return std::move(info);
+      }
+    }
+    recording_.SleepUntil(recording_.GetTime() + kMovePollInterval);
+  }
   return absl::DeadlineExceededError("no move started");
 }
 

@@ -1,10 +1,6 @@
 // Runs the episodes of a scenario on a local cluster and records the faults.
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-#include <optional>
-
 #include "history/scenarios.h"
 #include "launcher/local_cluster.h"
 
@@ -14,8 +10,6 @@ class FaultInjector {
  public:
   FaultInjector(Recording& recording, LocalCluster& cluster);
 
-  // Thread-safe. Takes every record of the watch stream.
-  void ObserveRecord(const AllocationInfo& info);
   // Returns when the fleet is ready again. Always call it on the same thread, as ptrace requires.
   absl::Status RunEpisode(const Episode& episode);
 
@@ -37,10 +31,6 @@ class FaultInjector {
   Recording& recording_;
   LocalCluster& cluster_;
   std::mt19937_64 random_;
-  std::mutex mutex_;
-  std::condition_variable move_started_;
-  // Guarded by mutex_.
-  std::optional<AllocationInfo> move_;
 };
 
 }  // namespace capsule::history

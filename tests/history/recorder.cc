@@ -41,7 +41,6 @@ class Recorder {
       if (!info.tenant.starts_with(recording_.tenant_prefix())) return;
       recording_.Append(&History::records, recording_.MakeRecord(info));
       raw_client_.AddRoute(info);
-      if (injector_) injector_->ObserveRecord(info);
     });
     CAPSULE_RETURN_IF_ERROR(CreateTenants());
     CAPSULE_RETURN_IF_ERROR(StartConsolidation());
