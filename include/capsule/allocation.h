@@ -64,7 +64,7 @@ struct AllocationSpec {
   std::string anti_affinity_group{};
   // Placement hint, used until the rate has been measured.
   uint32_t expected_packets_per_s = 0;
-  // The allocation is deleted after this long without a capsule or a change. 0: never.
+  // It is deleted after this long without a capsule, a memory command or a change. 0: never.
   uint32_t ttl_s = 0;
   // Up to kMaxMetadataBytes of the tenant's own configuration. The allocator stores them, so they
   // survive the loss of a switch and reach every handle. A load balancer keeps its pool here.

@@ -17,7 +17,7 @@ struct TenantUsage {
   uint64_t capsule_count = 0;
   // The integral of `word_count` over time.
   double word_hours = 0;
-  // The memory that counts toward the quota now.
+  // The memory of the tenant's allocations now, in whole blocks.
   uint64_t word_count = 0;
   // The events that may have left use uncounted, such as crashes, failovers and restores.
   uint64_t gap_count = 0;

@@ -30,10 +30,10 @@ def test_stub_declares_every_method_with_its_parameter_names() -> None:
                 assert parameters == [one.arg for one in method.args.args + method.args.kwonlyargs]
 
 
-def test_manual_examples_type_check_and_run(own_cluster: CliRunner) -> None:
+def test_manual_examples_type_check_and_run_twice(own_cluster: CliRunner) -> None:
     manual = (SOURCE_DIRECTORY / "docs" / "python.md").read_text()
     blocks = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
     assert blocks
     (own_cluster.directory / "manual.py").write_text("\n".join(blocks))
-    for arguments in (["-m", "mypy", "--strict", "manual.py"], ["manual.py"]):
+    for arguments in (["-m", "mypy", "--strict", "manual.py"], ["manual.py"], ["manual.py"]):
         subprocess.run([sys.executable, *arguments], cwd=own_cluster.directory, check=True)
