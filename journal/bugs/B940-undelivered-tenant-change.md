@@ -21,5 +21,4 @@ The leader repeats an unconfirmed refill or announcement, at intervals that grow
 **Cost.** A refilled holder sends its whole log once, and each switch answers an announcement. A registered switch that is down or runs 0.3.0 gets the
 announcement again every 2 to 4 s.
 
-**What remains (B942).** A switch can confirm a change before any announcement that names it has arrived. A recovery misses that change if no announced holder
-received it, that switch fails, and the store is lost before the next refill. This follows from the code, and no test shows it.
+A switch could still confirm a change before an announcement had named it: see [B942](B941-B942-recovery-trusts-the-wrong-logs.md).

@@ -17,7 +17,7 @@ capsule_add_library(capsule_replica
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
           fleet_observer.cc tenant_cache.cc tenant_change_log.cc tenant_directory.cc
           authorization.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
-          evidence_collector.cc recovery_evidence.cc release_gate.cc
+          evidence_collector.cc recovery_evidence.cc release_gate.cc tenant_log_record.cc
   DEPENDS capsule_hashing capsule_migration capsule_monitor capsule_store capsule_watch
           nlohmann_json::nlohmann_json)
 

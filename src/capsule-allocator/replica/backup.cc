@@ -10,6 +10,7 @@
 #include "ledger/ledger_format.h"
 #include "migration/merge_steps.h"
 #include "migration/store_format.h"
+#include "replica/tenant_log_record.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -61,6 +62,18 @@ absl::Status HaltLedger(proto::StoreBackup& backup) {
   head.set_confirmation(proto::LedgerHead::CONFIRMATION_DENIED);
   head.clear_cold_start_renewal();
   head.SerializeToString(&head_value);
+  return absl::OkStatus();
+}
+
+// A restored store has the history of its backup, however early that was saved.
+absl::Status MarkHistoryAsUsed(proto::StoreBackup& backup) {
+  for (proto::StoreBackup::Entry& entry : *backup.mutable_entries()) {
+    if (entry.key() != kTenantLogKey) continue;
+    CAPSULE_ASSIGN_OR_RETURN(auto record,
+                             ParseRecord<proto::TenantLogRecord>(entry.key(), entry.value()));
+    record.clear_is_unused();
+    entry.set_value(record.SerializeAsString());
+  }
   return absl::OkStatus();
 }
 
@@ -235,6 +248,7 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
   }
   CAPSULE_RETURN_IF_ERROR(CheckVersion(path.string(), file.backup.version()));
   CAPSULE_RETURN_IF_ERROR(HaltLedger(file.backup));
+  CAPSULE_RETURN_IF_ERROR(MarkHistoryAsUsed(file.backup));
   return file;
 }
 
@@ -270,7 +284,11 @@ Task<absl::Status> InitializeStore(store::StoreClient& store,
     store::Transaction transaction{kFormatKey, *value, {}, {}};
     format.set_version(kFormatVersion);
     format.set_cell_count(1);
-    if (file != nullptr) AddRestoreBatch(*file, format, transaction);
+    if (file != nullptr) {
+      AddRestoreBatch(*file, format, transaction);
+    } else if (!value->has_value()) {
+      transaction.puts.push_back(MakeFirstTenantLogRecord());
+    }
     transaction.puts.push_back({kFormatKey, format.SerializeAsString()});
     co_await Commit(store, transaction);
   }

@@ -23,15 +23,19 @@ std::string ComputeFleetDigest(const Fleet& fleet) {
   return ComputeMac(std::string(kMacKeyBytes, '\0'), text);
 }
 
+HolderSet GetAnnouncedHolders(const RecoveryEvidence& evidence) {
+  HolderSet holders;
+  if (!evidence.holders) return holders;
+  for (const proto::Peer& holder : evidence.holders->holders()) {
+    const absl::StatusOr<Address> address = Address::Parse(holder.node_address());
+    if (address.ok()) holders[*address] = holder.switch_id();
+  }
+  return holders;
+}
+
 std::set<Address> ListUnansweredSwitches(const RecoveryEvidence& evidence) {
   std::set<Address> addresses = evidence.listed_addresses;
-  if (evidence.holders) {
-    for (const proto::Peer& holder : evidence.holders->holders()) {
-      if (const auto address = Address::Parse(holder.node_address()); address.ok()) {
-        addresses.insert(*address);
-      }
-    }
-  }
+  for (const auto& [address, switch_id] : GetAnnouncedHolders(evidence)) addresses.insert(address);
   std::erase_if(addresses,
                 [&](Address address) { return evidence.incarnations.contains(address); });
   return addresses;
@@ -57,11 +61,13 @@ ResultTask<RecoveryEvidence> EvidenceCollector::Collect(Fleet current_fleet,
                                                         proto::RecoverFleetRequest request,
                                                         TimePoint deadline) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto stored_records, co_await ReadTenantRecords(store_));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto log_record, co_await ReadTenantLogRecord(store_));
   const uint64_t call_id = GenerateRandomUint64();
   RecoveryEvidence& evidence = collections_[call_id];
   evidence.listed_addresses = std::move(listed_addresses);
   evidence.fleet_digest = ComputeFleetDigest(current_fleet);
   evidence.stored_records = std::move(stored_records);
+  if (!log_record.is_unused()) evidence.history_id = log_record.history_id();
   for (const AllocatorConfig& config : fleet_.allocators) {
     if (config.id != bus_.own_id()) evidence.other_fleet_digests[config.id];
   }
@@ -77,6 +83,9 @@ ResultTask<RecoveryEvidence> EvidenceCollector::Collect(Fleet current_fleet,
   }
   auto node = collections_.extract(call_id);
   CAPSULE_CO_RETURN_IF_ERROR(node.mapped().Check(request));
+  // The store may have lost the write of this set, and the switches still name it.
+  CAPSULE_CO_RETURN_IF_ERROR(
+      (co_await AddHolderSet(store_, /*term=*/0, GetAnnouncedHolders(node.mapped()))).status());
   co_return std::move(node.mapped());
 }
 

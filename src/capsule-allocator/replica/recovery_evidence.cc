@@ -17,10 +17,13 @@ constexpr size_t kMaxNamedSwitches = 12;
 
 // Each function that describes a gap returns an empty string if there is none.
 
-// The switches have a copy of every stored record, unless they have followed another store since,
-// such as an empty one that started after a power loss.
+// The switches may have followed another store since, such as an empty one that started after a
+// power loss. A store on older disks has the same history ID, but lacks stored records.
 std::string DescribeHistoryGap(const RecoveryEvidence& evidence) {
   if (!evidence.holders) return "no switch that answers remembers the fleet";
+  if (evidence.history_id && *evidence.history_id != evidence.holders->history_id()) {
+    return "no switch that answers remembers this store, because they have followed another since";
+  }
   for (const auto& [name, record] : evidence.stored_records) {
     const auto copy = evidence.copies.find(name);
     if (record.change_unix_us() > evidence.max_evicted_unix_us &&

@@ -26,6 +26,8 @@ struct RecoveryEvidence {
   std::set<Address> listed_addresses;
   std::string fleet_digest;
   std::map<std::string, proto::TenantRecord> stored_records;
+  // Absent: the store is new, so the logs of any history are its evidence.
+  std::optional<uint64_t> history_id;
 
   // Of each other allocator, by ID. Absent: it has not answered.
   std::map<uint32_t, std::optional<std::string>> other_fleet_digests;

@@ -122,7 +122,7 @@ void Replica::CreateComponents() {
   balancer_.emplace(liveness_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
-  tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
+  tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_, *store_);
   evidence_collector_.emplace(fleet, *bus_, *store_, *tenant_log_);
   tenants_.emplace(io_context_, *store_, fleet);
   policy_reconciler_.emplace(*host_, *router_, *tenants_);
@@ -202,7 +202,7 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   SpawnTask(io_context_, DeleteStoredRequestTimes(*store_));
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
-  SpawnTask(io_context_, tenant_log_->RefillForever(*store_, *clock_));
+  SpawnTask(io_context_, tenant_log_->RefillForever(*clock_));
   SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(), MaintainStandbyConnections(options_.fleet, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
@@ -362,7 +362,8 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return host_->event_log().AddEvents(message.events());
     case proto::ReplicaMessage::kTenantLog:
       return asio::post(io_context_, [this, message = std::move(message)] {
-        tenant_log_->ConfirmAppend(message.tenant_log());
+        const auto sender = Address::Parse(message.tenant_log().node_address());
+        if (sender.ok()) tenant_log_->ConfirmAppend(*sender, message.tenant_log());
       });
     case proto::ReplicaMessage::kFleetFileRequest:
     case proto::ReplicaMessage::kFleetFileReport:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string_view>
 #include <unordered_set>
@@ -33,6 +34,14 @@ bool HasAllEntries(const proto::TenantLog& log, std::span<const proto::NodeMessa
     return log.max_evicted_unix_us() >= message.tenant_change_unix_us() ||
            entries.contains(message.tenant_log_entry());
   });
+}
+
+absl::Status MakeMissingCopyError(const HolderSet& holders) {
+  return MakeError(
+      absl::StatusCode::kFailedPrecondition,
+      "no switch has confirmed its copy; the allocators must reach one of the "
+      "switches {} over TCP. If all are powered off for good, remove them with --force",
+      fmt::join(std::views::values(holders), ", "));
 }
 
 }  // namespace
@@ -76,8 +85,10 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
 Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
                                               TimePoint deadline) {
   const PendingAppend& append = appends_.at(call_id);
-  const std::function<Task<Selection>()> choose = [this] { return ChooseHolders(); };
-  const auto selection = co_await holder_read_.Get(choose);
+  const std::function<ResultTask<Recipients>()> choose = [this] { return ChooseRecipients(); };
+  const auto choice = co_await recipient_read_.Get(choose);
+  if (!choice->ok()) co_return absl::FailedPreconditionError(choice->status().message());
+  const Recipients& recipients = **choice;
   proto::LedgerRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
@@ -86,26 +97,48 @@ Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
   proto::NodeMessage& read = *barrier.mutable_tenant_log_read();
   read.set_read_tenant_log(call_id);
   read.set_tenant_change_unix_us(append.entry_message.tenant_change_unix_us());
-  for (const Holder& holder : selection->holders) {
-    barrier.add_tenant_log_switch_ids(holder.switch_id);
+  for (const auto& [address, switch_id] : recipients.holders) {
+    barrier.add_tenant_log_switch_ids(switch_id);
+    bus_.SendToNode(address, append.entry_message);
+    // The leader may reach no holder.
+    if (is_repeat) bus_.SendToNode(address, read);
   }
-  SendToHolders(append.entry_message, selection->holders);
-  // The leader may reach no holder.
-  if (is_repeat) SendToHolders(read, selection->holders);
 
   const absl::Status confirmation = host_.CheckConfirmation();
   // The record is committed, so the error must be an unknown outcome.
   if (!confirmation.ok()) co_return absl::UnavailableError(confirmation.message());
   CAPSULE_CO_RETURN_IF_ERROR((co_await router_.Call(barrier, deadline)).status());
   const TimePoint end_time = std::min(deadline, Clock::now() + kCopyConfirmationTimeout);
-  while (!append.is_confirmed && !selection->holders.empty()) {
-    if (Clock::now() >= end_time) {
-      co_return absl::FailedPreconditionError(
-          "no switch has confirmed its copy; the allocators must reach the switches over TCP");
+  const auto has_copy = [&append](const auto& holder) {
+    return append.confirmed_addresses.contains(holder.first);
+  };
+  for (const HolderSet& holders : recipients.required_sets) {
+    while (std::ranges::none_of(holders, has_copy)) {
+      if (Clock::now() >= end_time) co_return MakeMissingCopyError(holders);
+      co_await SleepFor(std::chrono::milliseconds(1));
     }
-    co_await SleepFor(std::chrono::milliseconds(1));
   }
   co_return absl::OkStatus();
+}
+
+ResultTask<TenantChangeLog::Recipients> TenantChangeLog::ChooseRecipients() {
+  const Selection selection = co_await ChooseHolders();
+  Recipients recipients{MakeHolderSet(selection.holders), {}};
+  // The fleet has no switch.
+  if (recipients.holders.empty()) co_return recipients;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadTenantLogRecord(store_));
+  recipients.required_sets = ListHolderSets(record);
+  if (recipients.required_sets.empty()) recipients.required_sets.push_back(recipients.holders);
+  for (const HolderSet& holders : recipients.required_sets) {
+    recipients.holders.insert(holders.begin(), holders.end());
+  }
+  co_return recipients;
+}
+
+HolderSet TenantChangeLog::MakeHolderSet(const Holders& holders) {
+  HolderSet set;
+  for (const Holder& holder : holders) set[holder.node_address] = holder.switch_id;
+  return set;
 }
 
 void TenantChangeLog::HandleLog(Address sender, const proto::TenantLog& log) {
@@ -114,21 +147,25 @@ void TenantChangeLog::HandleLog(Address sender, const proto::TenantLog& log) {
     if (!fleet_.FindAllocator(replica_id).ok()) return;
     proto::ReplicaMessage message;
     *message.mutable_tenant_log() = log;
+    message.mutable_tenant_log()->set_node_address(sender.ToString());
     bus_.SendToReplica(replica_id, std::move(message));
   } else if (log.call_id() == refill_.call_id) {
     ConfirmRefill(sender, log);
   } else if (log.call_id() != announcement_.call_id) {
-    ConfirmAppend(log);
+    ConfirmAppend(sender, log);
   } else if (std::pair(log.holders().term(), log.holders().number()) >=
-             std::pair(announcement_.term, announcement_.number)) {
+                 std::pair(announcement_.term, announcement_.number) ||
+             // A switch of release 0.3.0 keeps no announcement, and no recovery trusts its log.
+             log.incarnation() == 0) {
     announcement_.unconfirmed_addresses.erase(sender);
   }
 }
 
-void TenantChangeLog::ConfirmAppend(const proto::TenantLog& log) {
+void TenantChangeLog::ConfirmAppend(Address sender, const proto::TenantLog& log) {
   const auto found = appends_.find(log.call_id());
   if (found == appends_.end()) return;
-  found->second.is_confirmed |= HasAllEntries(log, {&found->second.entry_message, 1});
+  PendingAppend& append = found->second;
+  if (HasAllEntries(log, {&append.entry_message, 1})) append.confirmed_addresses.insert(sender);
 }
 
 Task<TenantChangeLog::Selection> TenantChangeLog::ChooseHolders() {
@@ -170,7 +207,7 @@ void TenantChangeLog::SendToHolders(const proto::NodeMessage& message,
   for (const Holder& holder : holders) bus_.SendToNode(holder.node_address, message);
 }
 
-Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock& clock) {
+Task<void> TenantChangeLog::RefillForever(FleetClock& clock) {
   Selection current;
   bool is_announced = false;
   Backoff backoff(kMinRefillResendDelay, kMaxRefillResendDelay);
@@ -189,6 +226,11 @@ Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock&
     Selection selection = co_await ChooseHolders();
     if (selection.registered_node_addresses.empty()) continue;
     if (selection != current) {
+      // The store may have the set even if this fails, so an announcement must follow.
+      current.registered_node_addresses.clear();
+      auto record = co_await AddHolderSet(store_, leader.term, MakeHolderSet(selection.holders));
+      if (!record.ok()) continue;
+      log_record_ = *std::move(record);
       if (selection.holders != current.holders) StartRefill(current.holders, selection.holders);
       current = std::move(selection);
       is_announced = false;
@@ -197,12 +239,13 @@ Task<void> TenantChangeLog::RefillForever(store::StoreClient& store, FleetClock&
     }
     const bool is_due = Clock::now() >= send_time;
     if (is_due) {
-      const absl::Status status = co_await SendStoredRecords(store);
+      const absl::Status status = co_await SendStoredRecords();
       if (!status.ok()) continue;
       // Any holder can stand in for one that this replica does not reach.
       if (!refill_.is_confirmed) refill_.unfilled = current.holders;
       send_time = Clock::now() + backoff.TakeDelay();
     }
+    if (is_announced) co_await RemoveObsoleteSets();
     // Until then the former announcement makes a recovery ask for the former holders.
     if (!refill_.is_confirmed || (is_announced && !is_due)) continue;
     if (!std::exchange(is_announced, true)) StartAnnouncement(current, leader.term);
@@ -222,9 +265,9 @@ void TenantChangeLog::StartRefill(const Holders& former_holders, const Holders& 
   refill_ = std::move(refill);
 }
 
-Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store) {
+Task<absl::Status> TenantChangeLog::SendStoredRecords() {
   if (refill_.unfilled.empty()) co_return absl::OkStatus();
-  CAPSULE_CO_ASSIGN_OR_RETURN(Records records, co_await ReadTenantRecords(store));
+  CAPSULE_CO_ASSIGN_OR_RETURN(Records records, co_await ReadTenantRecords(store_));
   std::vector<proto::NodeMessage> messages;
   for (auto& [name, record] : records) {
     if (record.change_unix_us() == 0) continue;
@@ -256,11 +299,13 @@ void TenantChangeLog::ConfirmRefill(Address sender, const proto::TenantLog& log)
 }
 
 void TenantChangeLog::StartAnnouncement(const Selection& selection, uint64_t term) {
-  announcement_ = {term, ++announcement_count_, MakeCallId(), {}};
+  announcement_ = {term, ++announcement_count_,           MakeCallId(), {},
+                   {},   MakeHolderSet(selection.holders)};
   for (const std::string& text : selection.registered_node_addresses) {
     const absl::StatusOr<Address> address = Address::Parse(text);
-    if (address.ok()) announcement_.unconfirmed_addresses.insert(*address);
+    if (address.ok()) announcement_.registered_addresses.insert(*address);
   }
+  announcement_.unconfirmed_addresses = announcement_.registered_addresses;
   std::vector<SwitchId> holder_ids;
   for (const Holder& holder : selection.holders) holder_ids.push_back(holder.switch_id);
   spdlog::info("the switches {} hold the tenant changes", fmt::join(holder_ids, ", "));
@@ -273,6 +318,7 @@ Task<void> TenantChangeLog::SendAnnouncement(Selection selection, FleetClock& cl
   proto::TenantLogHolders& announcement = *message.mutable_tenant_log_holders();
   announcement.set_term(announcement_.term);
   announcement.set_number(announcement_.number);
+  announcement.set_history_id(log_record_.history_id());
   // A recovery raises the term above its own time in seconds.
   announcement.set_unix_time_ms(
       std::max(clock.GetTimeMs(), (static_cast<int64_t>(announcement_.term) - 1) * 1000));
@@ -300,6 +346,22 @@ Task<void> TenantChangeLog::SendAnnouncement(Selection selection, FleetClock& cl
     send_to(address);
     if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
   }
+}
+
+Task<void> TenantChangeLog::RemoveObsoleteSets() {
+  const auto is_obsolete = [this](const HolderSet& holders) {
+    if (holders == announcement_.holders) return false;
+    bool has_registered_member = false;
+    for (const auto& [address, switch_id] : holders) {
+      if (!announcement_.registered_addresses.contains(address)) continue;
+      if (!announcement_.unconfirmed_addresses.contains(address)) return true;
+      has_registered_member = true;
+    }
+    return !has_registered_member;
+  };
+  if (std::ranges::none_of(ListHolderSets(log_record_), is_obsolete)) co_return;
+  auto record = co_await RemoveHolderSets(store_, announcement_.term, is_obsolete);
+  if (record.ok()) log_record_ = *std::move(record);
 }
 
 void TenantChangeLog::MergeEntries(const proto::TenantLog& log, Records& records) const {

@@ -4,6 +4,11 @@
 // tenants. A recovery undoes that with the copies. They have a MAC under the credential key, so a
 // switch can lose an entry but cannot forge one. Every switch is told who holds the copies, so that
 // a recovery knows whose answers it needs.
+//
+// A recovery trusts the newest announcement that it hears of, which need not be the last one sent.
+// So the leader stores each set of holders before it refills them, and a change needs a copy in
+// every stored set. The leader removes a set once one of its members has a newer announcement: a
+// recovery that needs that member's answer then hears of it.
 #pragma once
 
 #include <map>
@@ -14,6 +19,7 @@
 #include "replica/fleet_clock.h"
 #include "replica/ledger_router.h"
 #include "replica/store_tasks.h"
+#include "replica/tenant_log_record.h"
 
 namespace capsule::replica {
 
@@ -27,17 +33,17 @@ class TenantChangeLog {
   using Records = std::map<std::string, proto::TenantRecord>;
 
   TenantChangeLog(const Fleet& fleet, const AllocatorSecrets& secrets, const ReplicaBus& bus,
-                  const LedgerHost& host, LedgerRouter& router)
-      : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
+                  const LedgerHost& host, LedgerRouter& router, store::StoreClient& store)
+      : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router), store_(store) {}
 
-  // Sends the committed `record`. Returns once a holder has it, and its loss from the store would
-  // be noticed.
+  // Sends the committed `record`. Returns once a holder of each stored set has it, and its loss
+  // from the store would be noticed.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Takes a switch's confirmation, or passes it on to the replica that waits for it.
   void HandleLog(Address sender, const proto::TenantLog& log);
   // Takes a switch's answer to the read of an Append.
-  void ConfirmAppend(const proto::TenantLog& log);
+  void ConfirmAppend(Address sender, const proto::TenantLog& log);
 
   // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
   // from all copies.
@@ -46,7 +52,7 @@ class TenantChangeLog {
   // While this replica leads a confirmed ledger, sends the stored records to each holder that
   // is new or has restarted, and announces the holders once one of them has all. Repeats both
   // until each recipient has confirmed them.
-  Task<void> RefillForever(store::StoreClient& store, FleetClock& clock);
+  Task<void> RefillForever(FleetClock& clock);
 
  private:
   // A switch that gets the copies.
@@ -70,7 +76,14 @@ class TenantChangeLog {
 
   struct PendingAppend {
     proto::NodeMessage entry_message;
-    bool is_confirmed = false;
+    std::set<Address> confirmed_addresses;
+  };
+
+  struct Recipients {
+    // The selected holders and those of `required_sets`.
+    HolderSet holders;
+    // A member of each must confirm its copy.
+    std::vector<HolderSet> required_sets;
   };
 
   struct Refill {
@@ -87,19 +100,25 @@ class TenantChangeLog {
     uint64_t number = 0;
     uint64_t call_id = 0;
     std::set<Address> unconfirmed_addresses;
+    std::set<Address> registered_addresses;
+    HolderSet holders;
   };
 
   uint64_t MakeCallId() { return ++call_count_ << 32 | bus_.own_id(); }
   // Sends the entry and the read of it once. FAILED_PRECONDITION: another attempt may succeed.
   Task<absl::Status> TryAppend(uint64_t call_id, bool is_repeat, TimePoint deadline);
+  ResultTask<Recipients> ChooseRecipients();
   Task<Selection> ChooseHolders();
+  static HolderSet MakeHolderSet(const Holders& holders);
   void StartRefill(const Holders& former_holders, const Holders& holders);
   // Sends to `refill_.unfilled`, and waits briefly for the first confirmation.
-  Task<absl::Status> SendStoredRecords(store::StoreClient& store);
+  Task<absl::Status> SendStoredRecords();
   void ConfirmRefill(Address sender, const proto::TenantLog& log);
   void StartAnnouncement(const Selection& selection, uint64_t term);
   // Sends to `announcement_.unconfirmed_addresses`.
   Task<void> SendAnnouncement(Selection selection, FleetClock& clock);
+  // Requires that `announcement_` names the set that was added last.
+  Task<void> RemoveObsoleteSets();
   proto::NodeMessage MakeEntryMessage(const proto::TenantLogEntry& entry) const;
   void SendToHolders(const proto::NodeMessage& message, const Holders& holders) const;
   std::string ComputeEntryMac(std::string_view body) const;
@@ -109,9 +128,12 @@ class TenantChangeLog {
   const ReplicaBus& bus_;
   const LedgerHost& host_;
   LedgerRouter& router_;
-  SharedRead<Selection> holder_read_;
+  store::StoreClient& store_;
+  SharedRead<absl::StatusOr<Recipients>> recipient_read_;
   // By call ID, whose low 32 bits are the ID of this replica.
   std::map<uint64_t, PendingAppend> appends_;
+  // As this leader has last written or read it.
+  proto::TenantLogRecord log_record_;
   Refill refill_;
   Announcement announcement_;
   uint64_t call_count_ = 0;

@@ -21,16 +21,17 @@ MEMBER_SOCKET_NAME = "etcd-socket:0"
 RESTART_OVERRIDES = ("--accept-lost-tenant-changes", "--confirm-clock")
 
 
+def list_announced_holders(fleet):
+    """Returns the IDs in each announcement of any leader as a string, the oldest first."""
+    paths = fleet.directory.glob("a*.log")
+    lines = sorted(line for path in paths for line in path.read_text().splitlines())
+    return re.findall(r"the switches (.*) hold the tenant changes", "\n".join(lines))
+
+
 def poll_for_tenant_log_holders(fleet, expected_ids):
     """Returns whether `expected_ids` come to be the last holders that a leader has announced."""
-
-    def is_announced():
-        paths = fleet.directory.glob("a*.log")
-        lines = sorted(line for path in paths for line in path.read_text().splitlines())
-        lists = re.findall(r"the switches (.*) hold the tenant changes", "\n".join(lines))
-        return lists[-1:] == [", ".join(map(str, expected_ids))]
-
-    return poll_until(is_announced, 10)
+    expected = [", ".join(map(str, expected_ids))]
+    return poll_until(lambda: list_announced_holders(fleet)[-1:] == expected, 10)
 
 
 def try_backup(fleet, name="ledger.backup"):

@@ -1,5 +1,6 @@
 """A recovery waits for its evidence, and goes on without it only if the operator says so."""
 
+import base64
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,10 +23,12 @@ from harness import (
 )
 from harness.store import (
     RESTART_OVERRIDES,
+    list_announced_holders,
     list_halt_reasons,
     move_disks_aside,
     poll_for_tenant_log_holders,
     restore_backup,
+    run_etcdctl,
     save_backup,
 )
 from store.test_recovery_replaced_switch import add_switch
@@ -173,6 +176,56 @@ def test_lost_refill_is_repeated_after_the_only_holder_of_a_change_restarts(reje
     check_promise(names == ["acme"], f"the tenants are {names}")
 
 
+def leave_only_a_new_holder_reachable(fleet):
+    """Only s3 learns that it has become a holder. Creates the tenant `acme`."""
+    fleet.kill("s3")
+    assert poll_for_tenant_log_holders(fleet, [1, 2])
+    # Its copy follows the announcement on the same connections.
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    reject_connections_to(fleet, "s1", "s2")
+    fleet.start("s3")
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3])
+
+
+def test_tenant_change_is_not_acknowledged_by_an_unannounced_holder_alone():
+    fleet = start_fleet(3)
+    api = fleet.connect_api()
+    leave_only_a_new_holder_reachable(fleet)
+
+    suspension = api.try_call("UpdateTenant", timeout_s=3, name="acme", suspended=True)
+
+    fleet.kill("s3")
+    move_disks_aside(fleet)
+    clear_filter_rules()
+    fleet.start(*fleet.allocators, arguments=["--restore", "ledger.backup"])
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    fleet.run_cli("recover")
+    assert not fleet.run_cli("tenant", "show", "acme")["suspended"]
+    check_promise(not suspension.ok, "the recovery lifted an acknowledged suspension")
+    assert suspension.code in ("UNAVAILABLE", "DEADLINE_EXCEEDED")
+
+
+def count_stored_holders(response):
+    return response and base64.b64decode(response["kvs"][0]["value"]).count(b":7411")
+
+
+def test_tenant_changes_stop_needing_the_former_holders_once_one_knows_the_new_ones():
+    fleet = start_fleet(5)
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3, 4, 5])
+    fleet.kill("s5")
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3, 4])
+    fleet.start("s5")
+    assert poll_for_tenant_log_holders(fleet, [1, 2, 3, 4, 5])
+    leader = fleet.wait_for_leader()
+    stored = ["get", "capsule/tenant-log"]
+    wait_until(lambda: count_stored_holders(run_etcdctl(fleet, leader, *stored)) == 5)
+
+    reject_connections_to(fleet, "s1", "s2", "s3", "s4")
+
+    fleet.create_tenant("acme")
+
+
 def test_lost_announcement_is_repeated():
     fleet = start_fleet(5)
     save_backup(fleet)
@@ -223,6 +276,22 @@ def test_recovery_refuses_after_a_power_loss(has_empty_store_run):
     fleet.run_cli("recover", "--keep-credentials", *RESTART_OVERRIDES)
     # No refusal has revoked it.
     fleet.run_cli("alloc", "list", profile=profile)
+
+
+def test_recovery_of_a_backup_without_tenants_refuses_the_logs_of_another_store():
+    fleet = start_fleet(3)
+    save_backup(fleet)
+    fleet.create_tenant("acme")
+    move_disks_aside(fleet)
+    restart_switches(fleet, *fleet.switches)
+    announcement_count = len(list_announced_holders(fleet))
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: list_announced_holders(fleet)[announcement_count:][-1:] == ["1, 2, 3"], 60)
+    # Its copy follows the announcement on the same connections.
+    fleet.create_tenant("other")
+    restore_backup(fleet)
+
+    check_refusal(fleet, "have followed another since", RESTART_OVERRIDES)
 
 
 def test_recovery_refuses_after_more_changes_than_the_switches_hold():
