@@ -89,7 +89,11 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
   if (request.action() == SwitchRequest::ACTION_ADD) {
     record = PrepareAddition(request.spec());
-    if (record.ok()) record->set_filling(!request.skip_fill());
+    // A switch of an earlier release gets no allocation. A silent one may return upgraded.
+    if (record.ok()) {
+      record->set_filling(!request.skip_fill() &&
+                          !(IsDrainOnly(*record) && monitor_.IsResponsive(switch_id)));
+    }
   } else if (current == nullptr) {
     record = MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", switch_id);
   } else if (request.action() == SwitchRequest::ACTION_DRAIN) {

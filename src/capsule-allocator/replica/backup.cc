@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
@@ -12,6 +13,8 @@
 #include "migration/store_format.h"
 #include "replica/tenant_log_record.h"
 #include "security/crypto.h"
+#include "store/cluster_admin.h"
+#include "store/etcd_process.h"
 
 namespace capsule::replica {
 namespace {
@@ -142,6 +145,22 @@ ResultTask<bool> ConfirmLedger(store::StoreClient& store, const proto::StoreBack
   co_return head.ok() && head->confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
 }
 
+// Any of today's members may have been replaced by the time of the restore.
+Task<absl::Status> AddFormerMembers(store::StoreClient& store, const Fleet& fleet,
+                                    proto::StoreBackup& backup) {
+  if (fleet.external_etcd) co_return absl::OkStatus();
+  const absl::StatusOr<store::KeyRange> range =
+      co_await ReadPrefixThroughLog(store, store::kReplacedKeyPrefix);
+  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+  std::set<std::string> keys;
+  for (const store::KeyValue& entry : range->entries) keys.insert(entry.key);
+  for (const AllocatorConfig& config : fleet.allocators) {
+    keys.insert(store::kReplacedKeyPrefix + store::FormatUrl(config.etcd_peer_address));
+  }
+  for (const std::string& key : keys) backup.add_entries()->set_key(key);
+  co_return absl::OkStatus();
+}
+
 absl::Status MakeStoreInUseError() {
   return absl::FailedPreconditionError(
       "--restore needs an empty store, and this one has other data. To keep that data, remove the "
@@ -219,7 +238,8 @@ ResultTask<const BackupFile*> SelectBackup(
 
 }  // namespace
 
-ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path) {
+ResultTask<size_t> SaveBackup(store::StoreClient& store, const Fleet& fleet,
+                              std::filesystem::path path) {
   proto::StoreBackup backup;
   for (bool is_confirmed = false; !is_confirmed;) {
     CAPSULE_CO_ASSIGN_OR_RETURN(backup, co_await ReadStore(store));
@@ -227,6 +247,7 @@ ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path p
         is_confirmed,
         co_await ConfirmLedger(store, backup, Clock::now() + kBackupConfirmationTimeout));
   }
+  CAPSULE_CO_RETURN_IF_ERROR(co_await AddFormerMembers(store, fleet, backup));
   const std::string body = backup.SerializeAsString();
   CAPSULE_CO_RETURN_IF_ERROR(
       WriteFileAtomically(path, std::string(kFileHeader) + ComputeChecksum(body) + body));

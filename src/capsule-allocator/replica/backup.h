@@ -10,6 +10,7 @@
 #include <string>
 
 #include "capsule/store.pb.h"
+#include "fleet/fleet_file.h"
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
@@ -21,7 +22,8 @@ struct BackupFile {
 
 // Copies the store as of one revision. Returns the number of records. Fails unless the switches
 // have confirmed the store.
-ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path);
+ResultTask<size_t> SaveBackup(store::StoreClient& store, const Fleet& fleet,
+                              std::filesystem::path path);
 
 // Marks the ledger as halted. Fails when the file is damaged or of a newer version.
 absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path);

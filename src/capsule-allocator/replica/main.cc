@@ -32,7 +32,7 @@ absl::Status BackUpStore(const Fleet& fleet, const std::filesystem::path& path) 
   asio::io_context io_context;
   CAPSULE_ASSIGN_OR_RETURN(const auto store, ConnectToStore(io_context, fleet, secrets, 0));
   absl::StatusOr<size_t> record_count;
-  asio::co_spawn(io_context, SaveBackup(*store, path),
+  asio::co_spawn(io_context, SaveBackup(*store, fleet, path),
                  [&](const std::exception_ptr&, absl::StatusOr<size_t> result) {
                    record_count = std::move(result);
                    io_context.stop();
@@ -83,9 +83,11 @@ int RunMain(int argument_count, char** arguments) {
   app.add_flag("--trust-data-directory", options.trust_data_directory,
                "Start the store from the newest data of a majority of the allocators. Writes that "
                "only the absent ones have are lost");
+  app.add_flag("--replace-successor", options.replace_successor,
+               "Move this allocator back to an address at which it was replaced");
   app.add_option("--upgrade-without-switches", options.abandoned_switch_ids,
-                 "Upgrade a store of release 0.2.1 or earlier although these switches are silent. "
-                 "The contents of one that runs release 0.2.0 are lost")
+                 "Upgrade a store of release 0.2.1 or earlier although these switches are silent "
+                 "or cannot be drained. Their contents can be lost")
       ->delimiter(',');
   app.add_option("--restore", options.restore_path, "Fill an empty store from this backup file");
   app.add_option("--backup", backup_path, "Save the running fleet's store to this file and exit")

@@ -164,6 +164,7 @@ absl::Status Replica::StartSupervisor() {
   options.etcd.data_directory = options_.data_directory;
   options.etcd.quota_mib = options_.store_quota_mib;
   options.trust_data_directory = options_.trust_data_directory;
+  options.replace_successor = options_.replace_successor;
   options.collect_reports =
       std::bind_front(&MemberReportExchange::CollectReports, &*member_reports_);
   options.on_live_leader = [this] { store_->RepeatPendingCalls(); };
@@ -305,7 +306,9 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
 }
 
 void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
-  if (message.heartbeat().incarnation() != 0) release_gate_.RecordHeartbeat(sender);
+  if (message.heartbeat().incarnation() != 0) {
+    release_gate_.RecordHeartbeat(sender, message.protocol_version());
+  }
   if (message.has_replica_message()) {
     proto::ReplicaMessage body;
     if (!body.ParseFromString(message.replica_message())) return;

@@ -40,6 +40,7 @@ struct ReplicaOptions {
   uint32_t store_quota_mib = store::kDefaultQuotaMib;
   // See SupervisorOptions.
   bool trust_data_directory = false;
+  bool replace_successor = false;
   // See ReleaseGate.
   std::set<SwitchId> abandoned_switch_ids;
   // Empty: no restore.

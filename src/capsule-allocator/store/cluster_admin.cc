@@ -16,14 +16,12 @@ namespace {
 using etcdserverpb::Member;
 
 constexpr char kBarrierKey[] = "/capsule-barrier";
-// Followed by the peer URL of a member that was replaced at another address.
-constexpr char kReplacedKeyPrefix[] = "/capsule-replaced/";
 
 absl::Status MakeReplacedError(const Member& successor) {
   return MakeError(
       absl::StatusCode::kAlreadyExists,
       "{} was replaced by the host at {}. To move it back here, stop that allocator and "
-      "start this one on an empty data directory",
+      "start this one once on an empty data directory with --replace-successor",
       successor.name(), successor.peer_urls(0));
 }
 
@@ -82,7 +80,8 @@ absl::Status ClusterAdmin::WriteBarrier(Duration timeout_per_member) {
 }
 
 absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin(bool removes_dead_learner,
-                                                           bool needs_copy) {
+                                                           bool needs_copy,
+                                                           bool replaces_successor) {
   CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
   etcdserverpb::MemberListResponse remaining;
   bool is_expected = false;
@@ -92,7 +91,7 @@ absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin(bool removes_dead_lea
       is_expected = member.client_urls().empty() && (member.is_learner() || !needs_copy);
       if (!is_expected) cause = "its data is gone";
     } else if (member.name() == name_) {
-      CAPSULE_RETURN_IF_ERROR(RecordReplacement(member));
+      CAPSULE_RETURN_IF_ERROR(RecordReplacement(member, replaces_successor));
       cause = "this allocator replaces it";
     } else if (member.is_learner() && removes_dead_learner &&
                !FetchMembers(member.peer_urls(0), tls_).ok()) {
@@ -131,10 +130,21 @@ absl::Status ClusterAdmin::CheckHasNoSuccessor(const etcdserverpb::MemberListRes
   return absl::OkStatus();
 }
 
-absl::Status ClusterAdmin::RecordReplacement(const Member& member) {
+absl::Status ClusterAdmin::CheckIsNotReplaced(Duration timeout_per_member) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(kReplacedKeyPrefix + peer_url_);
+  request.set_serializable(true);
+  const auto marker = CallPeers(kRangeMethod, request, timeout_per_member);
+  if (!marker.ok() || marker->kvs().empty()) return absl::OkStatus();
+  const auto list =
+      CallPeers(kMemberListMethod, etcdserverpb::MemberListRequest(), timeout_per_member);
+  return list.ok() ? CheckHasNoSuccessor(*list) : absl::OkStatus();
+}
+
+absl::Status ClusterAdmin::RecordReplacement(const Member& member, bool replaces_successor) {
   // A replaced host that boots with an empty disk looks like a replacement.
   CAPSULE_ASSIGN_OR_RETURN(const auto marker, ReadFromPeers(kReplacedKeyPrefix + peer_url_));
-  if (marker && FetchMembers(member.peer_urls(0), tls_).ok()) return MakeReplacedError(member);
+  if (marker && !replaces_successor) return MakeReplacedError(member);
   etcdserverpb::TxnRequest request;
   request.add_success()->mutable_request_put()->set_key(kReplacedKeyPrefix + member.peer_urls(0));
   return CallPeers(kTxnMethod, request).status();

@@ -10,6 +10,9 @@
 
 namespace capsule::store {
 
+// Followed by the peer URL of a former member. A host at that address replaces no other member.
+inline constexpr char kReplacedKeyPrefix[] = "/capsule-replaced/";
+
 class ClusterAdmin {
  public:
   // `etcd_client` reaches every member. The other parameters identify the own member.
@@ -24,8 +27,12 @@ class ClusterAdmin {
   // --initial-cluster. A member that has run before, or `needs_copy` of the database, is removed
   // and added again as a learner, which has no vote. It can be repeated after a failure at any
   // step. etcd allows one learner at a time.
-  // ALREADY_EXISTS: a member that runs at another address has replaced the one at this address.
-  absl::StatusOr<std::string> PrepareEmptyJoin(bool removes_dead_learner, bool needs_copy);
+  // ALREADY_EXISTS, unless `replaces_successor`: a member at another address has replaced the one
+  // at this address.
+  absl::StatusOr<std::string> PrepareEmptyJoin(bool removes_dead_learner, bool needs_copy,
+                                               bool replaces_successor);
+  // The same error from the first other member that answers, which needs no quorum. Otherwise OK.
+  absl::Status CheckIsNotReplaced(Duration timeout_per_member);
   std::string FormatInitialCluster(const etcdserverpb::MemberListResponse& list) const;
   // ALREADY_EXISTS if `list` has the own name at another address.
   absl::Status CheckHasNoSuccessor(const etcdserverpb::MemberListResponse& list) const;
@@ -83,7 +90,7 @@ class ClusterAdmin {
   absl::StatusOr<Response> CallPeers(rpc::Method<Request, Response> method, const Request& request,
                                      Duration timeout = kAdminCallTimeout);
   // `member` has the own name and another address.
-  absl::Status RecordReplacement(const etcdserverpb::Member& member);
+  absl::Status RecordReplacement(const etcdserverpb::Member& member, bool replaces_successor);
   bool HasOwnPeerUrl(const etcdserverpb::Member& member) const;
 
   std::unique_ptr<BlockingEtcdClient> etcd_client_;

@@ -103,8 +103,10 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& 
     CAPSULE_RETURN_IF_ERROR(MoveAside(directory, suffix));
   }
   const bool removes_dead_learner = Clock::now() >= *quorum_time_ + kQuorumDelay;
-  CAPSULE_ASSIGN_OR_RETURN(std::string members,
-                           admin_.PrepareEmptyJoin(removes_dead_learner, IsLogCompacted(reports)));
+  CAPSULE_ASSIGN_OR_RETURN(
+      std::string members,
+      admin_.PrepareEmptyJoin(removes_dead_learner, IsLogCompacted(reports),
+                              options_.replace_successor && !attempt.has_served));
   return InitialCluster{false, std::move(members), std::move(token),
                         FindRunningLineage(list.header().cluster_id(), reports)};
 }

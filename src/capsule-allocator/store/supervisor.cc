@@ -24,6 +24,8 @@ constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
 constexpr int kSignalExitCodeBase = 128;
 // After a snapshot, etcd keeps so many of the earlier entries for its followers.
 constexpr uint64_t kCatchUpEntryCount = 5000;
+// For each other member. A silent one delays the start of the allocator by as much.
+constexpr Duration kReplacementCheckTimeout = std::chrono::milliseconds(250);
 
 // The largest value if it cannot be read.
 uintmax_t GetFreeBytes(const fs::path& directory) {
@@ -48,8 +50,14 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::Start(SupervisorOptions 
   CAPSULE_ASSIGN_OR_RETURN(auto etcd_client,
                            BlockingEtcdClient::Create(endpoints, options.etcd.tls));
   const AllocatorConfig own_config = options.allocators[own_index];
-  return std::unique_ptr<Supervisor>(
+  std::unique_ptr<Supervisor> supervisor(
       new Supervisor(std::move(options), own_config, std::move(etcd_client), own_index));
+  // Before the replica sends anything, because the others would take it for its successor.
+  if (!supervisor->options_.replace_successor) {
+    CAPSULE_RETURN_IF_ERROR(supervisor->admin_.CheckIsNotReplaced(kReplacementCheckTimeout));
+  }
+  supervisor->thread_ = std::thread(&Supervisor::RunLoop, supervisor.get());
+  return supervisor;
 }
 
 Supervisor::Supervisor(SupervisorOptions options, AllocatorConfig own_config,
@@ -60,8 +68,7 @@ Supervisor::Supervisor(SupervisorOptions options, AllocatorConfig own_config,
       admin_(std::move(etcd_client), own_endpoint_index, FormatMemberName(own_config.id),
              FormatUrl(own_config.etcd_peer_address), options_.etcd.tls),
       // Differs between the members, so that they do not restart together.
-      log_creation_timeout_(2 * kQuorumDelay + std::chrono::seconds(own_endpoint_index)),
-      thread_([this] { RunLoop(); }) {}
+      log_creation_timeout_(2 * kQuorumDelay + std::chrono::seconds(own_endpoint_index)) {}
 
 void Supervisor::Stop() {
   {

@@ -16,7 +16,8 @@ namespace capsule::store {
 
 class Supervisor {
  public:
-  // Fails when the etcd program does not run or a TLS file is unreadable.
+  // Fails when the etcd program does not run, a TLS file is unreadable, or another host has
+  // replaced this one.
   static absl::StatusOr<std::unique_ptr<Supervisor>> Start(SupervisorOptions options);
   ~Supervisor() { Stop(); }
 

@@ -37,6 +37,8 @@ struct SupervisorOptions {
   // The operator accepts the loss of what only absent allocators have. The reports of a majority
   // are then enough for the first start, which may also copy a database that no quorum verifies.
   bool trust_data_directory = false;
+  // The operator moves this allocator back to an address at which it was replaced.
+  bool replace_successor = false;
   // Asks the other allocators for their reports.
   std::function<MemberReports(Duration timeout)> collect_reports;
   // The member follows a live leader after a peer's crash.

@@ -128,7 +128,14 @@ absl::Status AddReportRows(Client& client, const AllocationInfo& info, const Cal
 absl::Status ServeClients(const BalancerArguments& arguments, Client& client,
                           const AllocationInfo& info, Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(udp_proxy::ProxyOptions options, MakeProxyOptions(arguments));
-  CAPSULE_RETURN_IF_ERROR(AddReportRows(client, info, arguments.allocation.call));
+  // A smaller flow table would make room, but evict pins.
+  if (const absl::Status status = AddReportRows(client, info, arguments.allocation.call);
+      !status.ok()) {
+    context.PrintProgress(fmt::format(
+        "each proxy marks servers down by its own checks alone, until one starts that can add {} "
+        "words for shared health reports: {}",
+        services::kPoolRowCount - info.spec.tables[0].row_count, GetMessage(status)));
+  }
   const Allocation allocation = client.OpenAllocation(info);
   context.EnableOutputQueues();
   options.log = [&context](const std::string& line) { context.PrintProgress(line); };

@@ -151,24 +151,55 @@ absl::StatusOr<std::vector<SwitchInfo>> ListRack(Client& client, uint32_t rack,
                        : "switch in " + fleet_path);
 }
 
+std::string DescribeStalledFill(const std::vector<SwitchInfo>& switches) {
+  for (const SwitchInfo& info : switches) {
+    if (info.draining && info.allocation_count > 0 && info.drain_blocked_reason.empty()) {
+      return fmt::format("the drain of switch {} goes first", info.spec.id);
+    }
+    if (info.condition == SwitchCondition::kSilent) {
+      return fmt::format("switch {} is silent", info.spec.id);
+    }
+  }
+  return "no allocation has moved to it; see `capsule status`";
+}
+
 // Returns the switches of the rack.
-absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsFilled(Client& client, uint32_t rack) {
-  for (TimePoint deadline = Clock::now() + kJoinTimeout;;) {
+absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsFilled(Client& client, uint32_t rack,
+                                                              Duration stall_timeout) {
+  // The number of finished fills and the words in the rack. Churn cannot raise either for ever.
+  std::pair<size_t, uint64_t> max_progress;
+  TimePoint stall_deadline = Clock::now() + stall_timeout;
+  for (TimePoint join_deadline = Clock::now() + kJoinTimeout;;) {
     auto switches = ListRack(client, rack, /*fleet_path=*/"");
     if (switches.ok()) {
       if (std::ranges::none_of(*switches, &SwitchInfo::filling)) return switches;
+      std::pair<size_t, uint64_t> progress;
+      for (const SwitchInfo& info : *switches) {
+        progress.first += info.filling ? 0 : 1;
+        progress.second += info.requested_words;
+      }
+      if (progress > max_progress) {
+        max_progress = progress;
+        stall_deadline = Clock::now() + stall_timeout;
+      }
       const auto absent = std::ranges::find_if(*switches, [](const SwitchInfo& info) {
         return info.filling && info.condition != SwitchCondition::kUp;
       });
-      if (absent == switches->end()) {
-        deadline = Clock::now() + kJoinTimeout;
-      } else {
+      if (absent != switches->end()) {
         switches = MakeError(absl::StatusCode::kDeadlineExceeded,
                              "switch {} is registered but not up; it is filled once it has started",
                              absent->spec.id);
+      } else if (Clock::now() > stall_deadline) {
+        std::vector<uint32_t> leaderless_cells;
+        CAPSULE_ASSIGN_OR_RETURN(const auto fleet, ListSwitches(client, leaderless_cells));
+        return MakeError(absl::StatusCode::kDeadlineExceeded,
+                         "rack {} is registered and keeps filling ({})", rack,
+                         DescribeStalledFill(fleet));
+      } else {
+        join_deadline = Clock::now() + kJoinTimeout;
       }
     }
-    if (Clock::now() > deadline) return switches;
+    if (Clock::now() > join_deadline) return switches;
     std::this_thread::sleep_for(kSwitchPollInterval);
   }
 }
@@ -255,10 +286,15 @@ absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptio
   }
   if (action == SwitchAction::kAdd && !options.no_fill) {
     context.PrintProgress(fmt::format("rack {}: waiting for its share of the allocations", rack));
-    CAPSULE_ASSIGN_OR_RETURN(switches, WaitUntilRackIsFilled(*client, rack));
+    CAPSULE_ASSIGN_OR_RETURN(switches, WaitUntilRackIsFilled(*client, rack, options.stall_timeout));
   }
   context.PrintResult({{"rack", rack}, {"switches", ToJson(switches)}}, FormatSwitches(switches));
   return absl::OkStatus();
+}
+
+void AddStallTimeoutOption(CLI::App& command, SwitchOptions& options) {
+  AddSecondsOption(command, "--stall-timeout", options.stall_timeout,
+                   "Stop waiting when nothing has moved for this long");
 }
 
 // Adds `add`, `drain` and `remove` to `parent`, and returns `add`. Each parses its argument into
@@ -282,8 +318,7 @@ CLI::App* AddChangeCommands(CLI::App& parent, Context& context,
 
   CLI::App* drain = add_command("drain", "Move every allocation away", SwitchAction::kDrain);
   drain->add_flag("--no-wait", options->no_wait, "Return as soon as the drain has started");
-  AddSecondsOption(*drain, "--stall-timeout", options->stall_timeout,
-                   "Stop waiting when nothing has moved for this long");
+  AddStallTimeoutOption(*drain, *options);
 
   add_command("remove", "Unregister it once it is empty", SwitchAction::kRemove)
       ->add_flag("--force", options->force,
@@ -350,7 +385,8 @@ void AddSwitchCommands(CLI::App& app, Context& context) {
 
   CLI::App& rack = *app.add_subcommand("rack", "Register, drain and remove all switches of a rack");
   rack.require_subcommand(1);
-  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack);
+  AddStallTimeoutOption(*AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack),
+                        *options);
 }
 
 void AddLedgerCommands(CLI::App& app, Context& context) {

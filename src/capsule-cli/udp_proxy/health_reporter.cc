@@ -42,6 +42,12 @@ void HealthReporter::ExchangeReports(TimePoint now) {
     }
     const bool has_news = !backend.is_down || reachability == Reachability::kReachable;
     if (!has_news || now < reports.next_report_time) continue;
+    if (pool_.spec().tables[0].row_count < services::kPoolRowCount) {
+      // The pool is from an earlier release and has no room for reports, so nobody can object.
+      reports.next_report_time = now + kHealthReportInterval;
+      ++reports.unopposed_count;
+      continue;
+    }
     const Word amount = (reachability == Reachability::kReachable ? kObjectionUnit : 0) +
                         (reachability == Reachability::kUnreachable ? kSuspicionUnit : 0);
     const std::array<Word, 2> arguments = {services::kFirstReportRow + backend.index, amount};

@@ -57,6 +57,14 @@ def upgrade_allocators(fleet, drained_switches):
     wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
 
 
+def upgrade_allocators_and_first_switch(fleet):
+    upgrade_allocators(fleet, ["s1"])
+    restart_nodes(fleet, "s1")
+    fleet.run_cli("switch", "add", 1, "--no-fill")
+    # That does not wait for a switch that has reported its exit.
+    wait_until(lambda: fleet.list_cells()[0]["switches"][0]["condition"] == "up", 60)
+
+
 def upgrade_switches(fleet, drained_switches):
     nodes = sorted(fleet.switches, key=lambda node: node not in drained_switches)
     for node in nodes:
@@ -222,7 +230,10 @@ def test_upgrade_of_allocators_that_were_killed_during_moves_between_cells():
     for mover in movers:
         mover.result()
     fleet.binary_directory = BINARY_DIRECTORY
-    fleet.start(*fleet.allocators)
+    # The upgrade needs an empty switch.
+    fleet.switches["s7"] = {"rack": 0, "cell": 0}
+    fleet.write_fleet_file()
+    fleet.start("s7", *fleet.allocators)
     wait_until(lambda: all(is_ready(fleet, node) for node in fleet.allocators), 60)
 
     api = fleet.connect_api()
@@ -252,10 +263,8 @@ def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():
         process.kill()
         process.wait()
 
-    upgrade_allocators(fleet, ["s1"])
     # The front end's new cache needs an upgraded switch.
-    restart_nodes(fleet, "s1")
-    fleet.run_cli("switch", "add", 1, "--no-fill")
+    upgrade_allocators_and_first_switch(fleet)
 
     origin = Connection(11211)
     origin.set_value("key", "new")
@@ -275,9 +284,7 @@ def test_balancer_keeps_its_pins_and_cache_serves_no_stale_value():
 def test_previous_switch_serves_but_gets_no_allocation():
     fleet = start_previous_fleet(2, allocator_count=1)
     resident = create_filled_allocation(fleet.connect_api(), 2)
-    upgrade_allocators(fleet, ["s1"])
-    restart_nodes(fleet, "s1")
-    fleet.run_cli("switch", "add", 1, "--no-fill")
+    upgrade_allocators_and_first_switch(fleet)
 
     api = fleet.connect_api()
     created = [api.create_allocation() for _ in range(8)]
