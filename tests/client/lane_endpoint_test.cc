@@ -190,6 +190,54 @@ TEST_F(LaneEndpointTest, RepliesWaitForRoomInTheRing) {
   EXPECT_FALSE(client_->WaitUntilReadable({}));
 }
 
+// B966
+TEST_F(LaneEndpointTest, NewRepliesDoNotOvertakeThoseThatWaitForRoom) {
+  ReplyTarget target = ReceiveForward(0);
+  uint64_t expected_id = 0;
+  for (int round = 0; round < 3; ++round) {
+    for (uint32_t count = 0; count < lane::kRingLines; ++count, ++target.request_id)
+      endpoint_->Reply(target, {});
+    for (const LaneEndpointReply& reply : lane_.ReadEndpointReplies())
+      ASSERT_EQ(reply.fields.request_id, expected_id++);
+  }
+  EXPECT_GT(expected_id, lane::kRingLines);
+}
+
+// B965
+TEST_F(LaneEndpointTest, StoppedClientGetsOneReplyAtATimeAndDelaysNoOther) {
+  constexpr uint64_t kCount = 500;
+  const ReplyTarget other_target = ReceiveForward(kCount);
+  const auto return_reply = [&](uint64_t request_id) {
+    lane::EndpointFrame fields = MakeFields(request_id);
+    fields.client = lane::MakeClientWord(client_->local_address(), /*lane_index=*/4);
+    lane_.WriteToEndpoint(FrameType::kReturnedReply, lane::kRetryFlag, fields, {});
+  };
+  std::vector<LaneEndpointReply> replies;
+  const auto has_replies = [&] {
+    endpoint_->Poll();
+    return !(replies = lane_.ReadEndpointReplies()).empty();
+  };
+  for (uint64_t id = 0; id < kCount; ++id) return_reply(id);
+  endpoint_->Poll();
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(WaitUntil(has_replies));
+    ASSERT_EQ(replies.size(), 1);
+    EXPECT_EQ(replies[0].fields.request_id, 0);
+    return_reply(0);
+    endpoint_->Reply(other_target, {});
+    replies = lane_.ReadEndpointReplies();
+    ASSERT_EQ(replies.size(), 1);
+    EXPECT_EQ(replies[0].fields.request_id, kCount);
+  }
+  int round_count = 0;
+  for (uint64_t expected_id = 0; expected_id < kCount; ++round_count) {
+    ASSERT_TRUE(WaitUntil(has_replies));
+    for (const LaneEndpointReply& reply : replies)
+      ASSERT_EQ(reply.fields.request_id, expected_id++);
+  }
+  EXPECT_LE(round_count, 6);
+}
+
 TEST_F(LaneEndpointTest, DrainedRingHasRoomWithoutAnotherReceive) {
   size_t count = 0;
   for (; lane_.HasRoom(); ++count)

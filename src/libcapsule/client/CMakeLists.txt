@@ -4,8 +4,8 @@ capsule_add_library(capsule_channel
           bypass_transport.cc channel.cc channel_answers.cc channel_impl.cc completion.cc
           credits.cc datagram_receive.cc datagram_retransmit.cc datagram_send.cc dispatcher.cc
           endpoint.cc endpoint_lanes.cc endpoint_receive.cc flow.cc forward_filter.cc
-          handle_state.cc lane_transport.cc member_scanner.cc parked_capsules.cc pending_capsules.cc
-          poller.cc prober.cc route.cc
+          handle_state.cc held_replies.cc lane_transport.cc member_scanner.cc parked_capsules.cc
+          pending_capsules.cc poller.cc prober.cc route.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client

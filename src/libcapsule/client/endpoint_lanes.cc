@@ -51,6 +51,8 @@ void EndpointLanes::EndLane(EndpointLane& lane) {
   if (std::exchange(lane.has_ended, true)) return;
   has_ended_lanes_ = true;
   socket_.lanes().Remove(lane);
+  if (const std::unique_ptr<HeldReplies> held = std::move(lane.held_replies))
+    held->TakeAll(std::bind_front(&EndpointLanes::SendByUdp, this));
 }
 
 [[gnu::noinline]] void EndpointLanes::AbandonLane(EndpointLane& lane) {
@@ -59,7 +61,7 @@ void EndpointLanes::EndLane(EndpointLane& lane) {
   for (uint32_t count = 0; count < lane::kRingLines && !lane.has_ended && lane.reader.HasFrame();
        ++count) {
     const lane::FrameHeader header = lane.reader.LoadHeader();
-    if (header.type() != lane::FrameType::kForward) HandleOtherFrame(lane, header, Clock::now());
+    if (header.type() != lane::FrameType::kForward) HandleOtherFrame(lane, header);
     lane.reader.Consume(header);
   }
   // By its close frame.
@@ -88,13 +90,13 @@ void EndpointLanes::RemoveEndedLanes() {
   lanes_.erase(ended.begin(), ended.end());
 }
 
-[[gnu::noinline]] void EndpointLanes::HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header,
-                                                       TimePoint now) {
+[[gnu::noinline]] void EndpointLanes::HandleOtherFrame(EndpointLane& lane,
+                                                       lane::FrameHeader header) {
   using lane::FrameType;
   const Word* const frame = lane.reader.frame();
   if (const auto reply = lane::ParseEndpointFrame(FrameType::kReturnedReply, header, frame)) {
     const uint8_t flags = header.flags() & ~lane::kRetryFlag;
-    return flags != header.flags() ? HoldReply(lane.number, flags, *reply, now)
+    return flags != header.flags() ? HoldReply(lane, flags, *reply, /*was_returned=*/true)
                                    : SendByUdp(flags, *reply);
   }
   EndLane(lane);
@@ -117,24 +119,33 @@ void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
                    reply.results, reply.payload);
 }
 
-[[gnu::noinline]] void EndpointLanes::HoldReply(uint32_t lane_number, uint8_t flags,
-                                                const lane::EndpointView& reply, TimePoint now) {
+[[gnu::noinline]] void EndpointLanes::HoldReply(EndpointLane& lane, uint8_t flags,
+                                                const lane::EndpointView& reply,
+                                                bool was_returned) {
   if (held_byte_count_ >= kMaxHeldReplyBytes) return SendByUdp(flags, reply);
-  std::deque<HeldReply>& queue = held_replies_[lane_number];
-  queue.push_back({flags,
-                   *reply.frame,
-                   {reply.results.begin(), reply.results.end()},
-                   {reply.payload.begin(), reply.payload.end()}});
-  held_byte_count_ += queue.back().CountBytes();
-  ScheduleRetry(now);
+  if (lane.held_replies == nullptr)
+    lane.held_replies = std::make_unique<HeldReplies>(held_byte_count_);
+  if (was_returned) {
+    lane.held_replies->AddReturnedReply(flags, reply);
+  } else {
+    lane.held_replies->AddReply(flags, reply);
+    WriteBacklog(lane);
+  }
+  if (lane.held_replies != nullptr && retry_time_ == TimePoint::max()) ScheduleRetry(Clock::now());
+}
+
+size_t EndpointLanes::WriteBacklog(EndpointLane& lane) {
+  const size_t count = lane.held_replies->WriteBacklog(lane.writer);
+  needs_flush_ |= count > 0;
+  if (lane.held_replies->empty()) lane.held_replies.reset();
+  return count;
 }
 
 void EndpointLanes::ScheduleRetry(TimePoint now) {
-  if (retry_time_ != TimePoint::max()) return;
   // A client that has stopped makes the switch return each reply again.
   const bool has_persisted = now < last_retry_time_ + kMaxReplyRetryDelay;
-  retry_delay_ =
-      has_persisted ? std::min(2 * retry_delay_, kMaxReplyRetryDelay) : kMinReplyRetryDelay;
+  retry_delay_ = std::clamp(has_persisted ? 2 * retry_delay_ : Duration::zero(),
+                            kMinReplyRetryDelay, kMaxReplyRetryDelay);
   retry_time_ = now + retry_delay_;
   // With a margin for the polling clock.
   socket_.ScheduleWakeup(retry_time_ + std::chrono::microseconds(10));
@@ -144,30 +155,18 @@ void EndpointLanes::ScheduleRetry(TimePoint now) {
   retry_time_ = TimePoint::max();
   last_retry_time_ = Clock::now();
   has_urgent_output_ = true;
-  for (auto& [lane_number, queue] : held_replies_) {
-    EndpointLane* const lane = FindLane(lane_number);
-    for (; !queue.empty() && (lane == nullptr || lane->writer.HasRoom()); queue.pop_front()) {
-      const HeldReply& held = queue.front();
-      held_byte_count_ -= held.CountBytes();
-      if (lane == nullptr) {
-        SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
-      } else {
-        lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, held.flags,
-                                 held.fields, held.results, held.payload);
-        needs_flush_ = true;
-      }
-    }
+  for (const std::unique_ptr<EndpointLane>& lane : lanes_) {
+    if (lane->held_replies == nullptr) continue;
+    const bool had_backlog = lane->held_replies->backlog_size() > 0;
+    const bool has_delivered = lane->held_replies->StartRounds(lane->writer);
+    const size_t written_count = WriteBacklog(*lane);
+    if (has_delivered || (had_backlog && written_count > 0)) retry_delay_ = {};
   }
-  std::erase_if(held_replies_, [](const auto& entry) { return entry.second.empty(); });
-  if (!held_replies_.empty()) ScheduleRetry(last_retry_time_);
+  if (held_byte_count_ > 0) ScheduleRetry(last_retry_time_);
 }
 
 void EndpointLanes::Close() {
   for (const std::unique_ptr<EndpointLane>& lane : lanes_) AbandonLane(*lane);
-  for (const auto& [lane_number, queue] : std::exchange(held_replies_, {})) {
-    for (const HeldReply& held : queue)
-      SendByUdp(held.flags, {&held.fields, {}, held.results, held.payload});
-  }
 }
 
 }  // namespace capsule::client

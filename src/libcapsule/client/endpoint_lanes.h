@@ -5,13 +5,12 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "capsule/endpoint.h"
+#include "client/held_replies.h"
 #include "client/route.h"
 #include "lane/frames.h"
 #include "port/socket.h"
@@ -63,7 +62,7 @@ class EndpointLanes {
   void Close();
 
   // For the steps of client::PrefetchInput.
-  const void* GetLastHotField() const { return &held_replies_; }
+  const void* GetLastHotField() const { return &held_byte_count_; }
   static void PrefetchLane(const port::Lane& lane) {
     Prefetch(&static_cast<const EndpointLane&>(lane).has_ended);
     lane.writer.PrefetchControl();
@@ -79,17 +78,8 @@ class EndpointLanes {
     uint32_t number = 0;
     // It has had its last frame, and stays mapped for the views of its forwards.
     bool has_ended = false;
-  };
-
-  struct HeldReply {
-    size_t CountBytes() const {
-      return sizeof(HeldReply) + results.size() * sizeof(Word) + payload.size();
-    }
-
-    uint8_t flags;
-    lane::EndpointFrame fields;
-    std::vector<Word> results;
-    std::vector<std::byte> payload;
+    // Null while there is none, as after the end.
+    std::unique_ptr<HeldReplies> held_replies;
   };
 
   static void FillForward(const EndpointLane& lane, const lane::EndpointView& view,
@@ -97,7 +87,7 @@ class EndpointLanes {
   // Null if it is gone.
   EndpointLane* FindLane(uint32_t number) const;
   // For any frame but a valid forward.
-  void HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header, TimePoint now);
+  void HandleOtherFrame(EndpointLane& lane, lane::FrameHeader header);
   void EndLane(EndpointLane& lane);
   // Ends a lane that may have had no close frame, and drops its forwards. Each reply that the
   // switch has returned or may not have handled goes by UDP. A channel ignores a second copy.
@@ -106,9 +96,17 @@ class EndpointLanes {
   void ResendReplies(EndpointLane& lane, lane::RingPosition start, uint32_t first_number);
   void RemoveEndedLanes();
   void ScheduleRetry(TimePoint now);
-  void HoldReply(uint32_t lane_number, uint8_t flags, const lane::EndpointView& reply,
-                 TimePoint now);
+  void HoldReply(EndpointLane& lane, uint8_t flags, const lane::EndpointView& reply,
+                 bool was_returned);
+  // Returns the number of replies.
+  size_t WriteBacklog(EndpointLane& lane);
   void SendByUdp(uint8_t flags, const lane::EndpointView& reply);
+  // Follows the read of the lanes, which may have returned replies of the last round.
+  void RetryIfDue(TimePoint now) {
+    if (IsRetryDue(now)) [[unlikely]] {
+      RetryHeldReplies();
+    }
+  }
   void RetryHeldReplies();
 
   port::Socket& socket_;
@@ -123,9 +121,6 @@ class EndpointLanes {
   absl::InlinedVector<std::unique_ptr<EndpointLane>, 2> lanes_;
 
   wire::Outbox& outbox_;
-  // The replies for which the ring to the switch, or the client's ring, had no room.
-  // By lane number, so that a retry takes no time for the replies of a full lane.
-  std::map<uint32_t, std::deque<HeldReply>> held_replies_;
   size_t held_byte_count_ = 0;
   Duration retry_delay_{};
   TimePoint last_retry_time_;
@@ -162,9 +157,6 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
   if (has_ended_lanes_) [[unlikely]] {
     RemoveEndedLanes();
   }
-  if (IsRetryDue(now)) [[unlikely]] {
-    RetryHeldReplies();
-  }
   uint32_t chunk_count = 0;
   for (size_t count = lanes_.size(), index = first_index_; count > 0; --count, ++index) {
     if (index >= lanes_.size()) index = 0;
@@ -178,6 +170,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
       }
       if (chunk_count == kMaxChunkCount) {
         first_index_ = index + 1;
+        RetryIfDue(now);
         return true;
       }
       Prefetch(lane.reader.GetNextFrame(header));
@@ -185,7 +178,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
       const auto view =
           lane::ParseEndpointFrame(lane::FrameType::kForward, header, lane.reader.frame());
       if (!view) [[unlikely]] {
-        HandleOtherFrame(lane, header, now);
+        HandleOtherFrame(lane, header);
       } else if (lane.accepted.route->IsCurrent(lane.accepted.route_generation, view->frame->epoch))
           [[likely]] {
         ++counters_.accepted;
@@ -197,6 +190,7 @@ bool EndpointLanes::Receive(Function add_forward, TimePoint now) {
       lane.reader.Consume(header);
     }
   }
+  RetryIfDue(now);
   return false;
 }
 
@@ -217,14 +211,14 @@ inline bool EndpointLanes::SendReply(const ReplyTarget& target, uint8_t flags,
   if (lane == nullptr || lane->writer.IsClosing()) return false;
   const lane::EndpointFrame fields{0, target.request_id, target.epoch, target.version,
                                    lane::MakeClientWord(target.client, target.answer_index)};
-  if (lane->writer.HasRoom()) [[likely]] {
+  if (lane->held_replies == nullptr && lane->writer.HasRoom()) [[likely]] {
     lane::WriteEndpointReply(lane->writer, lane::FrameType::kEndpointReply, flags, fields, results,
                              payload);
     lane->RecordFrameSize(lane::kFrameWords<lane::EndpointFrame> + results.size(), payload.size());
     needs_flush_ = true;
   } else {
     const lane::EndpointFrame copy = fields;
-    HoldReply(lane->number, flags, {&copy, {}, results, payload}, Clock::now());
+    HoldReply(*lane, flags, {&copy, {}, results, payload}, /*was_returned=*/false);
   }
   return true;
 }
