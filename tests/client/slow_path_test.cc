@@ -64,21 +64,39 @@ TEST(SwitchPathsTest, LostProbesCountAsAQueue) {
   EXPECT_EQ(paths.GetDelay(kRemoteSwitch).GetSendInterval(), 40ms);
 }
 
-TEST(SetUpWindowTest, GrowsWithTimeAndSlowlyBehindAQueue) {
-  const TimePoint start{1h};
-  Destination destination(/*packed_address=*/1);
-  destination.PrepareSend(start);
-  destination.sender_id = 1;
-  destination.LimitWindowForSetUp(start);
-  const auto get_window = [&](Duration elapsed) {
-    destination.PrepareSend(start + elapsed);
-    return destination.GetFreeWindow();
-  };
-  EXPECT_EQ(get_window(0ms), 2);
-  EXPECT_EQ(get_window(800ms), 8);
-  destination.path_delay.queue_delay_us = 50'000;
-  EXPECT_EQ(get_window(2700ms), 8);
-  EXPECT_EQ(get_window(20s), CongestionWindow::kInitialSize);
+class SetUpWindowTest : public testing::Test {
+ protected:
+  SetUpWindowTest() {
+    destination_.sender_id = 1;
+    destination_.LimitWindowForSetUp(kStart);
+  }
+
+  uint32_t GetWindow(Duration elapsed, bool has_lane) {
+    destination_.UpdateSetUpWindow(has_lane, kStart + elapsed);
+    return destination_.GetFreeWindow();
+  }
+
+  static constexpr TimePoint kStart{1h};
+  Destination destination_{/*packed_address=*/1};
+};
+
+TEST_F(SetUpWindowTest, EndsWithTheLaneOnAPathWithoutAQueue) {
+  EXPECT_EQ(GetWindow(10ms, /*has_lane=*/false), 2);
+  EXPECT_EQ(GetWindow(20ms, /*has_lane=*/true), CongestionWindow::kInitialSize);
+}
+
+TEST_F(SetUpWindowTest, EndsSoonIfNoLaneComes) {
+  EXPECT_EQ(GetWindow(399ms, /*has_lane=*/false), 2);
+  EXPECT_EQ(GetWindow(400ms, /*has_lane=*/false), CongestionWindow::kInitialSize);
+}
+
+TEST_F(SetUpWindowTest, LastsAndPausesBehindAQueue) {
+  destination_.path_delay.queue_delay_us = 20'000;
+  EXPECT_EQ(GetWindow(4s, /*has_lane=*/true), 2);
+  destination_.StartSetUpPause(/*capsule_timeout=*/1s, kStart + 4s);
+  EXPECT_TRUE(destination_.IsPausing(kStart + 4159ms));
+  EXPECT_FALSE(destination_.IsPausing(kStart + 4160ms));
+  EXPECT_EQ(GetWindow(5s, /*has_lane=*/true), CongestionWindow::kInitialSize);
 }
 
 class SlowPathTest : public testing::Test {

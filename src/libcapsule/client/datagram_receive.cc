@@ -22,7 +22,7 @@ void DatagramTransport::RemoveDatagram(uint32_t index) {
   if (sent_[index].sender_id == 0) --sender_id_request_count_;
   EndFlight(sent_[index]);
   sent_.Remove(index);
-  if (sent_.empty()) next_timer_deadline_ = TimePoint::max();
+  if (sent_.empty() && blocked_count_ == 0) next_timer_deadline_ = TimePoint::max();
 }
 
 void DatagramTransport::AbandonAttempt(CapsuleSlot& slot) {

@@ -28,6 +28,13 @@ TimePoint DatagramTransport::GetSilenceDeadline(const Destination& destination) 
                       Duration(capsules_.options().timeout) / 2));
 }
 
+TimePoint DatagramTransport::GetBlockedDeadline(const Destination& destination) const {
+  // A lane may arrive during the pause.
+  return destination.is_paused
+             ? std::min(destination.pause_end_time, destination.send_time + kLaneCheckInterval)
+             : GetSilenceDeadline(destination);
+}
+
 void DatagramTransport::RunTimers(size_t max_count, TimePoint now) {
   if (now < next_timer_deadline_) return;
   TimePoint deadline = TimePoint::max();
@@ -43,10 +50,11 @@ void DatagramTransport::RunTimers(size_t max_count, TimePoint now) {
       destination->first_on_time = sent_[index].next;
       count += CheckOverdueDatagram(index, now);
     }
-    if (destination->is_blocked && GetSilenceDeadline(*destination) <= now) {
-      ParkBlockedCapsules(*destination, max_count, now);
+    if (destination->is_blocked && GetBlockedDeadline(*destination) <= now) {
+      destination->is_paused ? SetBatchDeadline(*destination, TimePoint())
+                             : ParkBlockedCapsules(*destination, max_count, now);
     }
-    if (destination->is_blocked) deadline = std::min(deadline, GetSilenceDeadline(*destination));
+    if (destination->is_blocked) deadline = std::min(deadline, GetBlockedDeadline(*destination));
     destination->is_timed = destination->is_blocked || destination->first_on_time != kNoDatagram;
     return !destination->is_timed;
   });

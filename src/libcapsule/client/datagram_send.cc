@@ -94,7 +94,15 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
   if (destination.is_blocked) [[unlikely]] {
     DivertBlockedCapsules(batch, now);
   }
-  while (batch.size() > 0 && destination.GetFreeWindow() > 0) {
+  destination.is_paused = false;
+  if (destination.IsSettingUp() && batch.size() > 0) [[unlikely]] {
+    const CapsuleSlot& first = capsules_[Batch::GetSlotIndex(batch.GetFront(1)[0])];
+    destination.path_delay = first.flow->route.GetPathDelay();
+    destination.UpdateSetUpWindow(/*has_lane=*/first.flow->lane != nullptr, now);
+    // The caller of a capsule that expects no reply may not poll again.
+    destination.is_paused = destination.IsPausing(now) && first.options.expect_reply;
+  }
+  while (batch.size() > 0 && destination.GetFreeWindow() > 0 && !destination.is_paused) {
     std::span entries = batch.GetFront(batch.size());
     if (entries.size() > 1) {
       entries = entries.first(
@@ -118,6 +126,9 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
     if (destination.sender_id != 0) {
       capsules_.counters().sent += count;
       ++capsules_.counters().batches;
+      if (destination.IsSettingUp()) [[unlikely]] {
+        destination.StartSetUpPause(capsules_.options().timeout, now);
+      }
     }
     if (destination.is_blocked) destination.interval_sent_count += count;
   }
@@ -136,7 +147,7 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
 
 [[gnu::noinline]] void DatagramTransport::SetBlocked(Destination& destination, bool is_blocked,
                                                      TimePoint now) {
-  if (is_blocked) ScheduleTimers(destination, GetSilenceDeadline(destination));
+  if (is_blocked) ScheduleTimers(destination, GetBlockedDeadline(destination));
   if (is_blocked != std::exchange(destination.is_blocked, is_blocked)) {
     blocked_count_ += is_blocked ? 1 : -1;
     destination.max_batch_size = UINT32_MAX;

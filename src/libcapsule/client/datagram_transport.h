@@ -143,6 +143,8 @@ class DatagramTransport {
   }
   // When a switch that answers nothing counts as silent, instead of slow.
   TimePoint GetSilenceDeadline(const Destination& destination) const;
+  // When a blocked batch is sent if it is paused, and otherwise parked.
+  TimePoint GetBlockedDeadline(const Destination& destination) const;
   void ScheduleTimers(TimePoint deadline) {
     next_timer_deadline_ = std::min(next_timer_deadline_, deadline);
     capsules_.ScheduleWork(deadline);

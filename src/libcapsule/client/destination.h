@@ -36,24 +36,31 @@ struct alignas(64) Destination {
     if (now - std::exchange(send_time, now) >= kSenderIdIdleTimeout) [[unlikely]] {
       sender_id = 0;
     }
-    if (set_up_window != UINT32_MAX) [[unlikely]] {
-      UpdateSetUpWindow(now);
-    }
   }
+  bool IsSettingUp() const { return set_up_window != UINT32_MAX; }
 
   // Lanes are probably being set up from `start_time` on. If all channels of a host start together,
   // their datagrams would fill its link, and the set-ups would lose their packets.
   void LimitWindowForSetUp(TimePoint start_time) {
-    set_up_step_time = start_time;
-    set_up_window = kInitialSetUpWindow;
+    set_up_start_time = start_time;
+    set_up_window = kSetUpWindow;
   }
-  // The limit doubles with time instead of with answers, in case no lane comes. A queue slows that.
-  void UpdateSetUpWindow(TimePoint now) {
-    const Duration step =
-        path_delay.GetQueueDelay() < kMaxSetUpQueueDelay ? kSetUpWindowStep : kSlowSetUpWindowStep;
-    for (; set_up_window != UINT32_MAX && now >= set_up_step_time + step; set_up_step_time += step)
-      set_up_window = set_up_window < kMaxSetUpWindow ? 2 * set_up_window : UINT32_MAX;
+  // The limit ends once the path has no queue, and the channel has its lane or the probes have had
+  // the time to show a queue. Behind one, the endpoints may still be setting up theirs.
+  void UpdateSetUpWindow(bool has_lane, TimePoint now) {
+    const Duration age = now - set_up_start_time;
+    const bool has_queue = path_delay.GetQueueDelay() > kIgnoredSetUpQueueDelay;
+    if (age >= kMaxSetUpDuration || (!has_queue && (has_lane || age >= kQueueDetectionDuration)))
+      set_up_window = UINT32_MAX;
   }
+
+  // A window does not limit the packets of many channels, because each gets at least one datagram.
+  // So behind a queue a channel also pauses after each send, until that queue is short.
+  void StartSetUpPause(Duration capsule_timeout, TimePoint now) {
+    const Duration excess = path_delay.GetQueueDelay() - kIgnoredSetUpQueueDelay;
+    pause_end_time = now + std::min(kSetUpPauseFactor * excess, capsule_timeout / 2);
+  }
+  bool IsPausing(TimePoint now) const { return IsSettingUp() && now < pause_end_time; }
 
   // A partial batch waits until then. A caller without a datagram in flight may not poll again.
   TimePoint GetEarliestSendTime() const {
@@ -106,6 +113,8 @@ struct alignas(64) Destination {
   bool is_timed = false;
   // The batch is due, and waits for the window.
   bool is_blocked = false;
+  // It is blocked by the pause.
+  bool is_paused = false;
   // The endpoint replies in a row that came through the switch first. It starts as unknown.
   uint8_t relayed_reply_count = 1;
 
@@ -133,7 +142,8 @@ struct alignas(64) Destination {
   // second.
   TimePoint last_probe_time;
   TimePoint next_probe_time;
-  TimePoint set_up_step_time;
+  TimePoint set_up_start_time;
+  TimePoint pause_end_time;
   // Lower sequence numbers were sent before the last episode of losses was noticed.
   uint64_t loss_episode_end = 0;
   // While it is blocked: the capsules sent since `interval_start_time`.

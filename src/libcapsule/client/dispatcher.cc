@@ -57,7 +57,10 @@ void UpdateTracker(Route& route, uint32_t route_generation, const wire::ReplyVie
 
 bool Dispatcher::SendInLane(uint32_t slot_index) {
   const Flow& flow = *capsules_[slot_index].flow;
-  return flow.lane != nullptr && flow.route_sequence == flow.route.GetSequence() &&
+  // A new lane restarts the search, whose first step sends no request.
+  const bool may_have_lane =
+      flow.lane != nullptr || (flow.lane_request_interval == 0 && flow.switch_address != 0);
+  return may_have_lane && flow.route_sequence == flow.route.GetSequence() &&
          lanes_.SendAttempt(slot_index);
 }
 

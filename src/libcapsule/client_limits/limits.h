@@ -56,11 +56,12 @@ inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(100);
 
 inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
 // In datagrams, while lanes to another host are set up.
-inline constexpr uint32_t kInitialSetUpWindow = 2;
-inline constexpr Duration kSetUpWindowStep = std::chrono::milliseconds(400);
-inline constexpr uint32_t kMaxSetUpWindow = 128;
-inline constexpr Duration kSlowSetUpWindowStep = std::chrono::seconds(2);
-inline constexpr Duration kMaxSetUpQueueDelay = std::chrono::milliseconds(20);
+inline constexpr uint32_t kSetUpWindow = 2;
+inline constexpr Duration kQueueDetectionDuration = std::chrono::milliseconds(400);
+inline constexpr Duration kMaxSetUpDuration = std::chrono::seconds(5);
+// Meanwhile, a pause of this many times the further queue delay follows each send.
+inline constexpr Duration kIgnoredSetUpQueueDelay = std::chrono::milliseconds(10);
+inline constexpr int kSetUpPauseFactor = 16;
 
 // ---- Credits ----
 
