@@ -242,6 +242,39 @@ TEST_F(LinkTest, LaneContinuesInACopyOfItsMemory) {
   EXPECT_LT(tenant.CountResidentBytes(), sizeof(lane::LaneMemory) * 2 / 3);
 }
 
+TEST_F(LinkTest, SendsNoFrameThatItsTenantHasRevoked) {
+  TestLane& lane = AddLane(1);
+  TestLane& neighbor = AddLane(2);
+  lane.Write(3);
+  Exchange();
+  lane.Write(2);
+  auto& position = lane.tenant_end.mapping().memory().to_switch_control.unsent_position;
+  EXPECT_EQ(position.exchange(lane::kRevokedPosition).frame_number, 3);
+  for (int round = 0; round < 3; ++round) {
+    lane.Write(1);
+    neighbor.Write(1);
+    Exchange();
+  }
+  EXPECT_EQ(lane.Read(), 3);
+  EXPECT_EQ(neighbor.Read(), 3);
+}
+
+TEST_F(LinkTest, InputShowsNoProgressWhileTheSendsOfThisEndDoNotArrive) {
+  TestLane& lane = AddLane(1);
+  const auto receive_from_switch = [&] {
+    switch_link_->RequestEcho();
+    switch_link_->SendNow();
+    Receive(*tenant_link_);
+    return tenant_link_->has_shown_progress();
+  };
+  EXPECT_TRUE(receive_from_switch());
+  lane.Write(1);
+  tenant_link_->SendNow();
+  EXPECT_FALSE(receive_from_switch());
+  Receive(*switch_link_);
+  EXPECT_TRUE(receive_from_switch());
+}
+
 TEST_F(LinkTest, SleepsWithoutFramesOnceTheReaderHasReleasedThem) {
   TestLane& lane = AddLane(1);
   lane.Write(1);

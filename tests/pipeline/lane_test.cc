@@ -270,12 +270,20 @@ TEST_F(PipelineLaneTest, WaitsForAFullEndpointOnlyWhileItReads) {
   EXPECT_THAT(endpoint.Receive(), SizeIs(1));
 }
 
-TEST_F(PipelineLaneTest, WaitsLongerForAFullEndpointOnAnotherHost) {
+TEST_F(PipelineLaneTest, AFullEndpointOnAnotherHostHoldsUpALaneBrieflyAndCausesUdpLate) {
   const TestLane endpoint(pipeline_, bounds_, Role::kEndpoint, kEndpoint, /*is_relayed=*/true);
-  ServeUntilBlocked(forward_);
-  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout / 2);
+  const Word executed_count = ServeUntilBlocked(forward_);
+  AdvanceTime(LaneTable::kMaxEndpointWait / 2);
   EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
-  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout / 2);
+  AdvanceTime(LaneTable::kMaxEndpointWait / 2);
+  EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
+  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kBusy);
+  EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kBusy);
+  EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(executed_count + 1));
+  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));
+  channel_.WriteCapsule(target_, forward_, {0});
+  EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
+  AdvanceTime(Duration(1));
   EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
   EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kNeedsUdp);
 }
@@ -399,6 +407,16 @@ TEST_F(PipelineLaneTest, ClosesALaneWhoseLinkComesFromOutsideTheAllowedNetworks)
   relayed.WriteCapsule(target_, count_, {0});
   EXPECT_EQ(relayed.Serve(), FrameResult::kMalformed);
   EXPECT_EQ(GetCount(), 1);
+}
+
+TEST_F(PipelineLaneTest, ClosesALaneThatWasSetUpFromAnAddressThatIsNoLongerAllowed) {
+  ChangeAccess([](Access& access) { access.allowed_networks = {{kClient.ip ^ 1, UINT32_MAX}}; });
+  TestLane relayed(pipeline_, {{wire::PackAddress(kClient), bounds_.allocation_id,
+                                bounds_.tenant_id, Role::kChannel, /*is_relayed=*/1}});
+  relayed.memory().to_switch_control.link_ip = kClient.ip ^ 1;
+  relayed.WriteCapsule(target_, count_, {0});
+  EXPECT_EQ(relayed.Serve(), FrameResult::kMalformed);
+  EXPECT_EQ(GetCount(), 0);
 }
 
 TEST_F(PipelineLaneTest, OffersLanesOnlyForAValidToken) {

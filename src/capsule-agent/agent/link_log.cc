@@ -8,6 +8,7 @@ namespace {
 std::string_view DescribeLinkEnd(relay::EndReason reason) {
   switch (reason) {
     case relay::EndReason::kStreamEnded:
+    case relay::EndReason::kOtherSource:
     case relay::EndReason::kLinkClosed:
       break;
     case relay::EndReason::kLinkBroken:

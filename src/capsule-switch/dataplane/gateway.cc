@@ -210,15 +210,16 @@ bool Gateway::ChargeRequest(uint32_t tenant_id, TimePoint now) {
   return tenant.request_limiter.TryAcquire(now, kMaxLaneRequestsPerS);
 }
 
-// An endpoint proves its address by challenges. The pipeline checks the link of each capsule too,
-// because a channel's lane outlives the allocation of its ticket, and the networks can change.
+// The pipeline checks the link of each capsule too, because a channel's lane outlives the
+// allocation of its ticket, and the networks can change.
 bool Gateway::IsAllowedSource(const GatewayLink& link, const lane::Ticket& ticket,
                               bool is_new) const {
   if (link.source.ip == wire::UnpackAddress(ticket.peer).ip) return true;
   // The switch does not hold the TCP port of its public address, so any user might be a proxy
   // there.
   if (lane_server_.is_behind_nat()) return false;
-  if (ticket.role == lane::Role::kEndpoint) return true;
+  // Forwards are then sent to the endpoint's IP, so a host that loses it gets no further one.
+  if (ticket.role == lane::Role::kEndpoint) return false;
   const pipeline::PublishedBounds* bounds = pipeline_.FindBounds(ticket.allocation_id);
   return bounds == nullptr ? !is_new : bounds->IsAllowedAddress(link.source);
 }
@@ -292,6 +293,8 @@ void Gateway::DetachLane(RemoteLane& lane, TimePoint now) {
   link->lanes.erase(lane.mirror.stream_id());
   links_.Activate(*link);
   if (lane.is_granted()) links_.CountGrantedLane(*link, -1, now);
+  if (lane.is_started && lane.ticket.role == lane::Role::kEndpoint)
+    lane.mirror.mapping().memory().to_switch_control.link_ip = 0;
   lane.is_started = false;
   lane.detach_time = now;
   next_expiry_time_ = std::min(next_expiry_time_, now + kRemoteLaneCheckInterval);

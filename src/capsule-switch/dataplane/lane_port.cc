@@ -77,6 +77,18 @@ void LanePort::AddLane(std::unique_ptr<Lane> new_lane) {
       !watch(lane.resources.connection, EPOLLHUP | EPOLLONESHOT)) {
     table_.StartClosing(lane);
   }
+  if (!lane.CanOutliveRoute()) return;
+  // The address may have moved since the offer.
+  lane.lease.Suspend(scan_time_);
+  if (!WatchRoutes()) table_.StartClosing(lane);
+}
+
+bool LanePort::WatchRoutes() {
+  if (route_watcher_) return true;
+  epoll_event event{EPOLLIN, {.ptr = nullptr}};
+  const int descriptor = route_watcher_.emplace().descriptor().get();
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) route_watcher_.reset();
+  return route_watcher_.has_value();
 }
 
 void LanePort::ReadEvents() {
@@ -85,6 +97,11 @@ void LanePort::ReadEvents() {
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
   if (count == std::ssize(events)) next_event_time_ = {};
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.ptr == nullptr) {
+      route_watcher_->ReadChanges(
+          [&](Network network) { table_.RecordRouteChange(network, scan_time_); });
+      continue;
+    }
     Lane& lane = *static_cast<Lane*>(event.data.ptr);
     if ((event.events & EPOLLHUP) != 0) table_.StartClosing(lane);
     if (lane.schedule == Schedule::kIdle) StartPolling(lane);
@@ -306,8 +323,10 @@ void LanePort::CheckIdleLanes(TimePoint now) {
     lane->schedule = Schedule::kIdle;
     return true;
   });
-  for (const std::unique_ptr<Lane>& lane : lanes_)
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
     table_.CloseIfUnused(*lane, lane->activity_time, now);
+    table_.ChallengeIfDetached(*lane, now);
+  }
 }
 
 void LanePort::FinishClosing(TimePoint now) {
@@ -341,6 +360,8 @@ void LanePort::FinishClosing(TimePoint now) {
     lanes_.erase(owner);
     return true;
   });
+  // Scan then reads no events.
+  if (lanes_.empty()) route_watcher_.reset();
 }
 
 bool LanePort::PrepareToSleep() {

@@ -9,6 +9,7 @@
 #include "dataplane/fair_scheduler.h"
 #include "dataplane/lane_server.h"
 #include "dataplane/queue_delay_sampler.h"
+#include "dataplane/route_watcher.h"
 #include "pipeline/pipeline.h"
 #include "port/residence_histogram.h"
 
@@ -63,6 +64,8 @@ class LanePort {
   };
 
   void AddLane(std::unique_ptr<Lane> lane);
+  // Returns false if it fails.
+  bool WatchRoutes();
   void ReadEvents();
   void StartPolling(Lane& lane);
   void Block(Lane& lane);
@@ -92,6 +95,8 @@ class LanePort {
   port::ResidenceHistogram& residences_;
   // Watches the doorbells and the connections.
   const FileDescriptor epoll_;
+  // From the first lane of a local endpoint whose address can move, until no lane is left.
+  std::optional<RouteWatcher> route_watcher_;
 
   std::vector<std::unique_ptr<Lane>> lanes_;
   // By tenant ID and role, so that a slice scans only its own, and like programs run in a row.

@@ -9,6 +9,8 @@
 
 namespace capsule {
 
+inline bool IsLoopbackIp(uint32_t ip) { return ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
+
 // Returns whether `ip` is a unicast address of this host. `bind` alone accepts any address under
 // net.ipv4.ip_nonlocal_bind, but no route starts at a foreign one.
 inline bool IsLocalIp(uint32_t ip) {

@@ -153,13 +153,16 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint32_t> is_attached;
   // Set by the tenant in place of `is_attached` if the switch is on another host.
   std::atomic<uint64_t> relay_start;
-  // Set by the switch's gateway, in the ring to the switch: the source of the lane's present link.
+  // Set by the switch's gateway, in the ring to the switch: the source of the lane's latest link.
+  // It is 0 while an endpoint's lane has none.
   std::atomic<uint32_t> link_ip;
   // The host agent raises it while it runs.
   std::atomic<uint32_t> relay_heartbeat_count;
-  // Set by a tenant's relay before it sends: no frame from there on has left the host.
-  std::atomic<RingPosition> unsent_position;
+  // Exchanged by a tenant's relay before it sends: no frame from there on has left the host. The
+  // tenant exchanges it for kRevokedPosition, after which the relay sends no further frame.
+  alignas(kLineBytes) std::atomic<RingPosition> unsent_position;
 };
+inline constexpr RingPosition kRevokedPosition{0, kRingLines};
 
 struct LaneMemory {
   using Ring = std::array<Word, kRingLines * kLineWords>;

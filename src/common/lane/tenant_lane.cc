@@ -40,7 +40,10 @@ bool TenantLane::IsInterrupted() const {
   return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
-void TenantLane::Disconnect() const { ShutDownConnection(connection_); }
+void TenantLane::Disconnect() {
+  has_disconnected_ = true;
+  ShutDownConnection(connection_);
+}
 
 uint8_t TenantLane::AddProgram(std::span<const std::byte> program) {
   const uint32_t index = next_segment_index_;

@@ -24,7 +24,7 @@ class TenantLane {
   virtual AttachResult Attach();
   // Ends the lane even if a forked process holds its descriptors. The switch still reads the
   // published frames, and may then zero the memory.
-  void Disconnect() const;
+  void Disconnect();
 
   uint64_t lane_id() const { return lane_id_; }
   // Watch it for EPOLLIN. After kAttached that means that the switch has closed the lane or ended.
@@ -42,9 +42,11 @@ class TenantLane {
   virtual bool HandleAgentStall() { return true; }
   // Asks the kernel whether the lane has ended, or may have.
   virtual bool IsInterrupted() const;
-  // Set if the lane's relay has ended: that of the first frame that the switch cannot have. Unless
-  // another relay continues the lane, the switch never gets the frames from there on.
-  virtual std::optional<RingPosition> GetUnsentPosition() const { return std::nullopt; }
+  // Returns the position from which the switch never gets a frame, if that is known. A stalled
+  // relay obeys it when it resumes. Only the destructor may follow.
+  virtual std::optional<RingPosition> RevokeUnsentFrames() { return std::nullopt; }
+  // Whether an event has started, continued or ended a change of relay since the last call.
+  virtual bool TakeRelayEvent() { return false; }
   // Whether the switch is on another host. The lane then needs its events even to send.
   virtual bool is_relayed() const { return false; }
 
@@ -67,6 +69,8 @@ class TenantLane {
   TenantLane(FileDescriptor connection, const VerifiedOffer& offer)
       : connection_(std::move(connection)), key_(offer.key), lane_id_(offer.ticket.GetLaneId()) {}
 
+  bool has_disconnected() const { return has_disconnected_; }
+
   FileDescriptor connection_;
   FileDescriptor doorbell_;
   Mapping mapping_;
@@ -75,6 +79,7 @@ class TenantLane {
  private:
   const uint64_t lane_id_;
   uint32_t next_segment_index_ = 0;
+  bool has_disconnected_ = false;
 };
 
 }  // namespace capsule::lane

@@ -17,14 +17,13 @@ void AddressLease::UpdateToken(const PublishedBounds& bounds, TimePoint now) {
   if (std::exchange(token_expiry_, expiry) > expiry) is_challenge_requested_ = true;
 }
 
-AddressLease::Need AddressLease::GetChallengeNeed(TimePoint now) const {
+AddressLease::Need AddressLease::GetChallengeNeed(TimePoint now, bool is_in_doubt) const {
   const Duration interval = challenge_time_ == proof_time_ ? kRenewalInterval : kRetryInterval;
   // The random ID keeps the lanes of a switch from staying in phase.
   const Duration jitter(lane_id_ % (interval / 8).count());
   if (is_challenge_requested_ || now >= challenge_time_ + interval - jitter) return Need::kRegular;
-  return now >= challenge_time_ + kUrgentInterval && now + kDuration / 2 >= GetEndTime()
-             ? Need::kUrgent
-             : Need::kNone;
+  const bool is_urgent = is_in_doubt || now + kDuration / 2 >= GetEndTime();
+  return is_urgent && now >= challenge_time_ + kUrgentInterval ? Need::kUrgent : Need::kNone;
 }
 
 lane::AddressChallenge AddressLease::MakeChallenge(AllocationId allocation_id, TimePoint now) {

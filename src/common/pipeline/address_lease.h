@@ -46,7 +46,8 @@ class AddressLease {
     is_challenge_requested_ = true;
   }
 
-  Need GetChallengeNeed(TimePoint now) const;
+  // With `is_in_doubt`, challenges are urgent in the first half of the lease too.
+  Need GetChallengeNeed(TimePoint now, bool is_in_doubt) const;
   lane::AddressChallenge MakeChallenge(AllocationId allocation_id, TimePoint now);
   // Takes the answer to any challenge that is later than `proof_time()`.
   Verdict ApplyProof(const lane::AddressProof& proof, const PublishedBounds& bounds, TimePoint now);

@@ -194,17 +194,25 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
     } else {
       AnswerUnexecuted(*request.header, status, *entry, lane.peer());
     }
+  } else if (const AllocationEntry* denied = allocations_.Find(request.target->allocation_id);
+             denied != nullptr && denied->bounds.tenant_id == lane.tenant_id &&
+             !denied->bounds.IsAllowedAddress(lane.peer())) {
+    // The lane would stay silent for good, although its host may have an allowed address by now.
+    return FrameResult::kMalformed;
   }
   lane.reader.Consume(header);
   return FrameResult::kConsumed;
 }
 
 [[gnu::noinline]] std::optional<ReplyStatus> Pipeline::CheckEndpoints(AllocationEntry& entry,
-                                                                      const SwitchLane& lane,
+                                                                      SwitchLane& lane,
                                                                       bool is_one_way) {
   if (lane.has_expired && !is_one_way) return ReplyStatus::kNeedsUdp;
   const LaneTable::EndpointState state = lanes_.UpdateEndpointLanes(entry, now_);
-  if (state == LaneTable::EndpointState::kFull) return std::nullopt;
+  if (state == LaneTable::EndpointState::kFull) {
+    if (LaneTable::MayWaitForEndpoint(lane, now_)) return std::nullopt;
+    return is_one_way ? ReplyStatus::kOk : ReplyStatus::kBusy;
+  }
   if (state == LaneTable::EndpointState::kReady) return ReplyStatus::kOk;
   OfferEndpointLanes(entry);
   return is_one_way ? ReplyStatus::kOk : ReplyStatus::kNeedsUdp;

@@ -80,6 +80,21 @@ void LaneTable::CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoi
   StartClosing(lane);
 }
 
+void LaneTable::ChallengeIfDetached(SwitchLane& lane, TimePoint now) {
+  if (lane.role == lane::Role::kEndpoint && lane.is_relayed && lane.state == State::kOpen &&
+      lane.outstanding_forward_count > 0 && lane.GetLinkSource().ip == 0) {
+    SendDueChallenge(lane, now, /*is_in_doubt=*/true);
+  }
+}
+
+void LaneTable::RecordRouteChange(Network network, TimePoint now) {
+  for (SwitchLane* lane : lanes_) {
+    if (lane == nullptr || !lane->CanOutliveRoute() || !network.Contains(lane->peer().ip)) continue;
+    lane->lease.Suspend(now);
+    ForgetEndpointLanes(lane->allocation_id);
+  }
+}
+
 void LaneTable::Close(SwitchLane& lane) {
   StartClosing(lane);
   if (std::exchange(lane.state, State::kClosed) == State::kClosed) return;
@@ -166,6 +181,16 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint
   return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
 }
 
+bool LaneTable::MayWaitForEndpoint(SwitchLane& channel, TimePoint now) {
+  if (now < channel.refusal_end_time) return false;
+  const uint32_t frame_number = channel.reader.read_count();
+  if (std::exchange(channel.waiting_frame_number, frame_number) != frame_number)
+    channel.wait_start_time = now;
+  if (now - channel.wait_start_time < kMaxEndpointWait) return true;
+  channel.refusal_end_time = now + kMaxEndpointWait;
+  return false;
+}
+
 std::span<SwitchLane* const> LaneTable::GetEndpointLanes(AllocationId allocation_id) const {
   const auto found = endpoint_lanes_.find(allocation_id);
   return found == endpoint_lanes_.end() ? std::span<SwitchLane* const>() : found->second;
@@ -195,8 +220,8 @@ LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, 
   return worst;
 }
 
-void LaneTable::SendDueChallenge(SwitchLane& lane, TimePoint now) {
-  const AddressLease::Need need = lane.lease.GetChallengeNeed(now);
+void LaneTable::SendDueChallenge(SwitchLane& lane, TimePoint now, bool is_in_doubt) {
+  const AddressLease::Need need = lane.lease.GetChallengeNeed(now, is_in_doubt);
   if (need == AddressLease::Need::kRegular ||
       (need == AddressLease::Need::kUrgent &&
        urgent_challenge_limiter_.TryAcquire(now, kMaxUrgentChallengesPerS))) {

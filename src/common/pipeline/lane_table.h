@@ -19,6 +19,7 @@
 #include <span>
 #include <vector>
 
+#include "base/host_addresses.h"
 #include "base/timing.h"
 #include "lane/connection.h"
 #include "lane/frames.h"
@@ -44,6 +45,11 @@ struct alignas(lane::kLineBytes) SwitchLane {
   // Requires `is_relayed`.
   Address GetLinkSource() const {
     return {memory.to_switch_control.link_ip.load(std::memory_order_relaxed), 0};
+  }
+  // Whether it is an endpoint's, and its frames would still arrive after the address has moved.
+  // Those of a relayed lane are sent to the endpoint's IP, and a loopback address never moves.
+  bool CanOutliveRoute() const {
+    return role == lane::Role::kEndpoint && !is_relayed && !IsLoopbackIp(peer().ip);
   }
   // For a frame of `word_count` words, after those that earlier calls have announced. Without it a
   // write waits for the lines, which the tenant's core holds.
@@ -93,6 +99,11 @@ struct alignas(lane::kLineBytes) SwitchLane {
   std::optional<TimePoint> retirement_time;
   // Of an endpoint's lane.
   AddressLease lease;
+  // Of a channel's lane: the number of the last frame that waited for a full endpoint and since
+  // when, and until when no frame waits.
+  std::optional<uint32_t> waiting_frame_number;
+  TimePoint wait_start_time;
+  TimePoint refusal_end_time;
   // Of a channel's lane, for the forwards that it sends by UDP. 0 before the first.
   uint64_t stream_id = 0;
   uint64_t udp_forward_count = 0;
@@ -102,8 +113,8 @@ enum class FrameResult : uint8_t {
   kConsumed,
   // The frame stays in its ring, because its output might not fit.
   kBlocked,
-  // The frame stays in its ring, and the owner must close the lane. Also for a capsule whose link
-  // comes from outside the allowed networks.
+  // The frame stays in its ring, and the owner must close the lane. Also for a capsule whose lane
+  // or link comes from outside the allowed networks.
   kMalformed,
 };
 
@@ -116,7 +127,10 @@ class LaneTable {
   static constexpr uint32_t kMinRoom = kMaxInFlight + 2;
   // More, so that the forwards of a busy endpoint do not keep its replies from being read.
   static constexpr uint32_t kMinForwardRoom = kMinRoom + kMaxInFlight / 2;
-  // Capsules wait for an endpoint with a full ring only while it reads at least this often.
+  // A frame that waits for a full endpoint holds up the channel's other allocations. After this
+  // time it is refused, and so is each further one that would wait, for as long again.
+  static constexpr Duration kMaxEndpointWait = std::chrono::milliseconds(20);
+  // An endpoint with a full ring gets its forwards by UDP unless it reads at least this often.
   static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(20);
   // The same for one on another host, whose reads are known only a round trip later.
   static constexpr Duration kRelayedEndpointStallTimeout = std::chrono::milliseconds(500);
@@ -142,6 +156,11 @@ class LaneTable {
   // Starts to close an endpoint's lane that is retired or whose token has ended, or a channel's
   // that has had no frame since `activity_time`, unless invariant 4 keeps it.
   void CloseIfUnused(SwitchLane& lane, TimePoint activity_time, TimePoint now);
+  // Forwards wait in an endpoint's lane that has lost its link, as it does when the address moves.
+  // Only a new holder's answer ends that early.
+  void ChallengeIfDetached(SwitchLane& lane, TimePoint now);
+  // Suspends the leases of the lanes in `network` that can outlive their route.
+  void RecordRouteChange(Network network, TimePoint now);
   // Enters State::kClosed. It tells the tenant which frames are unread, unless the lane is held,
   // which leaves the outcome of all its capsules unknown.
   void Close(SwitchLane& lane);
@@ -178,9 +197,11 @@ class LaneTable {
   }
 
   enum class EndpointState : uint8_t { kReady, kFull, kUnavailable };
-  // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints. Only this
-  // sends challenges, so a lane that no capsule needs gets none.
+  // Sets the endpoint lanes of `entry`, and returns the worst state among its endpoints. It also
+  // sends the regular challenges, so a lane that no capsule needs gets none.
   EndpointState UpdateEndpointLanes(AllocationEntry& entry, TimePoint now);
+  // Whether the next frame of `channel`, which has found EndpointState::kFull, stays in its ring.
+  static bool MayWaitForEndpoint(SwitchLane& channel, TimePoint now);
   // Returns the attached lane, whatever the state of its lease, or null.
   SwitchLane* FindEndpointLane(AllocationId allocation_id, Address address) const;
   // An endpoint has started to serve the allocation, perhaps at the address of another's lane. So
@@ -229,7 +250,7 @@ class LaneTable {
   FrameResult RelayReply(SwitchLane& source, lane::FrameHeader header);
   FrameResult RenewLease(SwitchLane& source, lane::FrameHeader header, TimePoint now);
   std::span<SwitchLane* const> GetEndpointLanes(AllocationId allocation_id) const;
-  void SendDueChallenge(SwitchLane& lane, TimePoint now);
+  void SendDueChallenge(SwitchLane& lane, TimePoint now, bool is_in_doubt = false);
   static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);
   void ForgetEndpointLanes(AllocationId allocation_id);
 

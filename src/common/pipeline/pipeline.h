@@ -251,7 +251,7 @@ class Pipeline {
   FrameResult ParseCapsuleFrame(SwitchLane& lane, lane::FrameHeader header);
   wire::RequestView CopyFrame(lane::FrameHeader header, const lane::CapsuleView& view);
   // Returns kOk or kNeedsUdp, or nothing if the frame must wait.
-  std::optional<ReplyStatus> CheckEndpoints(AllocationEntry& entry, const SwitchLane& lane,
+  std::optional<ReplyStatus> CheckEndpoints(AllocationEntry& entry, SwitchLane& lane,
                                             bool is_one_way);
   // `program` is null if the request names none. Returns the entry if the request is a capsule
   // that the caller must execute.

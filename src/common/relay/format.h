@@ -57,6 +57,8 @@ enum class EndReason : uint8_t {
   kOtherVersion,
   // The relay lacks descriptors or memory.
   kNoResources,
+  // The switch has refused an endpoint's lane, whose IP the relay cannot send from.
+  kOtherSource,
 };
 
 // Every memory file of a lane has the same layout, so that one can replace another.

@@ -50,12 +50,22 @@ FileDescriptor OpenLinkSocket() {
   return result;
 }
 
-FileDescriptor ConnectLinkSocket(Word address, SegmentSize segment_size) {
+void ConnectFrom(const FileDescriptor& socket, uint32_t source_ip, Word address) {
+  if (source_ip != 0) {
+    const int is_set = 1;
+    setsockopt(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &is_set, sizeof(is_set));
+    const sockaddr_in source = Address{source_ip, 0}.ToSockaddr();
+    std::ignore = bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source));
+  }
+  const sockaddr_in name = wire::UnpackAddress(address).ToSockaddr();
+  std::ignore = connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
+}
+
+FileDescriptor ConnectLinkSocket(Word address, uint32_t source_ip, SegmentSize segment_size) {
   FileDescriptor result = OpenLinkSocket();
   if (segment_size == SegmentSize::kSmall)
     setsockopt(result.get(), IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes, sizeof(int));
-  const sockaddr_in name = wire::UnpackAddress(address).ToSockaddr();
-  std::ignore = connect(result.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
+  ConnectFrom(result, source_ip, address);
   return result;
 }
 
@@ -94,6 +104,7 @@ void Link::AddRecord(RecordType type, uint32_t stream_id, std::span<const std::b
 // ---- Input ----
 
 size_t Link::Receive(ReceiveBuffer& buffer, RecordHandler handle_record) {
+  has_shown_progress_.reset();
   const std::span bytes = std::as_writable_bytes(std::span(buffer));
   const std::span free_bytes = bytes.subspan(partial_record_.size());
   const ssize_t received_count = recv(socket_.get(), free_bytes.data(), free_bytes.size(), 0);
@@ -151,7 +162,9 @@ size_t Link::ApplyRecords(std::span<const Word>& words, RecordHandler handle_rec
 
 bool Link::ApplyHeartbeat(std::span<const Word> body) {
   const std::optional<Heartbeat> heartbeat = ParseBody<Heartbeat>(body);
-  return heartbeat && pacer_.RecordHeartbeat(*heartbeat, read_clock_());
+  if (!heartbeat || !pacer_.RecordHeartbeat(*heartbeat, read_clock_())) return false;
+  has_shown_progress_ = has_shown_progress_.value_or(false) || !pacer_.is_echo_stale();
+  return true;
 }
 
 void Link::SignalReaders() {

@@ -22,8 +22,12 @@ namespace capsule::relay {
 FileDescriptor OpenLinkSocket();
 // With kSmall, the packets of both directions pass a path with an MTU of 1,280 bytes.
 enum class SegmentSize : uint8_t { kInterface, kSmall };
-// `address` is a result of wire::PackAddress. A failure to connect makes the socket readable.
-FileDescriptor ConnectLinkSocket(Word address, SegmentSize segment_size = SegmentSize::kInterface);
+// Starts to connect `socket` to `address`, a result of wire::PackAddress. With a `source_ip` of 0,
+// or one that the host no longer has, the route decides the source.
+void ConnectFrom(const FileDescriptor& socket, uint32_t source_ip, Word address);
+// The same for a new link socket. A failure to connect makes it readable.
+FileDescriptor ConnectLinkSocket(Word address, uint32_t source_ip = 0,
+                                 SegmentSize segment_size = SegmentSize::kInterface);
 
 // Returns nothing unless `body` has the size of a `Value`.
 template <typename Value>
@@ -68,6 +72,9 @@ class Link {
   // Reads the socket once. `handle_record` gets the types that neither MirroredLane nor LinkPacer
   // takes. Returns the number of records.
   size_t Receive(ReceiveBuffer& buffer, RecordHandler handle_record);
+  // False if each heartbeat of the last Receive, of which there was at least one, had a stale echo.
+  // Such input does not show that this end's sends arrive.
+  bool has_shown_progress() const { return has_shown_progress_.value_or(true); }
   // Sends the lanes' frames and the queued records, if that is due. Returns the number of frames.
   size_t Send(TimePoint now);
   // As Send, but whatever the interval and the window.
@@ -123,6 +130,7 @@ class Link {
   // Until then the link sends no heartbeat of its own, which a peer without lanes does not expect.
   bool has_had_lane_ = false;
   bool has_failed_ = false;
+  std::optional<bool> has_shown_progress_;
   std::vector<Cursor> cursors_;
   absl::flat_hash_map<uint32_t, MirroredLane*> lanes_;
 

@@ -27,7 +27,7 @@ class LinkMonitor {
     kEndSilentLink,
   };
 
-  // The link has delivered bytes.
+  // The link has delivered bytes, and nothing shows that it is stuck in the other direction.
   void RecordInput() { state_ = State::kActive; }
   // The switch has answered a probe.
   void RecordProbeAnswer();

@@ -79,6 +79,7 @@ bool LinkPacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
   received_number_ = heartbeat.number;
   receive_time_ = now;
   owes_echo_ |= heartbeat.requests_echo != 0;
+  is_echo_stale_ = remaining_count > 0 && remaining_count == unechoed_sends_.size();
   if (remaining_count < unechoed_sends_.size()) {
     const auto end = unechoed_sends_.end() - remaining_count;
     const UnechoedSend send = *std::prev(end);

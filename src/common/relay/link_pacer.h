@@ -31,6 +31,9 @@ class LinkPacer {
   // Smoothed, and without the time for which the peer holds an echo. 0 before the first echo.
   Duration round_trip_time() const { return round_trip_time_; }
 
+  // Whether the peer's last heartbeat has left all unechoed sends so.
+  bool is_echo_stale() const { return is_echo_stale_; }
+
   // After a send of this size, the next does not wait for the interval.
   size_t GetFullSendBytes() const;
   // How many bytes of frames the next send may add. It may exceed a positive result by one frame.
@@ -79,6 +82,7 @@ class LinkPacer {
   uint16_t received_number_ = 0;
   TimePoint receive_time_;
   bool owes_echo_ = false;
+  bool is_echo_stale_ = false;
 
   Duration round_trip_time_{};
   Duration min_round_trip_time_ = Duration::max();

@@ -68,9 +68,15 @@ void MirroredLane::StartOutput(lane::RingPosition position) {
   decoder_ = {};
 }
 
-void MirroredLane::PublishOutputPosition() const {
-  if (side_ == Side::kTenant)
-    output_control_->unsent_position.store(reader_.GetPosition(), std::memory_order_release);
+bool MirroredLane::PublishOutputPosition() {
+  if (side_ != Side::kTenant ||
+      output_control_->unsent_position.exchange(reader_.GetPosition()).line !=
+          lane::kRevokedPosition.line) [[likely]] {
+    return true;
+  }
+  static Word empty_ring = 0;
+  reader_ = lane::RingReader({&empty_ring, output_control_}, {reader_.read_count(), /*line=*/0});
+  return false;
 }
 
 void MirroredLane::SetInputPosition(lane::RingPosition position) {
@@ -98,6 +104,8 @@ Word* MirroredLane::WriteSegment(Word* output, uint8_t segment) {
 }
 
 Word* MirroredLane::WriteFrames(Word* output, size_t word_limit) {
+  Word* const start = output;
+  PrefetchForWrite(&output_control_->unsent_position);
   FrameHeader header = reader_.LoadHeader();
   if (LacksSegment(header)) [[unlikely]]
     output = WriteSegment(output, header.segment_index());
@@ -113,7 +121,8 @@ Word* MirroredLane::WriteFrames(Word* output, size_t word_limit) {
         header, {frame, std::min(CountFrameWords(header, frame), lane::kMaxFrameWords)}, end);
     header = reader_.LoadHeader();
   } while (end < limit && reader_.IsFrame(header) && !LacksSegment(header));
-  PublishOutputPosition();
+  if (!PublishOutputPosition()) [[unlikely]]
+    return start;
   Word* const body_end = FrameEncoder::Finish(body, end);
   WriteHeader(output, RecordType::kFrame, body_end - body);
   return body_end;

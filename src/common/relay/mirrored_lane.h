@@ -79,7 +79,8 @@ class MirroredLane {
 
  private:
   Word* GetInputFrame() const { return input_.words + input_position_.line * lane::kLineWords; }
-  void PublishOutputPosition() const;
+  // Returns false if the tenant has revoked its unsent frames. The lane then has no more output.
+  bool PublishOutputPosition();
   Word* WriteHeader(Word* output, RecordType type, size_t word_count, uint8_t segment = 0) const;
   bool LacksSegment(lane::FrameHeader header) const;
   Word* WriteSegment(Word* output, uint8_t segment);

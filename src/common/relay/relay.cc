@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "base/host_addresses.h"
 #include "lane/doorbell.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
@@ -17,6 +18,17 @@ namespace {
 constexpr size_t kSendsPerTurn = 2;
 // For each tenant of an owner, so that it leaves the owner's quota to the others.
 constexpr int kMaxUnreadGrantCount = 32;
+
+// The switch takes an endpoint's lane only from the endpoint's IP, which a NAT may supply. Returns
+// 0 without a route.
+uint32_t SelectSourceIp(const LaneRequest& request) {
+  const Address destination = wire::UnpackAddress(request.switch_address);
+  const uint32_t ip = wire::UnpackAddress(request.ticket.peer).ip;
+  // A tenant could otherwise get a link for each of the loopback addresses.
+  const bool is_usable = request.ticket.role == lane::Role::kEndpoint &&
+                         IsLoopbackIp(ip) == IsLoopbackIp(destination.ip) && IsLocalIp(ip);
+  return FindSourceIp(is_usable ? ip : 0, destination);
+}
 
 }  // namespace
 
@@ -85,13 +97,16 @@ bool Relay::Watch(int descriptor, uint32_t events) const {
 
 Relay::SwitchLink& Relay::GetLink(const LaneClient& client, TimePoint now) {
   const Word address = client.request.switch_address;
-  const auto found = std::ranges::find(links_, address, &SwitchLink::address);
+  const uint32_t source_ip = SelectSourceIp(client.request);
+  const auto found = std::ranges::find_if(links_, [&](const std::unique_ptr<SwitchLink>& link) {
+    return link->address() == address && link->connection.source_ip() == source_ip;
+  });
   if (found != links_.end()) return **found;
   const auto history = break_histories_.find(address);
   const bool keeps_breaking = history != break_histories_.end() && history->second.count > 1 &&
                               now < history->second.last_time + kBrokenLinkMemory;
   const SwitchConnection::Options options{
-      address, /*may_use_tunnel=*/kind_ == Kind::kInProcess,
+      address, source_ip, /*may_use_tunnel=*/kind_ == Kind::kInProcess,
       keeps_breaking ? SegmentSize::kSmall : client.segment_size};
   next_check_time_ = now;
   return *links_.emplace_back(
@@ -184,8 +199,13 @@ bool Relay::HandleRecord(SwitchLink& link, RecordHeader header, std::span<const 
   const auto entry = link.streams.find(header.stream_id);
   if (entry == link.streams.end()) return true;
   Stream& stream = *entry->second;
-  if (acceptance && stream.state == Stream::State::kOpening) {
+  const lane::Ticket& ticket = stream.client.request.ticket;
+  const bool is_opening = stream.state == Stream::State::kOpening;
+  if (acceptance && is_opening) {
     GrantLane(stream, *acceptance);
+  } else if (is_opening && ticket.role == lane::Role::kEndpoint &&
+             wire::UnpackAddress(ticket.peer).ip != link.connection.source_ip()) {
+    EndStream(stream, EndReason::kOtherSource);
   } else {
     EndStream(stream);
   }
@@ -281,10 +301,11 @@ void Relay::ReleaseFiles(std::shared_ptr<void> owner, const FileDescriptor* gran
 
 void Relay::ReadProbeAnswers(TimePoint now) {
   prober_.ReadAnswers(now, [&](Word switch_address, Duration round_trip_time) {
-    const auto link = std::ranges::find(links_, switch_address, &SwitchLink::address);
-    if (link == links_.end()) return;
-    (*link)->connection.RecordProbeAnswer(round_trip_time);
-    next_check_time_ = now;
+    for (const std::unique_ptr<SwitchLink>& link : links_) {
+      if (link->address() != switch_address) continue;
+      link->connection.RecordProbeAnswer(round_trip_time);
+      next_check_time_ = now;
+    }
   });
 }
 

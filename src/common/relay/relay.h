@@ -1,5 +1,5 @@
 // Connects the lanes of tenants on this host to switches on other hosts, with one link for each
-// switch. It holds nothing that matters after its crash: see MirroredLane.
+// switch and source IP. It holds nothing that matters after its crash: see MirroredLane.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

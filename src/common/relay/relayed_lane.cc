@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/fork.h"
+#include "base/host_addresses.h"
 #include "lane/socket_directory.h"
 #include "lane/unix_socket.h"
 #include "relay/limits.h"
@@ -150,7 +151,28 @@ void RelayedLane::ReplaceDescriptor(FileDescriptor& descriptor, FileDescriptor r
   Watch(descriptor, events);
 }
 
-RelayedLane::AttachResult RelayedLane::Attach() { return ContinueRequest(connection_, {}); }
+RelayedLane::AttachResult RelayedLane::Attach() {
+  // A message that arrived after the peek would be taken for a grant.
+  if (!IsReadable(connection_)) return AttachResult::kPending;
+  if (state_ == State::kOnAgent && !challenge_ &&
+      PeekValue<EndReason>(connection_) == EndReason::kOtherSource &&
+      IsLocalIp(wire::UnpackAddress(request_.ticket.peer).ip)) {
+    // A container has an IP of its own. The switch has not redeemed the ticket.
+    request_.generation = 0;
+    if (!AskThread() || state_ != State::kAwaitingThread) return AttachResult::kFailed;
+    AdoptPendingConnection();
+    return AttachResult::kPending;
+  }
+  const AttachResult result = ContinueRequest(connection_, {});
+  if (result == AttachResult::kAttached && state_ == State::kAwaitingThread)
+    state_ = State::kInProcess;
+  return result;
+}
+
+void RelayedLane::AdoptPendingConnection() {
+  Unwatch(pending_connection_);
+  ReplaceDescriptor(connection_, std::exchange(pending_connection_, FileDescriptor()), EPOLLIN);
+}
 
 RelayedLane::AttachResult RelayedLane::ContinueRequest(FileDescriptor& connection,
                                                        lane::RingPosition read_position) {
@@ -218,9 +240,10 @@ bool RelayedLane::IsInterrupted() const {
   return state_ >= State::kAwaitingAgent || IsReadable(connection_);
 }
 
-std::optional<lane::RingPosition> RelayedLane::GetUnsentPosition() const {
-  if (has_abandoned_agent_ || !IsReadable(connection_)) return std::nullopt;
-  return mapping_.memory().to_switch_control.unsent_position.load();
+std::optional<lane::RingPosition> RelayedLane::RevokeUnsentFrames() {
+  // The relay may have zeroed the memory since.
+  if (has_disconnected()) return std::nullopt;
+  return mapping_.memory().to_switch_control.unsent_position.exchange(lane::kRevokedPosition);
 }
 
 uint32_t RelayedLane::GetAgentHeartbeatCount() const {
@@ -236,9 +259,9 @@ bool RelayedLane::StartTimer(Duration timeout) {
 bool RelayedLane::HandleAgentStall() {
   if (state_ != State::kOnAgent) return true;
   state_ = State::kSuspectingAgent;
+  has_relay_event_ = true;
   agent_heartbeat_count_ = GetAgentHeartbeatCount();
-  has_abandoned_agent_ |= !StartTimer(kStallConfirmationTimeout) && !AskThread();
-  return !has_abandoned_agent_;
+  return StartTimer(kStallConfirmationTimeout) || AskThread();
 }
 
 bool RelayedLane::StayIfAgentHasResumed() {
@@ -252,13 +275,19 @@ bool RelayedLane::StayIfAgentHasResumed() {
 }
 
 bool RelayedLane::HandleControlEvent(lane::RingPosition read_position) {
+  const bool was_changing = IsChangingRelay();
+  const bool is_open = AdvanceState(read_position);
+  has_relay_event_ |= was_changing || IsChangingRelay();
+  return is_open;
+}
+
+bool RelayedLane::AdvanceState(lane::RingPosition read_position) {
   if (!IsReadable(pending_connection_)) return CheckRelay();
   const std::optional<EndReason> reason = PeekValue<EndReason>(pending_connection_);
   const AttachResult result = ContinueRequest(pending_connection_, read_position);
   if (result == AttachResult::kPending) return CheckRelay();
   if (result == AttachResult::kFailed) return HandleFailedRequest(reason);
-  Unwatch(pending_connection_);
-  ReplaceDescriptor(connection_, std::exchange(pending_connection_, FileDescriptor()), EPOLLIN);
+  AdoptPendingConnection();
   state_ = state_ == State::kAwaitingThread ? State::kInProcess : State::kOnAgent;
   if (state_ == State::kOnAgent) {
     relay_thread_.reset();

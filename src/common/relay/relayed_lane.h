@@ -32,7 +32,8 @@ class RelayedLane final : public lane::TenantLane {
   bool HandleControlEvent(lane::RingPosition read_position) override;
   bool HandleAgentStall() override;
   bool IsInterrupted() const override;
-  std::optional<lane::RingPosition> GetUnsentPosition() const override;
+  std::optional<lane::RingPosition> RevokeUnsentFrames() override;
+  bool TakeRelayEvent() override { return std::exchange(has_relay_event_, false); }
   bool is_relayed() const override { return true; }
 
  private:
@@ -56,6 +57,10 @@ class RelayedLane final : public lane::TenantLane {
         epoll_(epoll),
         request_{wire::PackAddress(offer.switch_address), offer.ticket, /*generation=*/0} {}
 
+  // Whether its frames wait for a further event.
+  bool IsChangingRelay() const {
+    return state_ == State::kSuspectingAgent || state_ >= State::kAwaitingAgent;
+  }
   // Raises the generation of `request_`, and signs it.
   void StartNextRequest();
   // Takes the next answer to the latest request. For the proof of reach it replaces `connection`
@@ -64,10 +69,12 @@ class RelayedLane final : public lane::TenantLane {
   // Receives the grant from `connection`, and starts to use its memory.
   AttachResult AdoptGrant(const FileDescriptor& connection, lane::RingPosition read_position);
   void AdoptWatchdog(FileDescriptor watchdog);
+  void AdoptPendingConnection();
   void AskAgent();
   // These return false if the lane has ended.
   bool AskThread();
   bool AwaitResources();
+  bool AdvanceState(lane::RingPosition read_position);
   bool HandleFailedRequest(std::optional<EndReason> reason);
   // For the events of `connection_` and `watchdog_`.
   bool CheckRelay();
@@ -93,8 +100,7 @@ class RelayedLane final : public lane::TenantLane {
   std::optional<TimePoint> resource_deadline_;
   // Small once a link has broken, until the agent has the lane again.
   SegmentSize segment_size_ = SegmentSize::kInterface;
-  // The owner may then call Disconnect, so a readable connection no longer shows the agent's end.
-  bool has_abandoned_agent_ = false;
+  bool has_relay_event_ = false;
   // At the start of State::kSuspectingAgent.
   uint32_t agent_heartbeat_count_ = 0;
   // The timer of every state but State::kOnAgent.

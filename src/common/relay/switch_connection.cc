@@ -12,10 +12,10 @@ SwitchConnection::SwitchConnection(Options options, const FileDescriptor& epoll,
     : options_(options), epoll_(epoll), prober_(prober), connector_(options.may_use_tunnel, now) {}
 
 size_t SwitchConnection::Receive(Link::ReceiveBuffer& buffer, Link::RecordHandler handle_record) {
-  monitor_.RecordInput();
   const size_t record_count = link_.Receive(buffer, [&](RecordHeader header, auto body) {
     return is_open() ? handle_record(header, body) : HandleGreeting(header, body);
   });
+  if (link_.has_shown_progress()) monitor_.RecordInput();
   if (link_.has_failed()) UnwatchSockets();
   return record_count;
 }
@@ -123,7 +123,7 @@ bool SwitchConnection::HasTcpReturned(TimePoint now) {
       header.type == RecordType::kGreeting) {
     return true;
   }
-  trial_socket_ = ConnectLinkSocket(options_.switch_address);
+  trial_socket_ = ConnectLinkSocket(options_.switch_address, options_.source_ip);
   return false;
 }
 
@@ -134,10 +134,12 @@ bool SwitchConnection::ReplaceSockets(std::optional<std::vector<TicketSecret>> t
   FileDescriptor socket;
   if (tunnel_secrets) {
     tunnel_ = std::make_unique<TunnelClient>(
-        TunnelClient::Options{options_.switch_address, *std::move(tunnel_secrets)}, socket, now);
+        TunnelClient::Options{options_.switch_address, *std::move(tunnel_secrets),
+                              options_.source_ip},
+        socket, now);
     trial_time_ = now + kTcpTrialInterval;
   } else {
-    socket = ConnectLinkSocket(options_.switch_address, options_.segment_size);
+    socket = ConnectLinkSocket(options_.switch_address, options_.source_ip, options_.segment_size);
   }
   link_.ReplaceSocket(std::move(socket));
   const auto watch = [&](int descriptor) {

@@ -22,6 +22,8 @@ class SwitchConnection {
   struct Options {
     // A result of wire::PackAddress.
     Word switch_address = 0;
+    // As for ConnectFrom.
+    uint32_t source_ip = 0;
     bool may_use_tunnel = false;
     SegmentSize segment_size = SegmentSize::kInterface;
   };
@@ -52,6 +54,7 @@ class SwitchConnection {
 
   bool is_open() const { return state_ == State::kOpen; }
   Word switch_address() const { return options_.switch_address; }
+  uint32_t source_ip() const { return options_.source_ip; }
   Link& link() { return link_; }
 
  private:

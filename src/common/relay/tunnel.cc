@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "relay/limits.h"
+#include "relay/link.h"
 #include "wire/id_generator.h"
 #include "wire/udp_socket.h"
 
@@ -82,10 +83,8 @@ TunnelClient::TunnelClient(Options options, FileDescriptor& link_socket, TimePoi
       socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
       tunnel_(link_socket, now) {
   header_.relay_id = wire::IdGenerator().GenerateId();
-  const sockaddr_in address = wire::UnpackAddress(options_.switch_address).ToSockaddr();
   // After a failure no answer arrives, and the caller times out.
-  std::ignore =
-      connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  ConnectFrom(socket_, options_.source_ip, options_.switch_address);
 }
 
 void TunnelClient::ReceiveDatagrams(TimePoint now) {

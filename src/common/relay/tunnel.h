@@ -87,6 +87,8 @@ class TunnelClient {
     Word switch_address = 0;
     // Those that fit a datagram are used.
     std::vector<TicketSecret> secrets;
+    // As for ConnectFrom.
+    uint32_t source_ip = 0;
   };
 
   // Sets `link_socket` as Tunnel does.

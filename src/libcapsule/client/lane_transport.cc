@@ -173,6 +173,15 @@ Attempt LaneTransport::GetAttempt(const CapsuleSlot& slot, TimePoint now) const 
   }
 }
 
+void LaneTransport::PostponeTimeouts(const ChannelLane& lane, TimePoint now) {
+  const Duration delay = now - check_start_time_;
+  for (uint32_t slot_index = 0; slot_index < capsules_.slot_count(); ++slot_index) {
+    CapsuleSlot& slot = capsules_[slot_index];
+    if (IsInLane(slot, lane))
+      slot.attempt_time = CompactTime(std::min(now, slot.attempt_time.Expand(now) + delay));
+  }
+}
+
 void LaneTransport::HandleUdpRequest(uint32_t slot_index, TimePoint now) {
   Flow& flow = *capsules_[slot_index].flow;
   if (now >= flow.udp_end_time) {
@@ -227,7 +236,7 @@ void LaneTransport::HandleOffers(TimePoint now) {
 [[gnu::noinline]] void LaneTransport::RemoveLane(ChannelLane& lane,
                                                  std::optional<lane::RingPosition> close_position) {
   const std::optional<lane::RingPosition> first_unread =
-      close_position ? close_position : lane.tenant_lane->GetUnsentPosition();
+      close_position ? close_position : lane.tenant_lane->RevokeUnsentFrames();
   const std::unique_ptr<ChannelLane> owner = std::move(lanes_[lane.index]);
   socket_.lanes().Remove(lane);
   const std::span remaining_lanes = socket_.lanes().lanes();
@@ -277,6 +286,7 @@ void LaneTransport::RunTimers(size_t max_count, TimePoint now) {
 [[gnu::noinline]] void LaneTransport::RecordAnswers(TimePoint now) {
   for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
     if (lane == nullptr) continue;
+    if (lane->tenant_lane->TakeRelayEvent()) PostponeTimeouts(*lane, now);
     const uint32_t count = lane->reader.read_count() + lane->writer.GetReleasedCount();
     if (std::exchange(lane->answer_count, count) == count) continue;
     lane->answer_time = std::max(check_start_time_, now - kLaneCheckInterval);

@@ -175,13 +175,16 @@ class LaneTransport {
   // If the replies from `reader` on have filled their ring, only the caller has held up the unread
   // capsules. Must precede the release of those replies.
   void RestartBlockedTimeouts(ChannelLane& lane, lane::RingReader reader);
+  // Each step of a change of relay waits for a poll, so the time since the last check does not
+  // count.
+  void PostponeTimeouts(const ChannelLane& lane, TimePoint now);
   void MarkClosing(ChannelLane& lane);
   void AddLanes();
   // `first_unread_number` is from the close frame, if there is one. Destroys the lane.
   void RemoveLane(ChannelLane& lane, std::optional<lane::RingPosition> close_position);
   void RemoveLaneAtFrame(ChannelLane& lane, lane::FrameHeader header);
   void StartChecks(TimePoint now);
-  // Notes which lanes have had an answer since the last call.
+  // Notes which lanes have had an answer or a relay event since the last call.
   void RecordAnswers(TimePoint now);
   void CheckAttempts(size_t max_count, TimePoint now);
   void FinishCheck(TimePoint now);

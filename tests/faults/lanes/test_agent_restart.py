@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from harness import check_promise, known_bug, run_in_background, wait_until
+from harness import check_promise, run_in_background, wait_until
 from harness.callers import Caller
 from harness.tenant_hosts import LAN_NETWORK, TenantHost, has_lane, start_fleet_on_lan
 
@@ -51,14 +51,9 @@ def test_idle_channel_continues_after_the_switch_has_forgotten_its_lane():
     check_promise(outcomes == {"replied": 20}, outcomes)
 
 
-@pytest.mark.parametrize(
-    ("idle_s", "poll_delay_s"),
-    [
-        pytest.param(1, 2, marks=known_bug("B882", is_deterministic=False)),
-        pytest.param(25, 0, marks=known_bug("B883", is_deterministic=False)),
-    ],
-)
+@pytest.mark.parametrize(("idle_s", "poll_delay_s"), [(1, 2), (25, 0)])
 def test_capsules_that_a_stalled_agent_has_not_sent_are_answered(idle_s, poll_delay_s):
+    """B882 and B883."""
     fleet, host = start_fleet_on_lan(), TenantHost(2)
     caller = Caller(fleet, host, timeout_s=1.0)
     caller.wait_for_lane()

@@ -2,15 +2,17 @@
 
 import collections
 import contextlib
+import os
 import re
 import signal
 import socket
 import struct
+import sys
 import time
 from pathlib import Path
 
 import pytest
-from harness import check_promise, run_in_background, run_shell, wait_until
+from harness import check_promise, run_in_background, run_shell, start_process, wait_until
 from harness.network import add_nft_rules
 from harness.tenant_hosts import (
     DATA_PORT,
@@ -188,14 +190,64 @@ def test_forwards_reach_a_standby_that_starts_at_a_floating_ip(is_former_paused,
         service.wait_for_lane(standby)
 
 
-def test_forwards_reach_a_standby_that_was_running_before_it_got_the_floating_ip():
-    service, former_host, standby_host = Service(FLOATING_IP), TenantHost(2), TenantHost(3)
+def check_standby_takes_over(service):
+    answers = collections.Counter()
+
+    def has_standby_answered():
+        answers.update(service.count_answers(1))
+        check_promise("former" not in answers, answers)
+        return "standby" in answers
+
+    wait_until(has_standby_answered, timeout_s=5)
+    assert service.count_answers(200) == {"standby": 200}
+
+
+@pytest.mark.parametrize("keeps_ip", [False, True])
+@pytest.mark.parametrize("relay", ["agent", "own", "none"])
+def test_forwards_reach_a_standby_that_was_running_before_it_got_the_floating_ip(
+    relay, keeps_ip, monkeypatch
+):
+    """B890. In a cloud only the network knows of the move, and the former host keeps the IP."""
+    Path("sockets").mkdir()
+    monkeypatch.setenv("CAPSULE_SOCKET_DIRECTORY", str(Path("sockets").absolute()))
+    service, standby_host = Service(FLOATING_IP), TenantHost(3)
+    former_host = TenantHost(2, has_agent=relay != "none")
+    if relay == "none":
+        # A container on the switch's host.
+        former_host.environment = os.environ
     service.start_endpoint(standby_host, "standby", address="0.0.0.0:7000")
     move_floating_ip(None, former_host)
     service.wait_for_lane(service.start_endpoint(former_host, "former"))
-    move_floating_ip(former_host, standby_host)
-    wait_until(lambda: "standby" in service.count_answers(10), timeout_s=5)
-    assert service.count_answers(200) == {"standby": 200}
+    if relay == "own":
+        former_host.agent.kill()
+        service.count_answers(100)
+    if keeps_ip:
+        standby_host.run_shell(f"ip address add {FLOATING_IP}/32 dev eth0")
+        run_shell(f"ip route add {FLOATING_IP}/32 via {standby_host.ip}")
+    else:
+        move_floating_ip(former_host, standby_host)
+    check_standby_takes_over(service)
+
+
+def test_forwards_follow_a_floating_ip_that_leaves_the_switchs_host():
+    """B890."""
+    service, standby_host = Service(FLOATING_IP), TenantHost(3)
+    service.start_endpoint(standby_host, "standby", address="0.0.0.0:7000")
+    run_shell(f"ip address add {FLOATING_IP}/32 dev lan0")
+    arguments = [service.profile, service.allocation.id, service.address, "former"]
+    former = start_process(sys.executable, "-u", "-c", ENDPOINT_SOURCE, *arguments)
+    assert former.stdout.readline()
+    service.wait_for_lane(former)
+    run_shell(f"ip address delete {FLOATING_IP}/32 dev lan0")
+    move_floating_ip(None, standby_host)
+    check_standby_takes_over(service)
+
+
+def test_endpoint_of_a_container_with_its_own_ip_gets_a_lane():
+    service, host, container = Service("10.50.0.3"), TenantHost(2), TenantHost(3, has_agent=False)
+    container.environment = host.environment
+    service.wait_for_lane(service.start_endpoint(container, "genuine"))
+    assert service.count_answers(200) == {"genuine": 200}
 
 
 def test_lane_gets_no_forward_after_its_address_has_been_silent_for_10_s():
