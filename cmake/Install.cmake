@@ -8,7 +8,7 @@ add_library(capsule_shared SHARED)
 foreach(library IN LISTS public_libraries)
   target_sources(capsule_shared PRIVATE $<TARGET_OBJECTS:${library}>)
 endforeach()
-target_link_libraries(capsule_shared PRIVATE ${public_libraries}
+target_link_libraries(capsule_shared PRIVATE ${public_libraries} capsule_embedding
                       PUBLIC absl::status absl::statusor Threads::Threads)
 # Threads run its destructors when they exit, so dlclose must not unload it.
 target_link_options(capsule_shared PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete)

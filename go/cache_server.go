@@ -52,6 +52,7 @@ type CacheServer struct {
 	handle  *C.capsule_cache_server
 	address string
 	guard   closeGuard
+	calls   callLimiter
 }
 
 // StartCacheServer listens on address, where port 0 selects a free port.
@@ -62,7 +63,7 @@ func StartCacheServer(address string) (*CacheServer, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return &CacheServer{handle: handle,
+	return &CacheServer{handle: handle, calls: newCallLimiter(0),
 		address: C.GoString(C.capsule_cache_server_get_address(handle))}, nil
 }
 
@@ -72,7 +73,7 @@ func (s *CacheServer) Address() string { return s.address }
 // Serve makes the server the only origin of allocation, and returns. It waits up to 5.6 s for an
 // earlier origin.
 func (s *CacheServer) Serve(ctx context.Context, allocation *Allocation, store Store) error {
-	return runBlocking(ctx, func() error {
+	return s.calls.runBlocking(ctx, func() error {
 		return s.guard.runIfOpen(func() error {
 			defer runtime.KeepAlive(allocation)
 			functions := C.capsule_store{

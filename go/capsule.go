@@ -13,7 +13,6 @@ package capsule
 import "C"
 
 import (
-	"context"
 	"math"
 	"runtime"
 	"strings"
@@ -68,22 +67,6 @@ func (g *closeGuard) closeOnce(destroy func()) {
 	if !wasClosed {
 		g.calls.Wait()
 		destroy()
-	}
-}
-
-// runBlocking returns the result of call, or the error of ctx if that ends first. The caller reads
-// what call writes only after a success.
-func runBlocking(ctx context.Context, call func() error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	result := make(chan error, 1)
-	go func() { result <- call() }()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

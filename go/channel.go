@@ -60,6 +60,8 @@ func (o *operation) complete(err error) {
 // waits while the path to its switch is congested.
 type Channel struct {
 	mailbox *mailbox[*operation]
+	// Those of its load balancers.
+	calls callLimiter
 	// The rest belongs to the polling thread.
 	handle  *C.capsule_channel
 	pending map[C.uint64_t]*operation
@@ -74,7 +76,7 @@ func OpenChannel(options ChannelOptions) (*Channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	channel := &Channel{pending: map[C.uint64_t]*operation{}}
+	channel := &Channel{calls: newCallLimiter(0), pending: map[C.uint64_t]*operation{}}
 	if channel.mailbox, err = newMailbox[*operation](); err != nil {
 		return nil, err
 	}

@@ -44,6 +44,10 @@ type Client struct {
 	handle        *C.capsule_client
 	guard         closeGuard
 	subscriptions subscriptions
+	// Calls that may wait for memory have their own limit, or they would delay those that free it.
+	calls, queuedCalls callLimiter
+	// Has an element while a goroutine waits for a notice in C.
+	noticeSlot chan struct{}
 }
 
 // Connect reads the profile. Connections are made on demand.
@@ -52,7 +56,8 @@ func Connect(options ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{}
+	client := &Client{calls: newCallLimiter(options.Timeout),
+		queuedCalls: newCallLimiter(options.Timeout), noticeSlot: make(chan struct{}, 1)}
 	if err := callWithString(options.ProfilePath, func(path *C.char) *C.capsule_error {
 		return C.capsule_client_connect(path, timeout, &client.handle)
 	}); err != nil {
@@ -72,6 +77,12 @@ func (c *Client) Close() error {
 // call runs a C function that uses the client and allocation, which may be nil.
 func (c *Client) call(ctx context.Context, allocation *Allocation, options []CallOption,
 	function func(*C.capsule_call_options) error) error {
+	return c.callUntil(ctx, ctx, allocation, options, function)
+}
+
+// callUntil is call with another context for the time after function has started.
+func (c *Client) callUntil(startContext, callContext context.Context, allocation *Allocation,
+	options []CallOption, function func(*C.capsule_call_options) error) error {
 	var values callOptions
 	for _, option := range options {
 		option(&values)
@@ -80,7 +91,12 @@ func (c *Client) call(ctx context.Context, allocation *Allocation, options []Cal
 	if err != nil {
 		return err
 	}
-	return runBlocking(ctx, func() error {
+	limiter := c.calls
+	if values.queueTimeout > 0 {
+		limiter = c.queuedCalls
+		limiter.timeout += values.queueTimeout
+	}
+	return limiter.runBlockingUntil(startContext, callContext, func() error {
 		defer runtime.KeepAlive(allocation)
 		var texts cStrings
 		defer texts.free()
@@ -207,7 +223,7 @@ func (c *Client) DeleteAllocation(ctx context.Context, allocation *Allocation,
 
 // getReadContext keeps a read that clears from being abandoned, which would lose its result.
 func getReadContext(ctx context.Context, clears bool) context.Context {
-	if clears && ctx.Err() == nil {
+	if clears {
 		return context.Background()
 	}
 	return ctx
@@ -234,7 +250,7 @@ func (c *Client) TakeSnapshot(ctx context.Context, allocation *Allocation, clear
 			arrays = append(arrays, copyWords(words, count))
 		}
 	}
-	if err := c.call(getReadContext(ctx, clear), allocation, options, read); err != nil {
+	if err := c.callUntil(ctx, getReadContext(ctx, clear), allocation, options, read); err != nil {
 		return nil, err
 	}
 	return arrays, nil
@@ -262,6 +278,12 @@ type Notice struct {
 
 // WaitForNotice takes the oldest notice. The end of ctx loses none.
 func (c *Client) WaitForNotice(ctx context.Context) (Notice, error) {
+	select {
+	case c.noticeSlot <- struct{}{}:
+		defer func() { <-c.noticeSlot }()
+	case <-ctx.Done():
+		return Notice{}, ctx.Err()
+	}
 	var notice C.capsule_notice
 	for hasNotice := false; !hasNotice; {
 		if err := c.guard.runIfOpen(func() error {

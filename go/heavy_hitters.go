@@ -114,7 +114,7 @@ func (h *HeavyHitters) Read(ctx context.Context, client *Client, keyLimit uint,
 		}
 		return nil
 	}
-	if err := client.call(getReadContext(ctx, reset), nil, nil, read); err != nil {
+	if err := client.callUntil(ctx, getReadContext(ctx, reset), nil, nil, read); err != nil {
 		return Report{}, err
 	}
 	return report, nil

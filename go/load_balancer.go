@@ -53,7 +53,7 @@ func (c *Channel) OpenLoadBalancer(ctx context.Context, allocation *Allocation,
 	}
 	balancer := &LoadBalancer{channel: c, allocation: allocation}
 	runtime.SetFinalizer(balancer, func(b *LoadBalancer) { C.capsule_load_balancer_destroy(b.handle) })
-	if err := runBlocking(ctx, func() error {
+	if err := c.calls.runBlocking(ctx, func() error {
 		var handle *C.capsule_load_balancer
 		err := takeError(C.capsule_load_balancer_open(allocation.handle, timeout, &handle))
 		balancer.handle = handle
@@ -66,7 +66,7 @@ func (c *Channel) OpenLoadBalancer(ctx context.Context, allocation *Allocation,
 
 // SetBackend adds a backend or changes its weight. Weight 0 drains it. Repeat it after an error.
 func (b *LoadBalancer) SetBackend(ctx context.Context, address string, weight uint32) error {
-	return runBlocking(ctx, func() error {
+	return b.channel.calls.runBlocking(ctx, func() error {
 		defer runtime.KeepAlive(b)
 		return callWithString(address, func(text *C.char) *C.capsule_error {
 			return C.capsule_load_balancer_set_backend(b.handle, text, C.uint32_t(weight))
@@ -76,7 +76,7 @@ func (b *LoadBalancer) SetBackend(ctx context.Context, address string, weight ui
 
 // RemoveBackend unpins the flows of a backend. Repeat it after an error.
 func (b *LoadBalancer) RemoveBackend(ctx context.Context, address string) error {
-	return runBlocking(ctx, func() error {
+	return b.channel.calls.runBlocking(ctx, func() error {
 		defer runtime.KeepAlive(b)
 		return callWithString(address, func(text *C.char) *C.capsule_error {
 			return C.capsule_load_balancer_remove_backend(b.handle, text)

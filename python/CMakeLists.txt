@@ -11,7 +11,7 @@ file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 pybind11_add_module(capsule_python NO_EXTRAS ${sources})
 target_include_directories(capsule_python PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(capsule_python PRIVATE CAPSULE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(capsule_python PRIVATE capsule_pipeline capsule_services)
+target_link_libraries(capsule_python PRIVATE capsule_embedding capsule_pipeline capsule_services)
 # Exports only the module's entry point.
 target_link_options(capsule_python PRIVATE -Wl,--exclude-libs,ALL)
 set_target_properties(capsule_python PROPERTIES OUTPUT_NAME _native

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import functools
 import os
 import threading
 import traceback
@@ -11,6 +12,7 @@ from collections.abc import Callable, MutableMapping, Sequence
 from typing import Self
 
 from capsule import _native
+from capsule._threads import start_daemon_thread
 from capsule.errors import CapsuleError
 from capsule.records import Notice
 
@@ -42,10 +44,9 @@ class Client(_native.Client):
         self._notice_thread: threading.Thread | None = None
         _open_objects.add(self)
         if on_notice is not None:
-            self._notice_thread = threading.Thread(
-                target=self._deliver_notices, args=(on_notice,), daemon=True
+            self._notice_thread = start_daemon_thread(
+                functools.partial(self._deliver_notices, on_notice)
             )
-            self._notice_thread.start()
 
     def close(self) -> None:
         """Stops the threads. Handles stay usable but receive no more updates or notices."""
@@ -104,7 +105,7 @@ class CacheServer(_native.CacheServer):
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
         self._serve([allocation], store, max_age, target_hit_ratio)
-        self._allocations[allocation.id] = allocation
+        self._keep_allocations([allocation])
 
     def serve_shards(
         self,
@@ -115,7 +116,7 @@ class CacheServer(_native.CacheServer):
         target_hit_ratio: float = 1.0,
     ) -> None:
         """`serve` for all `shards` at once. After an error the other shards are still served."""
-        self._allocations.update({shard.id: shard for shard in shards})
+        self._keep_allocations(shards)
         self._serve(shards, store, max_age, target_hit_ratio)
 
     def serve_concurrently(
@@ -131,7 +132,13 @@ class CacheServer(_native.CacheServer):
         A thread-safe store may be listed several times.
         """
         self._serve_concurrently(allocation, stores, max_age, target_hit_ratio)
-        self._allocations[allocation.id] = allocation
+        self._keep_allocations([allocation])
+
+    def _keep_allocations(self, allocations: Sequence[_native.Allocation]) -> None:
+        for kept in list(self._allocations.values()):
+            if (notice := kept.notice) is not None and notice.kind == "deleted":
+                self._allocations.pop(kept.id, None)
+        self._allocations.update({allocation.id: allocation for allocation in allocations})
 
     def __enter__(self) -> Self:
         return self

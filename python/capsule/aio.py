@@ -17,6 +17,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from capsule import _lifecycle, _native
 from capsule._event_loop import ChannelUser
 from capsule._native import Allocation, Forward, HeavyHitterReport, Program
+from capsule._threads import run_in_executor, start_in_executor
 from capsule.errors import CapsuleError
 from capsule.records import Notice, Reply, RoutedPacket
 
@@ -38,7 +39,7 @@ def _run_in_thread(
     """Turns a method of `self.blocking` into one of `self`, on the loop's default executor."""
 
     async def call(self: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _T:
-        return await asyncio.to_thread(lambda: method(self.blocking, *arguments, **options))
+        return await run_in_executor(lambda: method(self.blocking, *arguments, **options))
 
     functools.update_wrapper(call, method)
     return call
@@ -96,9 +97,7 @@ class Client:
         """Takes the oldest queued notice. A cancelled call loses none."""
         async with self._notice_lock:
             while True:
-                self._notice_wait = self._notice_wait or asyncio.get_running_loop().run_in_executor(
-                    None, self._take_notice
-                )
+                self._notice_wait = self._notice_wait or start_in_executor(self._take_notice)
                 notice = await asyncio.shield(self._notice_wait)
                 self._notice_wait = None
                 if notice is not None:
@@ -258,8 +257,8 @@ class HeavyHitters(ChannelUser):
         """The report of a cancelled call with `reset` is returned by a later one."""
         if reset:
             return self._reset(client, self._allocation.epoch)
-        return asyncio.to_thread(
-            self._counter._read, client.blocking, reset, self._allocation.epoch
+        return run_in_executor(
+            functools.partial(self._counter._read, client.blocking, reset, self._allocation.epoch)
         )
 
     async def _reset(self, client: Client, epoch: int) -> HeavyHitterReport:
@@ -267,7 +266,7 @@ class HeavyHitters(ChannelUser):
             self._reports.append(self._counter._read(client.blocking, True, epoch))
 
         while not self._reports:
-            await asyncio.to_thread(store_report)
+            await run_in_executor(store_report)
         return self._reports.popleft()
 
 
@@ -282,8 +281,8 @@ class LoadBalancer(ChannelUser):
     async def open(
         cls, allocation: Allocation, *, idle_timeout: float | None = None, timeout: float = 1.0
     ) -> Self:
-        blocking = await asyncio.to_thread(
-            _native.LoadBalancer, allocation, idle_timeout=idle_timeout, timeout=timeout
+        blocking = await run_in_executor(
+            lambda: _native.LoadBalancer(allocation, idle_timeout=idle_timeout, timeout=timeout)
         )
         return cls(blocking, timeout)
 

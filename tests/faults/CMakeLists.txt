@@ -11,11 +11,14 @@ foreach(source IN LISTS program_sources)
                         RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 
+target_link_libraries(fault_limited_tenant PRIVATE capsule_c)
+
 add_library(fault_busy_client MODULE plugins/busy_client.cc)
 target_link_libraries(fault_busy_client PRIVATE capsule_shared)
 add_library(fault_wall_clock MODULE plugins/wall_clock.cc)
 add_library(fault_audit_disk MODULE plugins/audit_disk.cc)
-set_target_properties(fault_audit_disk fault_busy_client fault_wall_clock
+add_library(fault_resource_limit MODULE plugins/resource_limit.cc)
+set_target_properties(fault_audit_disk fault_busy_client fault_resource_limit fault_wall_clock
                       PROPERTIES PREFIX "" SUFFIX ""
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 

@@ -9,7 +9,7 @@ capsule_add_executable(record_history
   SOURCES datagram_faults.cc drain_driver.cc expensive_tenant.cc fault_injector.cc library_client.cc
           host_agent.cc memory_driver.cc monitors.cc operator_driver.cc packet_filter.cc raw_client.cc
           record_main.cc recorder.cc recording.cc scenarios.cc tenant_driver.cc
-  DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11)
+  DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11 absl::synchronization)
 add_dependencies(record_history capsule-agent capsule-allocator capsule-switch check_history)
 
 capsule_add_test(history_checker_test

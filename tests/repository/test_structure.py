@@ -39,6 +39,13 @@ def test_cores_do_no_io():
     assert [path for path in paths if pattern.search(path.read_text())] == []
 
 
+def test_library_starts_threads_only_with_a_status():
+    """These throw at a limit, and their threads take the program's signals. See base/thread.h."""
+    pattern = re.compile(r"std::(j?thread\b(?!::)|async\b)|pthread_create")
+    paths = list_sources(["src/libcapsule", "src/common/port", "python/native"])
+    assert [path for path in paths if pattern.search(path.read_text())] == []
+
+
 def test_public_headers_include_no_internal_header():
     for path in list_sources(["include"]):
         for name in re.findall(r'#include "(.*)"', path.read_text()):

@@ -1,6 +1,6 @@
 capsule_add_library(capsule_service_test_support
   SOURCES cache_workload.cc count_workload.cc flow_workload.cc simulated_switch.cc
-  DEPENDS capsule_services capsule_memory GTest::gtest)
+  DEPENDS capsule_services capsule_memory GTest::gtest absl::synchronization)
 target_include_directories(capsule_service_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 capsule_add_test(services_test

@@ -184,7 +184,8 @@ class CacheServer {
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. One
   // thread calls the stores of all these calls. From a store's method, Serve fails. A replaced
-  // store is released after its calls in progress, for which Serve does not wait.
+  // store is released after its calls in progress, for which Serve does not wait. So is the store
+  // of a deleted allocation.
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options = {});
   // Serve with a thread for each of up to 1,024 `stores`, which are connections to the same data.

@@ -17,6 +17,8 @@ constinit std::mutex hot_memory_mutex;
 thread_local uint32_t held_mutex_count = 0;
 constinit std::atomic<bool> are_threads_stopped = false;
 
+}  // namespace
+
 void BlockForks() {
   if (held_mutex_count++ == 0) pthread_rwlock_rdlock(&fork_lock);
 }
@@ -24,8 +26,6 @@ void BlockForks() {
 void UnblockForks() {
   if (--held_mutex_count == 0) pthread_rwlock_unlock(&fork_lock);
 }
-
-}  // namespace
 
 class ForkHandlers {
  public:

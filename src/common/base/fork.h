@@ -55,6 +55,9 @@ class ForkGuard {
   ForkGuard& operator=(const ForkGuard&) = delete;
   ~ForkGuard();
 };
+// The constructor and the destructor of a ForkGuard, for a span that is not a scope.
+void BlockForks();
+void UnblockForks();
 
 // Guards the hot memory, which the holder of any other lock may allocate. Fork takes it last, and
 // StopGuardedThreads does not stop its users.

@@ -5,7 +5,7 @@
 #include <absl/status/statusor.h>
 #include <pthread.h>
 
-#include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <utility>
 
@@ -14,11 +14,16 @@ namespace capsule {
 class Thread {
  public:
   // After mlockall, the whole stack counts against the limit of locked memory.
-  static constexpr size_t kSmallStackBytes = 512 << 10;
+  enum class Stack : uint8_t {
+    kSmall,
+    // The size of the program's own threads, for a thread that calls the program's code.
+    kDefault,
+  };
 
-  // The thread handles no signal. `name` has at most 15 characters.
+  // The thread blocks every signal but those of its own faults. `name` is a literal of at most 15
+  // characters.
   static absl::StatusOr<Thread> Start(const char* name, absl::AnyInvocable<void()> body,
-                                      size_t stack_bytes = kSmallStackBytes);
+                                      Stack stack = Stack::kSmall);
 
   Thread() = default;
   Thread(Thread&& other) noexcept : handle_(std::exchange(other.handle_, std::nullopt)) {}
@@ -29,8 +34,9 @@ class Thread {
   ~Thread() { Join(); }
 
   bool is_joinable() const { return handle_.has_value(); }
-  // Does nothing unless the thread is joinable.
+  // These do nothing unless the thread is joinable. A thread must not join itself.
   void Join();
+  void Detach();
 
  private:
   std::optional<pthread_t> handle_;

@@ -31,7 +31,7 @@ void LaneSet::Connect(const LaneKey& key, const lane::VerifiedOffer& offer, Time
   if (!is_enabled() || lanes_.size() + set_ups_.size() >= kMaxLaneCount ||
       std::ranges::any_of(set_ups_, has_key) ||
       std::ranges::any_of(lanes_, [&](const Lane* lane) { return lane->key == key; }) ||
-      IsDescriptorScarce(FileDescriptor(dup(epoll_.get())).get())) {
+      !HasDescriptorsBesideSpares(2)) {
     return;
   }
   std::unique_ptr<lane::TenantLane> tenant_lane;
@@ -68,7 +68,10 @@ void LaneSet::HandleEvent(int descriptor) {
   });
   if (set_up == set_ups_.end() || set_up->is_attached) return;
   lane::TenantLane& tenant_lane = *set_up->connection.tenant_lane;
-  const lane::TenantLane::AttachResult result = tenant_lane.Attach();
+  // Other set-ups may have taken the descriptor that Connect found free for the doorbell.
+  const lane::TenantLane::AttachResult result = HasDescriptorsBesideSpares(1)
+                                                    ? tenant_lane.Attach()
+                                                    : lane::TenantLane::AttachResult::kFailed;
   if (result == lane::TenantLane::AttachResult::kPending) return;
   if (result == lane::TenantLane::AttachResult::kAttached &&
       Control(EPOLL_CTL_ADD, tenant_lane.doorbell_descriptor(), lane::kTenantDoorbellEvents)) {

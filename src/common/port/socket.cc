@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/descriptor_limit.h"
 #include "base/status.h"
 #include "port/limits.h"
 #include "port/thread_wait.h"
@@ -124,11 +125,15 @@ bool Socket::Sleep(TimePoint deadline) {
   return is_readable;
 }
 
+bool Socket::ReserveWakeupTimer() {
+  if (timer_.is_open() || !epoll_.is_open() || !HasDescriptorsBesideSpares(1))
+    return timer_.is_open();
+  FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  if (WatchDescriptor(epoll_, timer.get(), EPOLLIN | EPOLLET)) timer_ = std::move(timer);
+  return timer_.is_open();
+}
+
 void Socket::ScheduleWakeup(TimePoint time) {
-  if (!timer_.is_open()) {
-    timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
-    WatchDescriptor(epoll_, timer_.get(), EPOLLIN | EPOLLET);
-  }
   const int64_t time_ns = time.time_since_epoch() / std::chrono::nanoseconds(1);
   const itimerspec setting{{}, {time_ns / 1'000'000'000, time_ns % 1'000'000'000}};
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);

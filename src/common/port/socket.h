@@ -64,8 +64,10 @@ class Socket final : public wire::DatagramSink, public HotObject {
   // Returns false if nothing arrived within `timeout`. After true there may still be no input.
   bool WaitUntilReadable(Duration timeout);
 
+  // Returns false if lanes are disabled, or if the process lacks a descriptor.
+  bool ReserveWakeupTimer();
   // Makes the socket readable once at `time`, instead of at the time of an earlier call. Requires
-  // lanes().is_enabled().
+  // a successful ReserveWakeupTimer.
   void ScheduleWakeup(TimePoint time);
 
   // Returns a descriptor that is readable while there is input. From the first call on, peers send
@@ -128,7 +130,7 @@ class Socket final : public wire::DatagramSink, public HotObject {
   TimePoint udp_receive_time_;
   TimePoint sleep_end_time_;
   std::vector<ReceivedOffer> lane_offers_;
-  // Opened by ScheduleWakeup.
+  // Opened by ReserveWakeupTimer.
   FileDescriptor timer_;
 };
 

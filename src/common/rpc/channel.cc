@@ -59,11 +59,11 @@ class ClientConnection final : public Http2Connection {
       if (!file.is_open()) return Close(GetMessage(MakeErrnoError("cannot open its Unix socket")));
       const asio::local::stream_protocol::endpoint endpoint(
           fmt::format("/proc/self/fd/{}", file.get()));
-      return socket_.async_connect(endpoint, on_connected);
+      if (OpenSocket(AF_UNIX, 0)) socket_.async_connect(endpoint, on_connected);
+      return;
     }
     const sockaddr_in address = options.address.ToSockaddr();
-    asio::error_code error;
-    if (socket_.open({AF_INET, IPPROTO_TCP}, error)) return Close(error.message());
+    if (!OpenSocket(AF_INET, IPPROTO_TCP)) return;
     ShortenRetransmissionTimeout(socket_.native_handle());
     socket_.async_connect({&address, sizeof(address), IPPROTO_TCP}, on_connected);
     SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
@@ -120,6 +120,15 @@ class ClientConnection final : public Http2Connection {
 
   std::shared_ptr<ClientConnection> GetSelf() {
     return std::static_pointer_cast<ClientConnection>(shared_from_this());
+  }
+
+  // Asio would open it without SOCK_CLOEXEC. A failure closes the connection.
+  bool OpenSocket(int family, int protocol) {
+    const int descriptor = socket(family, SOCK_STREAM | SOCK_CLOEXEC, protocol);
+    asio::error_code error(descriptor < 0 ? errno : 0, asio::system_category());
+    if (!error && socket_.assign({family, protocol}, descriptor, error)) close(descriptor);
+    if (error) Close(error.message());
+    return !error;
   }
 
   // Null for a call that has been aborted.

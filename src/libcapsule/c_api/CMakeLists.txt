@@ -1,7 +1,7 @@
 # Only these objects' C symbols are exported, so the library keeps its name across releases.
 add_library(capsule_c SHARED cache.cc cache_server.cc channel.cc client.cc endpoint.cc error.cc
                              heavy_hitters.cc load_balancer.cc operation_table.cc shards.cc spec.cc)
-target_link_libraries(capsule_c PRIVATE capsule_services)
+target_link_libraries(capsule_c PRIVATE capsule_embedding capsule_services)
 # Threads run its destructors when they exit, so dlclose must not unload it.
 target_link_options(capsule_c PRIVATE LINKER:--version-script,${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:-z,nodelete)

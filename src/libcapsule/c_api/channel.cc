@@ -16,13 +16,15 @@ absl::Status ParseCapsuleResult(const Completion& completion, OperationResult& r
 
 extern "C" {
 
-capsule_error* capsule_channel_open(uint32_t timeout_ms, capsule_channel** channel) {
+capsule_error* capsule_channel_open(uint32_t timeout_ms, capsule_channel** channel) try {
   ChannelOptions options;
   if (timeout_ms != 0) options.timeout = std::chrono::milliseconds(timeout_ms);
   absl::StatusOr<std::unique_ptr<Channel>> opened = Channel::Open(options);
   if (!opened.ok()) return ToError(opened.status());
   *channel = new capsule_channel{OperationTable(*std::move(opened))};
   return nullptr;
+} catch (const std::exception&) {
+  return GetExceptionError();
 }
 
 void capsule_channel_destroy(capsule_channel* channel) { delete channel; }
@@ -31,7 +33,7 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
                                       const capsule_allocation* allocation,
                                       const capsule_program* program, const uint64_t* arguments,
                                       size_t argument_count, const char* payload,
-                                      size_t payload_size, uint32_t flags, uint64_t tag) {
+                                      size_t payload_size, uint32_t flags, uint64_t tag) try {
   if ((flags & ~uint32_t{CAPSULE_IDEMPOTENT | CAPSULE_NO_REPLY}) != 0) {
     return ToError(MakeInvalidArgument("flags {:#x} has an unknown bit", flags));
   }
@@ -44,6 +46,8 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
                                              .idempotent = (flags & CAPSULE_IDEMPOTENT) != 0,
                                              .expect_reply = (flags & CAPSULE_NO_REPLY) == 0}));
       });
+} catch (const std::exception&) {
+  return GetExceptionError();
 }
 
 void capsule_channel_set_epoch_limit(capsule_channel* channel, uint32_t epoch) {

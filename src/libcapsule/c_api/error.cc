@@ -1,12 +1,23 @@
 #include "c_api/handles.h"
 
 namespace capsule::c_api {
+namespace {
+
+// It exists before memory runs out. Never destroyed, because a call may fail during exit.
+// NOLINTNEXTLINE(cert-err58-cpp)
+capsule_error* const kExceptionError = new capsule_error{
+    absl::StatusCode::kUnknown,
+    "the process is out of memory, or a size is invalid; the outcome of the call is unknown"};
+
+}  // namespace
 
 static_assert(CAPSULE_UNAUTHENTICATED == static_cast<int>(absl::StatusCode::kUnauthenticated));
 
 capsule_error* ToError(const absl::Status& status) {
   return status.ok() ? nullptr : new capsule_error{status.code(), std::string(status.message())};
 }
+
+capsule_error* GetExceptionError() { return kExceptionError; }
 
 extern "C" {
 
@@ -18,7 +29,9 @@ const char* capsule_error_get_message(const capsule_error* error) {
   return error == nullptr ? "" : error->message.c_str();
 }
 
-void capsule_error_destroy(capsule_error* error) { delete error; }
+void capsule_error_destroy(capsule_error* error) {
+  if (error != kExceptionError) delete error;
+}
 }
 
 }  // namespace capsule::c_api

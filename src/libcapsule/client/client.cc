@@ -2,7 +2,6 @@
 #include "capsule/client.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/clock.h>
 
 #include <algorithm>
 #include <limits>
@@ -76,7 +75,10 @@ void RetrySnapshotRelease(client::RpcLoop& loop, const proto::AccessMemoryReques
 
 }  // namespace
 
-std::string GenerateRequestId() { return requests::MakeRequestId(absl::ToUnixMillis(absl::Now())); }
+std::string GenerateRequestId() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return requests::MakeRequestId(time / std::chrono::milliseconds(1));
+}
 
 absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path) {
   CAPSULE_ASSIGN_OR_RETURN(Profile profile, LoadProfile(path));
@@ -97,7 +99,7 @@ void Client::Impl::Stop() {
   notices->Close();
   // First, so that an on_notice callback that is blocked in a call returns.
   loop.Stop();
-  if (notice_thread.joinable()) notice_thread.join();
+  notice_thread.Join();
 }
 
 Allocation Client::Impl::Open(const AllocationInfo& info) {
@@ -141,6 +143,7 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
                                GetMessage(tls_context.status()));
   }
   auto impl = std::make_unique<Impl>(options, *tls_context);
+  CAPSULE_RETURN_IF_ERROR(impl->loop.Start());
   if (options.probe_interval.count() > 0) {
     const auto refresh = [state = impl.get()](AllocationId id) {
       state->loop.RunAfter({}, [state, id] { state->watcher.Refresh(id); });
@@ -149,10 +152,12 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
         impl->prober, client::Prober::Start(impl->registry, options.probe_interval, refresh));
   }
   if (options.on_notice) {
-    impl->notice_thread =
-        std::thread([queue = impl->notices, on_notice = std::move(options.on_notice)] {
-          while (const std::optional<Notice> notice = queue->Pop()) on_notice(*notice);
-        });
+    auto deliver_notices = [queue = impl->notices, on_notice = std::move(options.on_notice)] {
+      while (const std::optional<Notice> notice = queue->Pop()) on_notice(*notice);
+    };
+    CAPSULE_ASSIGN_OR_RETURN(
+        impl->notice_thread,
+        Thread::Start("capsule-notice", std::move(deliver_notices), Thread::Stack::kDefault));
   }
   return std::unique_ptr<Client>(new Client(std::move(impl)));
 }

@@ -6,9 +6,9 @@
 #include <future>
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "base/status.h"
+#include "base/thread.h"
 #include "capsule/client.h"
 #include "client/allocation_registry.h"
 #include "client/client_link.h"
@@ -64,7 +64,7 @@ struct Client::Impl {
   client::RpcLoop loop;
   client::Watcher watcher;
   std::unique_ptr<client::Prober> prober;
-  std::thread notice_thread;
+  Thread notice_thread;
 };
 
 namespace client {

@@ -85,7 +85,9 @@ void Endpoint::Impl::HandleLaneOffers(TimePoint now) {
   for (const auto& [source, offer] : socket_->lane_offers()) {
     const AllocationId id = offer.ticket.allocation_id;
     if (offer.ticket.role != lane::Role::kEndpoint || !LoadAdmission(id)) continue;
-    if (const auto verified = VerifyOffer(offer, source, last_admission_.route->Load().GetToken()))
+    const auto verified = VerifyOffer(offer, source, last_admission_.route->Load().GetToken());
+    // The replies that a lane holds need the timer.
+    if (verified && socket_->ReserveWakeupTimer())
       socket_->lanes().Connect({wire::PackAddress(source), id}, *verified, now);
   }
 }

@@ -8,9 +8,11 @@
 #include <deque>
 #include <mutex>
 #include <random>
+#include <stop_token>
 #include <vector>
 
 #include "base/status.h"
+#include "base/thread.h"
 #include "client/probe_rounds.h"
 #include "client/staged_send.h"
 #include "client/switch_paths.h"
@@ -35,8 +37,14 @@ class Prober::Impl {
       : registry_(registry),
         interval_(interval),
         refresh_(std::move(refresh)),
-        socket_(std::move(socket)),
-        thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+        socket_(std::move(socket)) {}
+  ~Impl() { stop_source_.request_stop(); }
+
+  absl::Status StartThread() {
+    CAPSULE_ASSIGN_OR_RETURN(
+        thread_, Thread::Start("capsule-probe", [this] { Run(stop_source_.get_token()); }));
+    return absl::OkStatus();
+  }
 
  private:
   // An allocation and its epoch: the probes of a lost epoch say nothing about its successor.
@@ -241,15 +249,17 @@ class Prober::Impl {
   ProbeRounds rounds_{interval_};
   SwitchPaths paths_;
   size_t unanswered_count_ = 0;
+  std::stop_source stop_source_;
   // Last, so that it is joined before the other members are destroyed.
-  std::jthread thread_;
+  Thread thread_;
 };
 
 absl::StatusOr<std::unique_ptr<Prober>> Prober::Start(AllocationRegistry& registry,
                                                       Duration interval, RefreshFunction refresh) {
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({}));
-  return std::unique_ptr<Prober>(new Prober(
-      std::make_unique<Impl>(registry, interval, std::move(refresh), std::move(socket))));
+  auto impl = std::make_unique<Impl>(registry, interval, std::move(refresh), std::move(socket));
+  CAPSULE_RETURN_IF_ERROR(impl->StartThread());
+  return std::unique_ptr<Prober>(new Prober(std::move(impl)));
 }
 
 Prober::Prober(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -6,7 +6,6 @@
 
 #include <functional>
 #include <memory>
-#include <thread>
 
 #include "base/timing.h"
 #include "client/allocation_registry.h"

@@ -68,16 +68,25 @@ RpcLoop::RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_contex
       on_slow_call_(options.on_slow_call),
       replicas_(io_context_, options, tls_context),
       current_replica_(std::random_device()() % replicas_.size()),
-      chooser_(replicas_.size()) {
+      chooser_(replicas_.size()) {}
+
+absl::Status RpcLoop::Start() {
+  try {
+    // Asio opens the descriptors of its reactor for the first timer or socket.
+    const asio::steady_timer timer(io_context_);
+  } catch (const std::system_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot open the client's descriptors");
+  }
   cleanup_guard_.emplace([this] { RequestStop(); });
-  thread_ = std::thread([this] { Run(); });
-  thread_id_ = thread_.get_id();
+  CAPSULE_ASSIGN_OR_RETURN(
+      thread_, Thread::Start("capsule-rpc", [this] { Run(); }, Thread::Stack::kDefault));
+  return absl::OkStatus();
 }
 
 void RpcLoop::Stop() {
-  if (!thread_.joinable()) return;
+  if (!thread_.is_joinable()) return;
   RequestStop();
-  thread_.join();
+  thread_.Join();
 }
 
 void RpcLoop::RequestStop() {
@@ -94,7 +103,7 @@ bool RpcLoop::IsStopping() const {
 }
 
 void RpcLoop::Run() {
-  pthread_setname_np(pthread_self(), "capsule-rpc");
+  thread_id_ = std::this_thread::get_id();
   const auto work_guard = asio::make_work_guard(io_context_);
   io_context_.run();
   std::unique_lock lock(mutex_);

@@ -6,6 +6,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "base/fork.h"
+#include "base/thread.h"
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "capsule/control.pb.h"
@@ -32,6 +34,9 @@ class RpcLoop {
   RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_context);
   ~RpcLoop() { Stop(); }
 
+  // Acquires the thread and all its descriptors except for connections, or fails. It must succeed
+  // before any other call.
+  absl::Status Start();
   // Ends every call with kUnknown and joins the thread. Later calls fail at once, on the caller's
   // thread.
   void Stop();
@@ -206,8 +211,8 @@ class RpcLoop {
 
   // The thread resets it when it ends.
   std::optional<OpenSslCleanupGuard> cleanup_guard_;
-  std::thread thread_;
-  std::thread::id thread_id_;
+  std::atomic<std::thread::id> thread_id_;
+  Thread thread_;
 };
 
 }  // namespace capsule::client

@@ -7,6 +7,5 @@ capsule_add_library(capsule_services
           shards.cc store_locks.cc store_pool.cc store_releaser.cc stored_pool.cc tables.cc
           # Estimates of hit ratios.
           cache_model.cc cache_read_sampler.cc cache_sizer.cc hit_ratio_estimator.cc
-  DEPENDS capsule_client capsule_hashing capsule_isa absl::random_random absl::synchronization
-          PkgConfig::sodium)
+  DEPENDS capsule_client capsule_hashing capsule_isa capsule_security PkgConfig::sodium)
 capsule_avoid_merged_loads(capsule_services)

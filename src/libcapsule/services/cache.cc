@@ -1,11 +1,9 @@
 #include "capsule/services/cache.h"
 
-#include <absl/random/random.h>
-#include <sodium/randombytes.h>
-
 #include "base/status.h"
 #include "capsule/services/shards.h"
 #include "client_limits/limits.h"
+#include "security/crypto.h"
 #include "services/admission_policy.h"
 #include "services/cache_protocol.h"
 #include "services/cache_read_sampler.h"
@@ -78,7 +76,7 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
     : allocation_(std::move(allocation)),
       allocation_id_(allocation_.GetId()),
       programs_(&programs),
-      admission_state_(absl::BitGen()()) {
+      admission_state_(GenerateRandomUint64()) {
   if (!UsesRowPlanner(programs.GetShape(), options)) {
     admission_policy_ = std::allocate_shared<AdmissionPolicy>(
         HotAllocator<AdmissionPolicy>(), options, allocation_.GetInfo().spec.tables.back());
@@ -146,11 +144,8 @@ absl::StatusOr<CacheOperation> Cache::PrepareWrite(std::string_view key,
                                                    std::optional<std::string_view> value,
                                                    std::chrono::milliseconds ttl) const {
   CAPSULE_RETURN_IF_ERROR(CheckWrite(key, value, ttl));
-  Word transfer_id = 0;
-  // Forked processes would draw equal numbers from absl::BitGen.
-  if (value.value_or("").size() > kMaxCapsuleValueBytes) {
-    randombytes_buf(&transfer_id, sizeof(transfer_id));
-  }
+  const Word transfer_id =
+      value.value_or("").size() > kMaxCapsuleValueBytes ? GenerateRandomUint64() : 0;
   return CacheOperation(allocation_,
                         std::make_unique<WriteSteps>(*programs_, key, value, ttl, transfer_id));
 }

@@ -4,18 +4,18 @@
 #include <sys/stat.h>
 
 #include <array>
-#include <fstream>
 #include <future>
 #include <numeric>
-#include <random>
 #include <thread>
 
 #include "base/backoff.h"
+#include "base/file.h"
 #include "base/origin_generation.h"
 #include "base/status.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
+#include "security/crypto.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -39,9 +39,8 @@ Word ComputeNextGeneration(Word last_generation, uint32_t epoch) {
 
 // Names the boot, the network namespace and `address`, which only one socket at a time can have.
 std::string MakeSocketId(Address address) {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  std::erase(boot_id, '-');
+  std::string boot_id = ReadFile("/proc/sys/kernel/random/boot_id").value_or("");
+  std::erase_if(boot_id, [](char character) { return character == '-' || character == '\n'; });
   struct stat status{};
   if (address.port == 0 || boot_id.empty() || stat("/proc/thread-self/ns/net", &status) != 0)
     return "";
@@ -314,10 +313,7 @@ absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address end
   CAPSULE_ASSIGN_OR_RETURN(const auto channel,
                            Channel::Open({.local_address = {endpoint_address.ip, 0}}));
   SocketTakeoverIo io(allocation, *channel);
-  // Forked processes would draw equal numbers from absl::BitGen.
-  std::random_device random;
-  return RunTakeover(io, allocation, MakeSocketId(endpoint_address),
-                     std::uniform_int_distribution<Word>()(random));
+  return RunTakeover(io, allocation, MakeSocketId(endpoint_address), GenerateRandomUint64());
 }
 
 }  // namespace capsule::services

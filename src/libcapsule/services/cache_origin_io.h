@@ -102,6 +102,7 @@ class SocketOriginIo : public OriginIo {
  protected:
   ~SocketOriginIo() = default;
 
+  const Allocation& allocation() const { return allocation_; }
   Endpoint& endpoint() { return *endpoint_; }
 
  private:

@@ -1,17 +1,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/synchronization/mutex.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <thread>
+#include <condition_variable>
 
+#include "base/fair_mutex.h"
 #include "base/file.h"
 #include "base/fork.h"
+#include "base/thread.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
 #include "services/cache_origin_options.h"
@@ -29,13 +30,20 @@ class CacheServer::Impl {
         channel_(std::move(channel)),
         wakeup_(std::move(wakeup)),
         address_(endpoint_->GetAddress()),
-        releaser_(std::move(releaser)),
-        thread_([this](const std::stop_token& stop) {
-          while (!stop.stop_requested()) {
-            if (!HandleEvents()) WaitForEvents(/*accepts_forwards=*/true);
-          }
-          CloseOrigins();
-        }) {}
+        releaser_(std::move(releaser)) {}
+  ~Impl() { state_ = State::kStopping; }
+
+  absl::Status StartThread() {
+    CAPSULE_ASSIGN_OR_RETURN(
+        thread_, Thread::Start("capsule-origin", [this] { Run(); }, Thread::Stack::kDefault));
+    return absl::OkStatus();
+  }
+
+  // Leaves the destruction of `impl` to its own thread.
+  static void DestroyInBackground(std::unique_ptr<Impl> impl) {
+    impl->thread_.Detach();
+    impl.release()->state_ = State::kDetached;
+  }
 
   // With `shares_thread`, `stores` has one entry.
   absl::Status Serve(const Allocation& allocation,
@@ -47,8 +55,9 @@ class CacheServer::Impl {
     // The origin that is installed last must be the one that took over last.
     BeginTakeover(allocation.GetId());
     const absl::Cleanup end_takeover = [&] {
-      const absl::MutexLock lock(&mutex_);
+      const std::scoped_lock lock(mutex_);
       takeover_ids_.erase(allocation.GetId());
+      has_changed_.notify_all();
     };
     CAPSULE_RETURN_IF_ERROR(endpoint_->CheckIdConflict(allocation));
     CAPSULE_ASSIGN_OR_RETURN(StoreSet store_set, MakeStoreSet(stores, shares_thread));
@@ -60,7 +69,7 @@ class CacheServer::Impl {
     cache->set_endpoint(*endpoint_);
 
     std::unique_ptr<StoreSet> earlier_stores;
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     caches_[tag_prefix] = std::move(cache);
     absl::Status status = endpoint_->Accept(allocation, tag_prefix);
     const uint64_t earlier_prefix = std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix);
@@ -69,7 +78,7 @@ class CacheServer::Impl {
   }
 
   CacheOriginCounters GetCounters(AllocationId id) {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     const auto entry = tag_prefixes_.find(id);
     if (entry == tag_prefixes_.end()) return {};
     return FindCache(entry->second)->core().counters();
@@ -79,6 +88,18 @@ class CacheServer::Impl {
   const ProcessOwner& owner() const { return owner_; }
 
  private:
+  enum class State : uint8_t { kServing, kStopping, kDetached };
+
+  void Run() {
+    // It calls the stores that cannot block.
+    StorePool::MarkStoreThread();
+    while (state_ == State::kServing) {
+      if (!HandleEvents()) WaitForEvents(/*accepts_forwards=*/true);
+    }
+    CloseOrigins();
+    if (state_ == State::kDetached) delete this;
+  }
+
   absl::Status CheckServeCall(const std::vector<std::shared_ptr<CacheStore>>& stores) const {
     if (owner_.IsInherited()) return MakeInheritedError("CacheServer");
     if (stores.empty() || stores.size() > kMaxStoreCount) {
@@ -91,8 +112,8 @@ class CacheServer::Impl {
   }
 
   void BeginTakeover(AllocationId id) {
-    const auto is_free = [&] { return !takeover_ids_.contains(id); };
-    const absl::MutexLock lock(&mutex_, absl::Condition(&is_free));
+    const std::scoped_lock lock(mutex_);
+    has_changed_.wait(mutex_, [&] { return !takeover_ids_.contains(id); });
     takeover_ids_.insert(id);
   }
 
@@ -100,7 +121,7 @@ class CacheServer::Impl {
                                         bool shares_thread) {
     const bool needs_pool = !shares_thread || stores[0]->MayBlock();
     StoreSet set{AttachStoreLocks(stores), nullptr};
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     if (needs_pool) {
       if (shares_thread) set.pool = shared_pool_.lock();
       if (set.pool == nullptr) {
@@ -118,8 +139,7 @@ class CacheServer::Impl {
     ServedCache& cache = *FindCache(tag_prefix);
     replaced_caches_.push_back(&cache);
     eventfd_write(wakeup_.get(), 1);
-    const auto is_closed = [&] { return cache.is_closed(); };
-    mutex_.Await(absl::Condition(&is_closed));
+    has_changed_.wait(mutex_, [&] { return cache.is_closed(); });
     if (cache.IsDrained()) return RetireCache(tag_prefix);
     draining_prefixes_.push_back(tag_prefix);
     return nullptr;
@@ -137,15 +157,30 @@ class CacheServer::Impl {
     if (results_.size() == 1) eventfd_write(wakeup_.get(), 1);
   }
 
-  // Needs mutex_, as do the next three methods. Null for the tag of a retired cache.
+  // Needs mutex_, as do the next four methods. Null for the tag of a retired cache.
   ServedCache* FindCache(uint64_t tag) const {
     const auto cache = caches_.find(tag & ~CacheOrigin::kTagMask);
     return cache == caches_.end() ? nullptr : cache->second.get();
   }
 
+  void CloseDeletedCaches() {
+    absl::erase_if(tag_prefixes_, [this](const auto& entry) {
+      const auto& [id, tag_prefix] = entry;
+      ServedCache& cache = *FindCache(tag_prefix);
+      if (!cache.IsDeleted()) return false;
+      endpoint_->Remove(id);
+      cache.Close();
+      draining_prefixes_.push_back(tag_prefix);
+      return true;
+    });
+  }
+
   void MaintainOrigins() {
     // Before a successor on this socket, which has not waited for the lease, gets a request.
-    for (ServedCache* cache : std::exchange(replaced_caches_, {})) cache->Close();
+    for (ServedCache* cache : std::exchange(replaced_caches_, {})) {
+      cache->Close();
+      has_changed_.notify_all();
+    }
     std::erase_if(draining_prefixes_, [this](uint64_t tag_prefix) {
       if (!FindCache(tag_prefix)->IsDrained()) return false;
       releaser_->Add(RetireCache(tag_prefix));
@@ -158,6 +193,7 @@ class CacheServer::Impl {
          retired_prefixes_.pop_front()) {
       caches_.erase(retired_prefixes_.front().first);
     }
+    CloseDeletedCaches();
     for (const auto& [tag_prefix, cache] : caches_) cache->Maintain(now);
   }
 
@@ -182,7 +218,7 @@ class CacheServer::Impl {
 
   // Returns false if there was nothing to do.
   bool HandleEvents(bool accepts_forwards = true) {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     MaintainOrigins();
     bool has_events = HandleStoreResults();
     for (const Forward& forward :
@@ -212,7 +248,7 @@ class CacheServer::Impl {
 
   // Returns whether every store is idle.
   bool CloseCaches() {
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     for (const auto& [tag_prefix, cache] : caches_) cache->Close();
     return std::ranges::all_of(caches_,
                                [](const auto& entry) { return entry.second->IsDrained(); });
@@ -222,7 +258,7 @@ class CacheServer::Impl {
     while (!CloseCaches()) {
       if (!HandleEvents(/*accepts_forwards=*/false)) WaitForEvents(/*accepts_forwards=*/false);
     }
-    const absl::MutexLock lock(&mutex_);
+    const std::scoped_lock lock(mutex_);
     const TimePoint deadline = Clock::now() + kMaxCloseDuration;
     while (channel_->GetPendingCount() > 0 && Clock::now() < deadline &&
            HandleCompletions(kCloseTimeout)) {
@@ -240,8 +276,12 @@ class CacheServer::Impl {
   std::mutex results_mutex_;
   std::vector<std::unique_ptr<StoreJob>> results_;
 
-  // Guards the rest. Unlike std::mutex it does not starve a waiter under load.
-  absl::Mutex mutex_;
+  std::atomic<State> state_ = State::kServing;
+
+  // Guards the rest.
+  FairMutex mutex_;
+  // A takeover has ended, or a replaced cache has been closed.
+  std::condition_variable_any has_changed_;
   // The allocations with a Serve in progress.
   absl::flat_hash_set<AllocationId> takeover_ids_;
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
@@ -257,7 +297,7 @@ class CacheServer::Impl {
   std::deque<std::pair<uint64_t, TimePoint>> retired_prefixes_;
   TimePoint next_maintenance_time_;
   const std::unique_ptr<StoreReleaser> releaser_;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_address) {
@@ -267,8 +307,10 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
   FileDescriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wakeup.is_open()) return absl::ErrnoToStatus(errno, "cannot create an eventfd");
   CAPSULE_ASSIGN_OR_RETURN(auto releaser, StoreReleaser::Start());
-  return std::unique_ptr<CacheServer>(new CacheServer(std::make_unique<Impl>(
-      std::move(endpoint), std::move(channel), std::move(wakeup), std::move(releaser))));
+  auto impl = std::make_unique<Impl>(std::move(endpoint), std::move(channel), std::move(wakeup),
+                                     std::move(releaser));
+  CAPSULE_RETURN_IF_ERROR(impl->StartThread());
+  return std::unique_ptr<CacheServer>(new CacheServer(std::move(impl)));
 }
 
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -277,7 +319,7 @@ CacheServer::~CacheServer() {
     LeakObject(std::move(impl_));
   } else if (StorePool::IsPoolThread()) {
     // The server may be waiting for this thread.
-    std::thread([impl = std::move(impl_)]() mutable { impl.reset(); }).detach();
+    Impl::DestroyInBackground(std::move(impl_));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/hot_memory.h"
 #include "base/status.h"
+#include "base/thread.h"
 #include "client/epoch_limit.h"
 #include "client_limits/limits.h"
 #include "hashing/key_hash.h"
@@ -105,13 +106,14 @@ void LoadBalancer::RestorePoolIfMissing() const {
     return;
   }
   if (state_->is_restoring || allocation_.IsLost() || allocation_.IsInherited()) return;
+  if (Clock::now() < state_->next_restore_time.load()) return;
   if (allocation_.GetInfo().state != AllocationState::kDeleted) RestorePoolInBackground();
 }
 
 void LoadBalancer::RestorePoolInBackground() const {
   if (state_->is_restoring.exchange(true)) return;
   // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
-  std::thread([balancer = *this] {
+  absl::StatusOr<Thread> thread = Thread::Start("capsule-pool", [balancer = *this] {
     Backoff& backoff = balancer.state_->restore_backoff;
     if (balancer.PrepareEpoch().ok()) {
       backoff.Reset();
@@ -121,7 +123,11 @@ void LoadBalancer::RestorePoolInBackground() const {
     balancer.state_->is_restoring = false;
     // Packets may be waiting for the pool, and no further one need follow them.
     if (balancer.state_.use_count() > 1) balancer.RestorePoolIfMissing();
-  }).detach();
+  });
+  if (thread.ok()) return thread->Detach();
+  // Packets carry their backend meanwhile, and a later one tries again.
+  state_->next_restore_time = Clock::now() + state_->restore_backoff.TakeDelay();
+  state_->is_restoring = false;
 }
 
 void LoadBalancer::PoolState::ReadRecord(const Allocation& allocation) {

@@ -67,6 +67,8 @@ struct LoadBalancer::PoolState {
   // In this epoch the switch needs no pool from this process.
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
+  // Set when the process could not start a thread.
+  std::atomic<TimePoint> next_restore_time{};
   // Used only by the thread that has set is_restoring.
   Backoff restore_backoff{kRestoreRetryInterval, 4 * kRestoreRetryInterval};
   // Of the record that ReadRecord has applied last.

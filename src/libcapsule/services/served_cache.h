@@ -60,6 +60,10 @@ class ServedCache final : public SocketOriginIo {
   // Requires Close and !HasPendingJob(). The destructor of a store is the user's code, so no lock
   // may be held when the result is destroyed.
   std::unique_ptr<StoreSet> TakeStores() { return std::move(stores_); }
+  bool IsDeleted() const {
+    const std::optional<Notice> notice = allocation().GetNotice();
+    return notice && notice->kind == NoticeKind::kDeleted;
+  }
   bool is_closed() const { return is_closed_; }
   bool IsDrained() const { return is_closed_ && !HasPendingJob(); }
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <future>
 
 #include "base/status.h"
+#include "base/thread.h"
 #include "client/handle_state.h"
 #include "services/store_pool.h"
 
@@ -56,14 +56,22 @@ absl::Status ServeShards(CacheServer& server, std::span<const Allocation> shards
     return server.Serve(shards[0], store, options);
   }
   // Each takeover may wait for the lease of an earlier origin.
-  std::vector<std::future<absl::Status>> results;
-  results.reserve(shards.size());
-  for (const Allocation& shard : shards) {
-    results.push_back(
-        std::async(std::launch::async, [&] { return server.Serve(shard, store, options); }));
+  std::vector<absl::Status> results(shards.size());
+  std::vector<Thread> threads(shards.size());
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const auto serve_shard = [&, index] {
+      results[index] = server.Serve(shards[index], store, options);
+    };
+    if (auto thread = Thread::Start("capsule-serve", serve_shard, Thread::Stack::kDefault);
+        thread.ok()) {
+      threads[index] = *std::move(thread);
+    } else {
+      serve_shard();
+    }
   }
+  threads.clear();
   absl::Status status;
-  for (std::future<absl::Status>& result : results) status.Update(result.get());
+  for (const absl::Status& result : results) status.Update(result);
   return status;
 }
 

@@ -1,5 +1,7 @@
 #include "services/store_pool.h"
 
+#include "base/status.h"
+
 namespace capsule::services {
 namespace {
 
@@ -20,13 +22,11 @@ StoreJob::StoreJob(uint64_t job_owner, const LockedStores& job_stores, const Sto
 absl::StatusOr<std::unique_ptr<StorePool>> StorePool::Start(size_t thread_count,
                                                             ResultFunction handle_result) {
   std::unique_ptr<StorePool> pool(new StorePool(std::move(handle_result)));
-  try {
-    for (size_t index = 0; index < thread_count; ++index) {
-      pool->threads_.emplace_back([self = pool.get(), index] { self->RunJobs(index); });
-    }
-  } catch (const std::system_error& error) {
-    return MakeError(absl::StatusCode::kResourceExhausted, "cannot start {} threads: {}",
-                     thread_count, error.what());
+  pool->threads_.resize(thread_count);
+  for (size_t index = 0; index < thread_count; ++index) {
+    const auto body = [self = pool.get(), index] { self->RunJobs(index); };
+    CAPSULE_ASSIGN_OR_RETURN(pool->threads_[index],
+                             Thread::Start("capsule-store", body, Thread::Stack::kDefault));
   }
   return pool;
 }

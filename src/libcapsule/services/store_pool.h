@@ -5,9 +5,9 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
+#include "base/thread.h"
 #include "services/cache_origin_io.h"
 #include "services/store_locks.h"
 #include "services/store_queue.h"
@@ -64,7 +64,7 @@ class StorePool {
   // These two are guarded by mutex_.
   StoreQueue<std::unique_ptr<StoreJob>> queue_;
   bool is_stopping_ = false;
-  std::vector<std::jthread> threads_;
+  std::vector<Thread> threads_;
 };
 
 }  // namespace capsule::services

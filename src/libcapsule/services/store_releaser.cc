@@ -3,18 +3,12 @@
 #include "base/status.h"
 
 namespace capsule::services {
-namespace {
-
-// The usual size, because the destructor of a store may run an interpreter.
-constexpr size_t kReleaserStackBytes = 8 << 20;
-
-}  // namespace
 
 absl::StatusOr<std::unique_ptr<StoreReleaser>> StoreReleaser::Start() {
   std::unique_ptr<StoreReleaser> releaser(new StoreReleaser);
   const auto body = [self = releaser.get()] { self->ReleaseStores(); };
   CAPSULE_ASSIGN_OR_RETURN(releaser->thread_,
-                           Thread::Start("capsule-release", body, kReleaserStackBytes));
+                           Thread::Start("capsule-release", body, Thread::Stack::kDefault));
   return releaser;
 }
 

@@ -97,7 +97,6 @@ def test_hit_ratio_estimate_follows_writes_of_absent_keys():
     )
 
 
-@known_bug("R6")
 def test_server_releases_store_of_deleted_cache():
     store = SlowStore()
     served, store_reference = ServedCache(store), weakref.ref(store)

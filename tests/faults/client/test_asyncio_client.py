@@ -243,7 +243,6 @@ def test_loop_runs_during_host_name_lookup(expression):
         assert process.stdout.readline() == "echo\n"
 
 
-@known_bug("B789", is_deterministic=False)
 def test_balancer_routes_in_new_epoch_at_thread_limit():
     fleet = start_fleet(3, allocator_count=1)
     process = start_python(BALANCER_SOURCE, fleet.profile)

@@ -4,20 +4,21 @@ import os
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
-from harness import BINARY_DIRECTORY, Fleet, check_promise, known_bug, start_fleet, start_python
+from harness import BINARY_DIRECTORY, Fleet, check_promise, start_fleet, start_python
+from harness.go_programs import build_go_program
 
 import capsule
 
 C_LIBRARY = BINARY_DIRECTORY.parent / "lib/libcapsule-c.so"
-GO_DIRECTORY = Path(__file__).parents[3] / "go"
 
 SIGNAL_SOURCE = """
 import capsule, os, signal, sys, time
-client = capsule.Client(sys.argv[1], timeout=60)
-client.list_allocations()
+client = capsule.Client(sys.argv[1], timeout=60, on_notice=print)
+server = capsule.CacheServer()
+tables = capsule.Cache.make_tables(20_000)
+server.serve(client.create_allocation(tables, endpoints=[server.address]), {})
 signal.signal(signal.SIGTERM, signal.SIG_DFL)
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 os.kill(os.getpid(), signal.SIGTERM)
@@ -133,7 +134,6 @@ def run_python(source, *arguments):
     return process.returncode, output
 
 
-@known_bug("B690")
 def test_c_library_loads_beside_python_package():
     source = "import capsule, ctypes, sys; ctypes.CDLL(sys.argv[1])"
     exit_code, _ = run_python(source, C_LIBRARY)
@@ -141,21 +141,18 @@ def test_c_library_loads_beside_python_package():
     check_promise(exit_code == 0, f"the exit code is {exit_code}")
 
 
-@known_bug("B870")
 def test_signal_blocked_after_connect_stays_pending():
     exit_code, _ = run_python(SIGNAL_SOURCE, start_fleet(1, allocator_count=1).profile)
     assert exit_code in (0, -signal.SIGTERM)
     check_promise(exit_code == 0, "a thread of the library took SIGTERM")
 
 
-@known_bug("B797")
 def test_executed_program_inherits_no_socket():
     exit_code, output = run_python(EXEC_SOURCE, start_fleet(1, allocator_count=1).profile)
     assert exit_code == 0 and "pipe:" in output
     check_promise("socket:" not in output, f"the descriptors after exec are:\n{output}")
 
 
-@known_bug("B790", is_deterministic=False)
 @pytest.mark.parametrize(
     ("function", "resource_name", "limits"),
     [
@@ -174,7 +171,6 @@ def test_c_library_returns_at_resource_limit(function, resource_name, limits):
         check_promise(exit_code == 0, f"the exit code is {exit_code} with {resource_name}={limit}")
 
 
-@known_bug("B756", is_deterministic=False)
 def test_concurrent_lane_setups_leave_quarter_of_descriptors_free():
     exit_code, output = run_python(LANES_SOURCE, start_fleet(3, allocator_count=1).profile)
     assert exit_code == 0
@@ -182,7 +178,6 @@ def test_concurrent_lane_setups_leave_quarter_of_descriptors_free():
     check_promise(int(output) >= 256 // 4 - 8, f"{int(output)} of 256 descriptors are free")
 
 
-@known_bug("B788", is_deterministic=False)
 def test_worker_forked_during_first_balancer_call_opens_its_own():
     fleet = start_fleet(1, allocator_count=1)
     tables = capsule.LoadBalancer.make_tables(50_000)
@@ -194,19 +189,9 @@ def test_worker_forked_during_first_balancer_call_opens_its_own():
         check_promise(set(output.split()) == {"0"}, f"the workers' exit codes are {output}")
 
 
-@known_bug("R2", is_deterministic=False)
 def test_expired_go_calls_hold_bounded_thread_count():
     fleet = Fleet(1, allocator_count=1)
     fleet.write_fleet_file()
-    Path("main.go").write_text(GO_SOURCE)
-    module = f"module tenant\ngo 1.19\nrequire capsule v0.0.0\nreplace capsule => {GO_DIRECTORY}\n"
-    Path("go.mod").write_text(module)
-    environment = os.environ | {
-        "CAPSULE_PROFILE": fleet.profile,
-        "CGO_CFLAGS": "-O0",
-        "GOCACHE": str(Path("go-cache").absolute()),
-        "GOPATH": str(Path("go").absolute()),
-        "PKG_CONFIG_PATH": str(C_LIBRARY.parent / "pkgconfig"),
-    }
-    thread_count = int(subprocess.check_output(["go", "run", "-p=1", "."], env=environment))
+    environment = os.environ | {"CAPSULE_PROFILE": fleet.profile}
+    thread_count = int(subprocess.check_output([build_go_program(GO_SOURCE)], env=environment))
     check_promise(thread_count < 500, f"600 expired calls hold {thread_count} threads")
