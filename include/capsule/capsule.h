@@ -7,9 +7,6 @@
 // parameters are then unchanged. Every input is copied, an object keeps its allocation handle,
 // and a destroy function accepts NULL. Names and addresses end with a zero byte. Keys, values
 // and payloads have a size and may hold any byte.
-//
-// A call that runs out of memory fails with CAPSULE_UNKNOWN. If that happens inside a channel, its
-// pending and later operations fail so too, and the caller opens another.
 #pragma once
 
 #include <stdbool.h>
@@ -74,7 +71,6 @@ enum {
 
 typedef struct capsule_spec capsule_spec;
 
-// NULL without memory. Every function accepts that, and the creation of the allocation then fails.
 capsule_spec* capsule_spec_create(const char* name);
 void capsule_spec_destroy(capsule_spec* spec);
 capsule_error* capsule_spec_add_table(capsule_spec* spec, const char* name, int32_t policy,

@@ -53,47 +53,37 @@ capsule_error* StartCacheWrite(capsule_cache* cache, capsule_channel* channel, s
 
 extern "C" {
 
-capsule_error* capsule_cache_open(const capsule_allocation* allocation, capsule_cache** cache) try {
+capsule_error* capsule_cache_open(const capsule_allocation* allocation, capsule_cache** cache) {
   return StoreHandle(MakeShared(Cache::Open(allocation->allocation)), cache);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_cache_destroy(capsule_cache* cache) { delete cache; }
 
 capsule_error* capsule_cache_submit_get(capsule_cache* cache, capsule_channel* channel,
-                                        const char* key, size_t key_size, uint64_t tag) try {
+                                        const char* key, size_t key_size, uint64_t tag) {
   return StartCacheSteps(cache, channel, cache->cache->PrepareRead({key, key_size}), tag);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_cache_submit_put(capsule_cache* cache, capsule_channel* channel,
                                         const char* key, size_t key_size, const char* value,
-                                        size_t value_size, int64_t ttl_ms, uint64_t tag) try {
+                                        size_t value_size, int64_t ttl_ms, uint64_t tag) {
   return StartCacheWrite(cache, channel, {key, key_size}, std::string_view(value, value_size),
                          ttl_ms, tag);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_cache_submit_delete(capsule_cache* cache, capsule_channel* channel,
-                                           const char* key, size_t key_size, uint64_t tag) try {
+                                           const char* key, size_t key_size, uint64_t tag) {
   return StartCacheWrite(cache, channel, {key, key_size}, std::nullopt, 0, tag);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_cache_submit_invalidate(capsule_cache* cache, capsule_channel* channel,
-                                               const char* key, size_t key_size, uint64_t tag) try {
+                                               const char* key, size_t key_size, uint64_t tag) {
   return channel->table.Start(
       tag, cache->cache,
       [](const Completion& completion, OperationResult&) { return ToStatus(completion); },
       [&](Channel& target, uint64_t capsule_tag) {
         return cache->cache->SubmitInvalidation(target, {key, key_size}, capsule_tag);
       });
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 }
 

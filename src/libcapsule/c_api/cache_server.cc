@@ -72,17 +72,13 @@ class CallbackStore : public services::StoreAdapter {
 extern "C" {
 
 void capsule_store_result_set_value(capsule_store_result* result, const char* value,
-                                    size_t value_size, int64_t ttl_ms) try {
+                                    size_t value_size, int64_t ttl_ms) {
   result->value = std::string_view(value, value_size);
   result->ttl = ttl_ms < 0 ? services::kMaxCacheAge : std::chrono::milliseconds(ttl_ms);
-} catch (const std::exception&) {
-  result->status = absl::UnavailableError("");
 }
 
-void capsule_store_result_set_error(capsule_store_result* result, const char* message) try {
+void capsule_store_result_set_error(capsule_store_result* result, const char* message) {
   result->status = absl::UnavailableError(ToString(message));
-} catch (const std::exception&) {
-  result->status = absl::UnavailableError("");
 }
 
 capsule_error* capsule_cache_server_start(const char* address, capsule_cache_server** server) try {
@@ -93,8 +89,8 @@ capsule_error* capsule_cache_server_start(const char* address, capsule_cache_ser
   std::string bound_address = (*started)->GetAddress().ToString();
   *server = new capsule_cache_server{*std::move(started), std::move(bound_address)};
   return nullptr;
-} catch (const std::exception&) {
-  return GetExceptionError();
+} catch (const std::bad_alloc&) {
+  return GetMemoryError();
 }
 
 void capsule_cache_server_destroy(capsule_cache_server* server) { delete server; }
@@ -105,7 +101,7 @@ const char* capsule_cache_server_get_address(const capsule_cache_server* server)
 
 capsule_error* capsule_cache_server_serve(capsule_cache_server* server,
                                           const capsule_allocation* allocation,
-                                          const capsule_store* store) try {
+                                          const capsule_store* store) {
   const std::shared_ptr<const capsule_store> functions(new capsule_store(*store), ReleaseStore);
   if (store->read == nullptr || store->write == nullptr) {
     return ToError(MakeInvalidArgument("store->read and store->write must not be NULL"));
@@ -118,8 +114,6 @@ capsule_error* capsule_cache_server_serve(capsule_cache_server* server,
       store->thread_count == 0 ? kDefaultStoreThreadCount : store->thread_count);
   std::ranges::generate(stores, [&] { return std::make_shared<CallbackStore>(functions); });
   return ToError(server->server->ServeConcurrently(allocation->allocation, stores));
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 }
 

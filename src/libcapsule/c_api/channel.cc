@@ -23,8 +23,8 @@ capsule_error* capsule_channel_open(uint32_t timeout_ms, capsule_channel** chann
   if (!opened.ok()) return ToError(opened.status());
   *channel = new capsule_channel{OperationTable(*std::move(opened))};
   return nullptr;
-} catch (const std::exception&) {
-  return GetExceptionError();
+} catch (const std::bad_alloc&) {
+  return GetMemoryError();
 }
 
 void capsule_channel_destroy(capsule_channel* channel) { delete channel; }
@@ -33,7 +33,7 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
                                       const capsule_allocation* allocation,
                                       const capsule_program* program, const uint64_t* arguments,
                                       size_t argument_count, const char* payload,
-                                      size_t payload_size, uint32_t flags, uint64_t tag) try {
+                                      size_t payload_size, uint32_t flags, uint64_t tag) {
   if ((flags & ~uint32_t{CAPSULE_IDEMPOTENT | CAPSULE_NO_REPLY}) != 0) {
     return ToError(MakeInvalidArgument("flags {:#x} has an unknown bit", flags));
   }
@@ -46,8 +46,6 @@ capsule_error* capsule_channel_submit(capsule_channel* channel,
                                              .idempotent = (flags & CAPSULE_IDEMPOTENT) != 0,
                                              .expect_reply = (flags & CAPSULE_NO_REPLY) == 0}));
       });
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_channel_set_epoch_limit(capsule_channel* channel, uint32_t epoch) {

@@ -72,85 +72,72 @@ capsule_error* capsule_client_connect(const char* profile_path, uint32_t timeout
   if (!options.ok()) return ToError(options.status());
   if (timeout_ms != 0) options->timeout = std::chrono::milliseconds(timeout_ms);
   return StoreHandle(Client::Connect(*std::move(options)), client);
-} catch (const std::exception&) {
-  return GetExceptionError();
+} catch (const std::bad_alloc&) {
+  return GetMemoryError();
 }
 
 void capsule_client_destroy(capsule_client* client) { delete client; }
 
 capsule_error* capsule_client_fetch_request_id(capsule_client* client,
-                                               char request_id[CAPSULE_REQUEST_ID_SIZE]) try {
+                                               char request_id[CAPSULE_REQUEST_ID_SIZE]) {
   const absl::StatusOr<std::string> id = client->client->FetchRequestId();
   if (id.ok()) std::snprintf(request_id, CAPSULE_REQUEST_ID_SIZE, "%s", id->c_str());
   return ToError(id.status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_create_allocation(capsule_client* client, const capsule_spec* spec,
                                                 const capsule_call_options* options,
-                                                capsule_allocation** allocation) try {
-  if (spec == nullptr || spec->is_incomplete) return GetExceptionError();
+                                                capsule_allocation** allocation) {
   return StoreHandle(client->client->CreateAllocation(spec->spec, ToCallOptions(options)),
                      allocation);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_find_allocation(capsule_client* client, const char* reference,
                                               const capsule_call_options* options,
-                                              capsule_allocation** allocation) try {
+                                              capsule_allocation** allocation) {
   const absl::StatusOr<AllocationInfo> info =
       client::FindAllocation(*client->client, ToString(reference), ToCallOptions(options));
   if (info.ok()) *allocation = new capsule_allocation{client->client->OpenAllocation(*info)};
   return ToError(info.status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_resize_allocation(capsule_client* client,
                                                 const capsule_allocation* allocation,
                                                 const uint32_t* row_counts, size_t table_count,
-                                                const capsule_call_options* options) try {
+                                                const capsule_call_options* options) {
   return ToError(client->client
                      ->ResizeAllocation(allocation->allocation.GetId(),
                                         {row_counts, row_counts + table_count},
                                         ToCallOptions(options))
                      .status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_resize_service(capsule_client* client,
                                              const capsule_allocation* allocation,
                                              uint64_t word_count,
-                                             const capsule_call_options* options) try {
+                                             const capsule_call_options* options) {
   const absl::StatusOr<std::vector<uint32_t>> row_counts =
       services::GetRowCounts(allocation->allocation.GetInfo().spec.tables, word_count);
   if (!row_counts.ok()) return ToError(row_counts.status());
   return capsule_client_resize_allocation(client, allocation, row_counts->data(),
                                           row_counts->size(), options);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_move_allocation(capsule_client* client,
                                               const capsule_allocation* allocation,
                                               uint32_t switch_id,
-                                              const capsule_call_options* options) try {
+                                              const capsule_call_options* options) {
   const auto destination = switch_id == 0 ? std::nullopt : std::optional(switch_id);
   return ToError(
       client->client
           ->MoveAllocation(allocation->allocation.GetId(), destination, ToCallOptions(options))
           .status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_set_endpoints(capsule_client* client,
                                             const capsule_allocation* allocation,
                                             const char* const* addresses, size_t address_count,
-                                            const capsule_call_options* options) try {
+                                            const capsule_call_options* options) {
   std::vector<std::string> endpoints;
   for (const char* address : std::span(addresses, address_count)) {
     endpoints.push_back(ToString(address));
@@ -159,30 +146,24 @@ capsule_error* capsule_client_set_endpoints(capsule_client* client,
                      ->UpdateAllocation(allocation->allocation.GetId(), {.endpoints = endpoints},
                                         ToCallOptions(options))
                      .status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_delete_allocation(capsule_client* client,
                                                 const capsule_allocation* allocation,
-                                                const capsule_call_options* options) try {
+                                                const capsule_call_options* options) {
   return ToError(
       client->client->DeleteAllocation(allocation->allocation.GetId(), ToCallOptions(options)));
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_client_take_snapshot(capsule_client* client,
                                             const capsule_allocation* allocation, bool clear,
                                             const capsule_call_options* options,
-                                            capsule_snapshot** snapshot) try {
+                                            capsule_snapshot** snapshot) {
   const MemoryAccess access{
       .epoch = allocation->allocation.GetEpoch(), .snapshot = true, .clear = clear};
   return StoreHandle(
       client->client->AccessMemory(allocation->allocation.GetId(), access, ToCallOptions(options)),
       snapshot);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 bool capsule_client_wait_for_notice(capsule_client* client, uint32_t timeout_ms,

@@ -34,8 +34,8 @@ capsule_error* capsule_endpoint_open(const char* address, capsule_endpoint** end
   std::string bound_address = (*opened)->GetAddress().ToString();
   *endpoint = new capsule_endpoint{*std::move(opened), std::move(bound_address)};
   return nullptr;
-} catch (const std::exception&) {
-  return GetExceptionError();
+} catch (const std::bad_alloc&) {
+  return GetMemoryError();
 }
 
 void capsule_endpoint_destroy(capsule_endpoint* endpoint) { delete endpoint; }
@@ -45,10 +45,8 @@ const char* capsule_endpoint_get_address(const capsule_endpoint* endpoint) {
 }
 
 capsule_error* capsule_endpoint_accept(capsule_endpoint* endpoint,
-                                       const capsule_allocation* allocation) try {
+                                       const capsule_allocation* allocation) {
   return ToError(endpoint->endpoint->Accept(allocation->allocation));
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_endpoint_remove(capsule_endpoint* endpoint, uint64_t allocation_id) {
@@ -56,7 +54,7 @@ void capsule_endpoint_remove(capsule_endpoint* endpoint, uint64_t allocation_id)
 }
 
 size_t capsule_endpoint_poll(capsule_endpoint* endpoint, int64_t timeout_ns,
-                             const capsule_forward** forwards) try {
+                             const capsule_forward** forwards) {
   endpoint->forwards.clear();
   const std::chrono::nanoseconds timeout(std::max<int64_t>(timeout_ns, 0));
   for (const Forward& forward : endpoint->endpoint->Poll(timeout)) {
@@ -72,21 +70,15 @@ size_t capsule_endpoint_poll(capsule_endpoint* endpoint, int64_t timeout_ns,
   }
   *forwards = endpoint->forwards.data();
   return endpoint->forwards.size();
-} catch (const std::exception&) {
-  // The forwards are dropped, as by a full socket.
-  *forwards = endpoint->forwards.data();
-  return 0;
 }
 
 capsule_error* capsule_endpoint_reply(capsule_endpoint* endpoint,
                                       const capsule_reply_target* target, const uint64_t* results,
                                       size_t result_count, const char* payload,
-                                      size_t payload_size) try {
+                                      size_t payload_size) {
   return ToReplyError(endpoint->endpoint->Reply(ToReplyTarget(*target), {results, result_count},
                                                 {payload, payload_size}),
                       result_count, payload_size);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 int capsule_endpoint_get_file_descriptor(const capsule_endpoint* endpoint) {

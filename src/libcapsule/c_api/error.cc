@@ -4,10 +4,9 @@ namespace capsule::c_api {
 namespace {
 
 // It exists before memory runs out. Never destroyed, because a call may fail during exit.
-// NOLINTNEXTLINE(cert-err58-cpp)
-capsule_error* const kExceptionError = new capsule_error{
-    absl::StatusCode::kUnknown,
-    "the process is out of memory, or a size is invalid; the outcome of the call is unknown"};
+capsule_error* const kMemoryError = new capsule_error{
+    absl::StatusCode::kResourceExhausted,
+    "the process is out of memory; check its limits of address space and of locked memory"};
 
 }  // namespace
 
@@ -17,7 +16,7 @@ capsule_error* ToError(const absl::Status& status) {
   return status.ok() ? nullptr : new capsule_error{status.code(), std::string(status.message())};
 }
 
-capsule_error* GetExceptionError() { return kExceptionError; }
+capsule_error* GetMemoryError() { return kMemoryError; }
 
 extern "C" {
 
@@ -30,7 +29,7 @@ const char* capsule_error_get_message(const capsule_error* error) {
 }
 
 void capsule_error_destroy(capsule_error* error) {
-  if (error != kExceptionError) delete error;
+  if (error != kMemoryError) delete error;
 }
 }
 

@@ -1,8 +1,8 @@
 // The objects behind the C API's handles that several of its sources use, and conversions.
 #pragma once
 
-#include <exception>
 #include <memory>
+#include <new>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -25,8 +25,6 @@ struct capsule_program {
 
 struct capsule_spec {
   capsule::AllocationSpec spec;
-  // A setter that has no error to return has run out of memory.
-  bool is_incomplete = false;
 };
 
 struct capsule_allocation {
@@ -48,9 +46,9 @@ namespace capsule::c_api {
 
 // Returns null for an OK status.
 capsule_error* ToError(const absl::Status& status);
-// For each entry point's handler of exceptions. It allocates nothing, and may be destroyed any
-// number of times.
-capsule_error* GetExceptionError();
+// For std::bad_alloc in a function that changes no existing object. Others must not catch it,
+// because Abseil's hash tables are corrupt afterwards. Allocates nothing.
+capsule_error* GetMemoryError();
 
 // Stores a new handle of `value`, or returns its error.
 template <typename Handle, typename Value>
@@ -65,14 +63,6 @@ template <typename Value>
 absl::StatusOr<std::shared_ptr<Value>> MakeShared(absl::StatusOr<Value> value) {
   if (!value.ok()) return value.status();
   return std::make_shared<Value>(*std::move(value));
-}
-
-// Calls `update(AllocationSpec&)`. `spec` is null if its creation has failed.
-template <typename Update>
-void UpdateSpec(capsule_spec* spec, const Update& update) try {
-  if (spec != nullptr) update(spec->spec);
-} catch (const std::exception&) {
-  spec->is_incomplete = true;
 }
 
 inline std::string ToString(const char* text) { return text == nullptr ? "" : text; }

@@ -33,52 +33,44 @@ absl::Status ParseKeyCount(const Completion& completion, OperationResult& result
 extern "C" {
 
 capsule_error* capsule_heavy_hitters_open(const capsule_allocation* allocation,
-                                          capsule_heavy_hitters** heavy_hitters) try {
+                                          capsule_heavy_hitters** heavy_hitters) {
   return StoreHandle(MakeShared(HeavyHitters::Open(allocation->allocation)), heavy_hitters);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_heavy_hitters_destroy(capsule_heavy_hitters* heavy_hitters) { delete heavy_hitters; }
 
 capsule_error* capsule_heavy_hitters_submit_add(const capsule_heavy_hitters* heavy_hitters,
                                                 capsule_channel* channel, uint64_t key,
-                                                uint32_t weight, uint64_t tag) try {
+                                                uint32_t weight, uint64_t tag) {
   return channel->table.Start(
       tag, heavy_hitters->service, ParseKeyCount, [&](Channel& target, uint64_t capsule_tag) {
         return ToSubmitStatus(heavy_hitters->service->SubmitAdd(target, key, weight, capsule_tag));
       });
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_heavy_hitters_submit_add_string(const capsule_heavy_hitters* heavy_hitters,
                                                        capsule_channel* channel, const char* key,
                                                        size_t key_size, uint32_t weight,
-                                                       uint64_t tag) try {
+                                                       uint64_t tag) {
   return channel->table.Start(tag, heavy_hitters->service, ParseKeyCount,
                               [&](Channel& target, uint64_t capsule_tag) {
                                 return heavy_hitters->service->SubmitAdd(
                                     target, std::string_view(key, key_size), weight, capsule_tag);
                               });
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_heavy_hitters_read(const capsule_heavy_hitters* heavy_hitters,
                                           capsule_client* client, size_t key_limit, bool reset,
-                                          capsule_report** report) try {
+                                          capsule_report** report) {
   const auto counts = heavy_hitters->service->Read(*client->client, reset);
   if (!counts.ok()) return ToError(counts.status());
-  auto result = std::make_unique<capsule_report>(capsule_report{
-      counts->GetTopKeys(key_limit), counts->GetTotal(), counts->GetOmittedCountBound()});
-  for (const auto& [key, estimate, text] : result->hitters) {
-    result->keys.push_back({key, estimate, text ? text->data() : nullptr, text ? text->size() : 0});
+  *report = new capsule_report{counts->GetTopKeys(key_limit), counts->GetTotal(),
+                               counts->GetOmittedCountBound()};
+  for (const auto& [key, estimate, text] : (*report)->hitters) {
+    (*report)->keys.push_back(
+        {key, estimate, text ? text->data() : nullptr, text ? text->size() : 0});
   }
-  *report = result.release();
   return nullptr;
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_report_destroy(capsule_report* report) { delete report; }

@@ -31,43 +31,35 @@ extern "C" {
 
 capsule_error* capsule_load_balancer_open(const capsule_allocation* allocation,
                                           uint32_t idle_timeout_ms,
-                                          capsule_load_balancer** balancer) try {
+                                          capsule_load_balancer** balancer) {
   services::LoadBalancerOptions options;
   if (idle_timeout_ms != 0) options.idle_timeout = std::chrono::milliseconds(idle_timeout_ms);
   return StoreHandle(MakeShared(LoadBalancer::Open(allocation->allocation, options)), balancer);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 void capsule_load_balancer_destroy(capsule_load_balancer* balancer) { delete balancer; }
 
 capsule_error* capsule_load_balancer_set_backend(const capsule_load_balancer* balancer,
-                                                 const char* address, uint32_t weight) try {
+                                                 const char* address, uint32_t weight) {
   const absl::StatusOr<Address> backend = Address::Resolve(ToString(address));
   return ToError(backend.ok() ? balancer->service->SetBackend(*backend, weight) : backend.status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_load_balancer_remove_backend(const capsule_load_balancer* balancer,
-                                                    const char* address) try {
+                                                    const char* address) {
   const absl::StatusOr<Address> backend = Address::Resolve(ToString(address));
   return ToError(backend.ok() ? balancer->service->RemoveBackend(*backend) : backend.status());
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 capsule_error* capsule_load_balancer_submit_packet(const capsule_load_balancer* balancer,
                                                    capsule_channel* channel, uint64_t flow,
                                                    const char* payload, size_t payload_size,
-                                                   uint64_t tag) try {
+                                                   uint64_t tag) {
   return channel->table.Start(
       tag, balancer->service, ParseRoutedPacket, [&](Channel& target, uint64_t capsule_tag) {
         return ToSubmitStatus(
             balancer->service->SubmitPacket(target, flow, {payload, payload_size}, capsule_tag));
       });
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 bool capsule_load_balancer_parse_forward(const capsule_forward* forward, capsule_packet* packet) {
@@ -81,14 +73,12 @@ bool capsule_load_balancer_parse_forward(const capsule_forward* forward, capsule
 capsule_error* capsule_load_balancer_reply(capsule_endpoint* endpoint,
                                            const capsule_reply_target* target,
                                            const capsule_packet* packet, const char* payload,
-                                           size_t payload_size) try {
+                                           size_t payload_size) {
   const RoutedPacket routed{packet->flow, packet->backend,
                             static_cast<PinState>(packet->pin_state)};
   return ToReplyError(LoadBalancer::Reply(*endpoint->endpoint, ToReplyTarget(*target), routed,
                                           {payload, payload_size}),
                       0, payload_size);
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 }
 

@@ -11,14 +11,6 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kResubmitInterval{1};
 constexpr std::chrono::hours kMaxPollTimeout{24 * 365};
 
-capsule_completion MakeFailure(uint64_t tag) {
-  capsule_completion completion{};
-  completion.tag = tag;
-  completion.error = GetExceptionError();
-  completion.outcome = "timeout";
-  return completion;
-}
-
 }  // namespace
 
 absl::Status ToSubmitStatus(bool is_submitted) {
@@ -39,33 +31,13 @@ capsule_error* OperationTable::Start(uint64_t tag, std::shared_ptr<const void> o
 }
 
 std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanoseconds timeout) {
-  if (next_completions_.capacity() > 0) completions_ = std::exchange(next_completions_, {});
-  completions_.clear();
-  try {
-    if (!is_broken_) PollChannel(timeout);
-  } catch (const std::exception&) {
-    is_broken_ = true;
-    // Their views may be invalid.
-    for (capsule_completion& completion : completions_) completion = MakeFailure(completion.tag);
-  }
-  if (is_broken_) FailPendingOperations();
-  return completions_;
-}
-
-void OperationTable::FailPendingOperations() {
-  for (Operation& operation : operations_) {
-    if (std::exchange(operation.is_pending, false))
-      completions_.push_back(MakeFailure(operation.tag));
-  }
-}
-
-void OperationTable::PollChannel(std::chrono::nanoseconds timeout) {
   for (const uint32_t index : completed_indexes_) {
     operations_[index] = {};
     free_indexes_.push_back(index);
   }
   completed_indexes_.clear();
-  if (timeout.count() < 0 && free_indexes_.size() == operations_.size()) return;
+  completions_.clear();
+  if (timeout.count() < 0 && free_indexes_.size() == operations_.size()) return {};
   if (timeout.count() < 0 || timeout > kMaxPollTimeout) timeout = kMaxPollTimeout;
 
   const Channel::TimePoint deadline = SteadyClock::now() + timeout;
@@ -79,13 +51,10 @@ void OperationTable::PollChannel(std::chrono::nanoseconds timeout) {
     if (timeout.count() <= 0) break;
   }
   SubmitWaitingCapsules();
+  return completions_;
 }
 
 std::optional<Channel::TimePoint> OperationTable::GetNextDeadline() const {
-  if (is_broken_) {
-    const bool has_pending = std::ranges::any_of(operations_, &Operation::is_pending);
-    return has_pending ? std::optional(SteadyClock::now()) : std::nullopt;
-  }
   const std::optional<Channel::TimePoint> deadline = channel_->GetNextDeadline();
   if (waiting_indexes_.empty()) return deadline;
   const Channel::TimePoint resubmit_time = SteadyClock::now() + kResubmitInterval;
@@ -94,10 +63,6 @@ std::optional<Channel::TimePoint> OperationTable::GetNextDeadline() const {
 
 uint32_t OperationTable::TakeIndex() {
   if (free_indexes_.empty()) {
-    // The caller may still be reading `completions_`.
-    const size_t count = operations_.size() + 1;
-    if (std::max(completions_.capacity(), next_completions_.capacity()) < count)
-      next_completions_.reserve(2 * count);
     operations_.emplace_back();
     return operations_.size() - 1;
   }
@@ -135,7 +100,6 @@ void OperationTable::HandleCompletion(const Completion& completion) {
                                               : operation.parse_result(completion, result);
   if (!status.ok()) operation.error = {status.code(), std::string(status.message())};
   completed_indexes_.push_back(completion.tag);
-  operation.is_pending = false;
   completions_.push_back({.tag = operation.tag,
                           .error = status.ok() ? nullptr : &operation.error,
                           // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): a literal.

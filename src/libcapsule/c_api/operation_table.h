@@ -46,18 +46,12 @@ class OperationTable {
   template <typename Submit>
   capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner, ResultParser parse_result,
                        Submit submit) {
-    if (is_broken_) return GetExceptionError();
     const uint32_t index = TakeIndex();
     const client::EpochLimit limit(*channel_, epoch_limit_);
-    // It stays set after an exception.
-    is_broken_ = true;
-    const absl::Status status = submit(*channel_, index);
-    is_broken_ = false;
-    if (!status.ok()) {
+    if (const absl::Status status = submit(*channel_, index); !status.ok()) {
       free_indexes_.push_back(index);
       return ToError(status);
     }
-    operations_[index].is_pending = true;
     operations_[index].tag = tag;
     operations_[index].epoch_limit = epoch_limit_;
     operations_[index].owner = std::move(owner);
@@ -77,7 +71,6 @@ class OperationTable {
 
  private:
   struct Operation {
-    bool is_pending = false;
     uint64_t tag = 0;
     uint32_t epoch_limit = client::kNoEpochLimit;
     std::shared_ptr<const void> owner;
@@ -90,14 +83,9 @@ class OperationTable {
   };
 
   uint32_t TakeIndex();
-  void PollChannel(std::chrono::nanoseconds timeout);
-  // Allocates nothing.
-  void FailPendingOperations();
   void SubmitWaitingCapsules();
   void HandleCompletion(const Completion& completion);
 
-  // An exception has left the channel in an unknown state, so every operation fails.
-  bool is_broken_ = false;
   uint32_t epoch_limit_ = client::kNoEpochLimit;
   // Indexed by the tags of their capsules. Completions point into them.
   std::deque<Operation> operations_;
@@ -107,8 +95,6 @@ class OperationTable {
   // Those of `completions_`.
   std::vector<uint32_t> completed_indexes_;
   std::vector<capsule_completion> completions_;
-  // Replaces `completions_` in the next poll, unless that has room for every operation.
-  std::vector<capsule_completion> next_completions_;
   // Destroyed first, because it points to the operations' programs.
   std::unique_ptr<Channel> channel_;
 };

@@ -1,8 +1,6 @@
 // Sharded allocations.
 #include "capsule/services/shards.h"
 
-#include <array>
-
 #include "c_api/handles.h"
 
 namespace capsule::c_api {
@@ -12,25 +10,20 @@ static_assert(CAPSULE_MAX_SHARD_COUNT == kMaxShardCount);
 extern "C" {
 
 void capsule_spec_set_shard_count(capsule_spec* spec, uint32_t shard_count) {
-  UpdateSpec(spec, [&](AllocationSpec& value) { value.shard_count = shard_count; });
+  spec->spec.shard_count = shard_count;
 }
 
 capsule_error* capsule_client_open_shards(capsule_client* client,
                                           const capsule_allocation* allocation,
                                           capsule_allocation* shards[CAPSULE_MAX_SHARD_COUNT],
-                                          uint32_t* shard_count) try {
+                                          uint32_t* shard_count) {
   const auto opened = services::OpenShards(*client->client, allocation->allocation);
   if (!opened.ok()) return ToError(opened.status());
-  std::array<std::unique_ptr<capsule_allocation>, kMaxShardCount> handles;
-  uint32_t count = 0;
+  *shard_count = 0;
   for (const Allocation& shard : opened->GetShards()) {
-    handles[count++] = std::make_unique<capsule_allocation>(capsule_allocation{shard});
+    shards[(*shard_count)++] = new capsule_allocation{shard};
   }
-  for (uint32_t index = 0; index < count; ++index) shards[index] = handles[index].release();
-  *shard_count = count;
   return nullptr;
-} catch (const std::exception&) {
-  return GetExceptionError();
 }
 
 uint32_t capsule_get_shard_index(const void* key, size_t key_size, uint32_t shard_count) {

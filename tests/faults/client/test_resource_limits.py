@@ -3,6 +3,8 @@
 A program reads a number N. From its Nth such call on, all fail until it gets an error, after which
 it repeats that step with the same objects. It serves a cache, writes N, reads it, and closes
 everything. It then prints the value and whether a call has failed.
+
+With "c_memory", allocations of memory fail instead, and the program only opens and closes objects.
 """
 
 import os
@@ -135,7 +137,7 @@ func main() {
 
 
 def make_command(binding):
-    if binding in ("c", "cpp"):
+    if binding in ("c", "c_memory", "cpp"):
         return [get_program_path("limited_tenant"), binding]
     if binding == "go":
         return [build_go_program(GO_SOURCE)]
@@ -154,8 +156,8 @@ def list_library_resources(pid):
     ]
 
 
-@pytest.mark.parametrize("binding", ["cpp", "c", "go", "python", "asyncio"])
-def test_program_recovers_from_each_failed_thread_or_descriptor(binding):
+@pytest.mark.parametrize("binding", ["cpp", "c", "c_memory", "go", "python", "asyncio"])
+def test_program_recovers_from_each_failed_acquisition(binding):
     fleet = start_fleet(1, allocator_count=1)
     client = fleet.connect_client(timeout=60)
     for name in ("cache", "second_cache"):
@@ -169,6 +171,8 @@ def test_program_recovers_from_each_failed_thread_or_descriptor(binding):
     }
     if binding == "go":
         environment["EXEMPT_PROGRAM_THREADS"] = "1"
+    if binding == "c_memory":
+        environment["LIMIT_MEMORY"] = "1"
     process = start_process(*command, env=environment)
     for call_count in range(1000):
         print(call_count, file=process.stdin, flush=True)

@@ -1,5 +1,6 @@
 // For LD_PRELOAD. Fails the calls that start a thread or open a descriptor, from a chosen one on.
-// Aborts if a descriptor would survive exec.
+// Aborts if a descriptor would survive exec. With LIMIT_MEMORY, operator new fails instead, on the
+// thread that has set the limit.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -9,6 +10,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <new>
 
 namespace {
 
@@ -16,7 +18,10 @@ std::atomic<bool> is_limited = false;
 // The calls that still succeed. Each failure lowers it further.
 std::atomic<int> remaining_count = 0;
 
-bool ShouldFail() { return is_limited && remaining_count-- <= 0; }
+thread_local bool has_memory_limit = false;
+const bool kLimitsMemory = std::getenv("LIMIT_MEMORY") != nullptr;
+
+bool ShouldFail() { return is_limited && !kLimitsMemory && remaining_count-- <= 0; }
 
 template <typename... Arguments>
 int CallNext(const char* name, Arguments... arguments) {
@@ -48,12 +53,21 @@ bool IsInMainProgram(const void* address) {
 
 }  // namespace
 
+// NOLINTNEXTLINE(misc-new-delete-overloads): the default operator delete calls free.
+void* operator new(size_t byte_count) {
+  const bool should_fail = has_memory_limit && is_limited && remaining_count-- <= 0;
+  void* const block = should_fail ? nullptr : std::malloc(byte_count);
+  if (block == nullptr) throw std::bad_alloc();
+  return block;
+}
+
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
 void limit_resources(int call_count) {
   remaining_count = call_count;
   is_limited = true;
+  has_memory_limit = kLimitsMemory;
 }
 
 // Returns whether a call has failed since limit_resources.

@@ -1,4 +1,5 @@
-// The C++ and C programs of test_resource_limits.py, which describes them. Argument: "cpp" or "c".
+// The C++ and C programs of test_resource_limits.py, which describes them. Argument: the
+// binding.
 #include <dlfcn.h>
 
 #include <iostream>
@@ -120,10 +121,32 @@ std::string UseCLibrary(const std::string& value) {
   return result;
 }
 
+std::string OpenCObjects(const std::string& value) {
+  capsule_program* program = nullptr;
+  RetryCCall(capsule_program_assemble, "reply", 5, &program);
+  capsule_program_destroy(program);
+  capsule_client* client = nullptr;
+  RetryCCall(capsule_client_connect, nullptr, kTimeoutMs, &client);
+  capsule_client_destroy(client);
+  capsule_channel* channel = nullptr;
+  RetryCCall(capsule_channel_open, 0, &channel);
+  capsule_channel_destroy(channel);
+  capsule_endpoint* endpoint = nullptr;
+  RetryCCall(capsule_endpoint_open, "127.0.0.1:0", &endpoint);
+  capsule_endpoint_destroy(endpoint);
+  capsule_cache_server* server = nullptr;
+  RetryCCall(capsule_cache_server_start, "127.0.0.1:0", &server);
+  capsule_cache_server_destroy(server);
+  return value;
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
-  const auto use_library = std::string_view(arguments[1]) == "c" ? UseCLibrary : UseCppLibrary;
+  const std::string_view binding = arguments[1];
+  const auto use_library = binding == "cpp" ? UseCppLibrary
+                           : binding == "c" ? UseCLibrary
+                                            : OpenCObjects;
   for (int call_count = 0; std::cin >> call_count;) {
     kLimitResources(call_count);
     const std::string value = use_library(std::to_string(call_count));
