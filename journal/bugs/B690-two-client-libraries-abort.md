@@ -1,9 +1,11 @@
-# B690: a process that loads two of the client libraries aborts
+# B690: a process that loaded two of the client libraries aborted
 
-**Found** when one test program linked both `libcapsule` and `libcapsule-c`. Importing the Python package and then loading `libcapsule-c` does the same.
-The process aborts as the second library loads, with `File already exists in database: capsule/types.proto`.
+**Found** when one test program linked both `libcapsule` and `libcapsule-c`. It aborted as the second one loaded, with
+`File already exists in database: capsule/types.proto`.
 
-**Cause.** Each library has its own copy of the generated messages, and registers them with the one shared libprotobuf.
+**Cause.** Each library has its own copy of the generated messages, and registered them with the one shared libprotobuf.
 
-**Not fixed.** [c.md](../../docs/c.md) states the limit. No data is at risk, because the second library never runs. A fix would generate the
-libraries' messages for the lite runtime, which has no registry. The command shares their object files, so they would be compiled twice.
+**Fix.** Only reflection needs that registry, and the libraries use none. The linker redirects each generated file's registration to an empty function, in
+`src/libcapsule/embedding`. The lite runtime was not built: the command needs reflection, so the messages, the client and the services would be compiled twice.
+
+**Test.** `test_c_library_loads_beside_python_package`. It also fails if a later libprotobuf renames that function.

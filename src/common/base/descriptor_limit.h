@@ -2,11 +2,14 @@
 #pragma once
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
 #include <span>
+
+#include "base/file.h"
 
 namespace capsule {
 
@@ -30,6 +33,8 @@ inline bool IsDescriptorScarce(int descriptor) {
 inline bool HasDescriptorsBesideSpares(rlim_t count) {
   const rlim_t limit = GetDescriptorLimit();
   const rlim_t required_count = CountSpareDescriptors(limit) + count;
+  const int lowest_free_number = FileDescriptor(eventfd(0, EFD_CLOEXEC)).get();
+  if (lowest_free_number < 0 || lowest_free_number + required_count > limit) return false;
   std::array<pollfd, 256> buffer;
   rlim_t free_count = 0;
   for (rlim_t number = limit; number > 0 && free_count < required_count;) {

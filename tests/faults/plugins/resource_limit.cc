@@ -82,7 +82,10 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
   const bool is_exempt = std::getenv("EXEMPT_PROGRAM_THREADS") != nullptr &&
                          IsInMainProgram(__builtin_return_address(0));
   if (!is_exempt && ShouldFail()) return EAGAIN;
-  return CallNext("pthread_create", thread, attributes, body, argument);
+  const int error = CallNext("pthread_create", thread, attributes, body, argument);
+  // One that starts during a call of a store would have the name of the library's thread.
+  if (is_exempt && error == 0) pthread_setname_np(*thread, "program");
+  return error;
 }
 
 int socket(int domain, int type, int protocol) {
