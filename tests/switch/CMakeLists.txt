@@ -5,7 +5,7 @@ target_include_directories(capsule_switch_test_support PUBLIC ${PROJECT_SOURCE_D
 
 capsule_add_test(switch_test
   SOURCES liveness_test.cc memory_command_test.cc move_test.cc policy_model_test.cc scenario_test.cc
-          snapshot_store_test.cc allocation_time_test.cc
+          snapshot_store_test.cc allocation_time_test.cc token_deadline_test.cc
   DEPENDS capsule_switch_test_support)
 
 # Serial, because its switches hold real leases.

@@ -27,8 +27,8 @@ void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::Transfe
   if (update.has_access() && order < redirect_update_order_) return;
   if (is_installed_ && bounds_.state != ServingState::kMoved) return;
   if (update.has_access() && update.epoch() == bounds_.epoch) {
-    absl::StatusOr<pipeline::Access> access = ParseAccess(
-        update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
+    absl::StatusOr<pipeline::Access> access =
+        ParseAccess(update.access(), context_.EstimateUnixOrigin(update.unix_time_ms()));
     if (!access.ok()) return;
     const bool is_desired_access =
         desired_.ok() &&

@@ -3,9 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -84,8 +86,9 @@ struct SwitchContext {
 
   // Of the event being handled.
   TimePoint now = {};
-  // As Liveness had it at `now`.
+  // As Liveness had them at `now`.
   TimePoint lease_deadline = TimePoint::min();
+  std::optional<TimePoint> steady_origin = {};
   EffectQueue effects = {};
   BlockOwners block_owners = {};
   TenantCounters tenant_counters = {};
@@ -99,6 +102,13 @@ struct SwitchContext {
   uint32_t redirect_count = 0;
 
   bool HoldsLease() const { return now < lease_deadline; }
+
+  // When the allocators' clock was 0, for a message that was sent at `sent_time_ms` on that clock.
+  // The message's delay must not extend a deadline in it.
+  TimePoint EstimateUnixOrigin(int64_t sent_time_ms) const {
+    return std::min(now - std::chrono::milliseconds(sent_time_ms),
+                    steady_origin.value_or(TimePoint::max()));
+  }
 };
 
 }  // namespace capsule::control

@@ -37,9 +37,7 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
 
 void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
   max_ledger_renewal_ = std::max(max_ledger_renewal_, probe.renewal());
-  if (probe.has_steady_time_ms()) {
-    steady_origin_ = now_ - std::chrono::milliseconds(probe.steady_time_ms());
-  }
+  if (probe.has_steady_time_ms()) steady_origin_.AddSample(now_, probe.steady_time_ms());
   if (probe.sequence() == 0) {
     unanswered_probes_[{sender, probe.term()}] = probe;
     holder_.HandleProbe(now_, probe);
@@ -83,6 +81,11 @@ TimePoint Liveness::GetLeaseDeadline() const {
   return holder_.expiry();
 }
 
+std::optional<TimePoint> Liveness::FindSteadyOrigin() const {
+  const std::lock_guard lock(mutex_);
+  return steady_origin_.Find();
+}
+
 void Liveness::AdvanceTime(TimePoint now) { now_ = std::max(now_, now); }
 
 proto::NodeMessage& Liveness::AddMessage(Address recipient) {
@@ -93,8 +96,8 @@ void Liveness::AnswerProbes() {
   for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
     proto::Heartbeat& answer = *AddMessage(key.first).mutable_heartbeat();
     answer = heartbeat_;
-    if (steady_origin_) {
-      answer.set_steady_time_ms((now_ - *steady_origin_) / std::chrono::milliseconds(1));
+    if (const std::optional<TimePoint> origin = steady_origin_.Find()) {
+      answer.set_steady_time_ms((now_ - *origin) / std::chrono::milliseconds(1));
     }
     answer.set_protocol_version(kProtocolVersion);
     answer.set_data_address(data_address_);

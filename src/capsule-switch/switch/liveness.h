@@ -14,6 +14,7 @@
 
 #include "membership/lease_grantor.h"
 #include "membership/lease_holder.h"
+#include "switch/clock_origin.h"
 #include "switch/effects.h"
 
 namespace capsule::control {
@@ -50,6 +51,9 @@ class Liveness {
   // Capsules may be answered before this time only.
   TimePoint GetLeaseDeadline() const;
 
+  // When the allocators' clock was 0. Absent until a probe has had its time.
+  std::optional<TimePoint> FindSteadyOrigin() const;
+
  private:
   // These require mutex_.
   void AdvanceTime(TimePoint now);
@@ -72,7 +76,7 @@ class Liveness {
   uint64_t max_ledger_renewal_ = 0;
   uint64_t max_probe_sequence_ = 0;
   // When Probe.steady_time_ms was 0.
-  std::optional<TimePoint> steady_origin_;
+  ClockOrigin steady_origin_;
   std::vector<OutgoingMessage> messages_;
 };
 

@@ -33,6 +33,7 @@ SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memor
 void SwitchCore::SetTime(TimePoint now) {
   context_.now = now;
   context_.lease_deadline = liveness_.GetLeaseDeadline();
+  context_.steady_origin = liveness_.FindSteadyOrigin();
   was_without_lease_ |= !context_.HoldsLease();
 }
 
@@ -127,7 +128,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   if (configure.complete()) {
     for (const auto& [allocation_id, driver] : drivers_) removed_ids.insert(allocation_id);
   }
-  const TimePoint unix_origin = context_.now - std::chrono::milliseconds(configure.unix_time_ms());
+  const TimePoint unix_origin = context_.EstimateUnixOrigin(configure.unix_time_ms());
   for (const proto::Placement& placement : configure.placements()) {
     const AllocationId allocation_id = placement.allocation_id();
     removed_ids.erase(allocation_id);
