@@ -2,15 +2,19 @@
 
 #include "base/check.h"
 #include "placement/allocators.h"
-#include "placement/planner.h"
+#include "placement/room_planner.h"
+#include "placement/stage_fit.h"
 
 namespace capsule::placement {
 namespace {
 
 class BlockMapAllocator final : public Allocator {
  public:
-  BlockMapAllocator(uint32_t switch_count, Demand settings, RefusalObserver on_refusal)
-      : settings_(std::move(settings)), on_refusal_(std::move(on_refusal)) {
+  BlockMapAllocator(uint32_t switch_count, Demand settings, bool may_move_neighbor,
+                    RefusalObserver on_refusal)
+      : settings_(std::move(settings)),
+        may_move_neighbor_(may_move_neighbor),
+        on_refusal_(std::move(on_refusal)) {
     for (SwitchId id = 0; id < switch_count; ++id) memory_.SetSwitch(id, 0, true);
   }
 
@@ -20,13 +24,16 @@ class BlockMapAllocator final : public Allocator {
     Outcome outcome;
     auto plan = PlanRequest(id, demand);
     if (!plan.ok()) {
-      if (on_refusal_) on_refusal_(memory_, id, block_counts);
-      return outcome;
-    }
-    if (const auto move = plan->neighbor_move) {
+      const std::optional<RoomPlan> room = PlanRoom(memory_, MakeGoal(id, demand)).plan;
+      if (!room) {
+        if (on_refusal_) on_refusal_(memory_, id, block_counts);
+        return outcome;
+      }
+      const Step& move = room->moves.at(0);
+      const FreeBlocks& free_blocks = memory_.switches().at(move.switch_id).free_blocks;
       outcome.moved_neighbor_count = 1;
-      outcome.copied_block_count = Install(move->allocation_id, move->destination, move->layout);
-      demand.may_move_neighbor = false;
+      outcome.copied_block_count = Install(move.allocation_id, move.switch_id,
+                                           FitLayout(free_blocks, move.block_counts, {}).value());
       plan = PlanRequest(id, demand);
       CAPSULE_CHECK(plan.ok(), "allocation {} does not fit after its neighbor moved", id);
     }
@@ -53,6 +60,15 @@ class BlockMapAllocator final : public Allocator {
                                : PlanCreate(memory_, demand);
   }
 
+  Goal MakeGoal(AllocationId id, const Demand& demand) const {
+    Goal goal{.demand = demand, .max_move_count = may_move_neighbor_ ? 1U : 0U};
+    if (hosts_.contains(id)) {
+      goal.requester = {hosts_.at(id), id};
+      goal.in_place_block_counts = demand.block_counts;
+    }
+    return goal;
+  }
+
   // Returns the number of blocks whose contents must be copied.
   uint64_t Install(AllocationId id, SwitchId host, const BlockLayout& layout) {
     uint64_t copied_block_count = 0;
@@ -76,6 +92,7 @@ class BlockMapAllocator final : public Allocator {
   }
 
   const Demand settings_;
+  const bool may_move_neighbor_;
   const RefusalObserver on_refusal_;
   FleetMemory memory_;
   std::map<AllocationId, SwitchId> hosts_;
@@ -89,8 +106,8 @@ std::unique_ptr<Allocator> MakeBlockMapAllocator(uint32_t switch_count,
                                                  RefusalObserver on_refusal) {
   Demand settings;
   settings.spread_min_free_blocks = spread_min_free_blocks;
-  settings.may_move_neighbor = may_move_neighbor;
-  return std::make_unique<BlockMapAllocator>(switch_count, settings, std::move(on_refusal));
+  return std::make_unique<BlockMapAllocator>(switch_count, settings, may_move_neighbor,
+                                             std::move(on_refusal));
 }
 
 }  // namespace capsule::placement

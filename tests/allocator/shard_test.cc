@@ -193,6 +193,24 @@ TEST(ShardTest, ANewLeaderDeletesAPartOfASetAlsoAfterARestore) {
   }
 }
 
+TEST(ShardTest, TheRepeatOfAnInterruptedCreateWaitsForTheSwitchesOfItsShards) {
+  RunningFleet fleet;
+  const proto::LedgerRequest create = MakeShardedCreate(6, kStageWords, kStageCount);
+  fleet.SubmitTo(*fleet.FindLeader(), create);
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.store.values.contains(GetAllocationKey(1)); }));
+  fleet.store.values.erase(GetAllocationKey(1));
+  fleet.SilenceWatches();
+  RestartShardReplicas(fleet);
+  fleet.GetSwitch(6).is_paused = true;
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+
+  const auto repeat = fleet.Submit(create);
+  fleet.RunFor(milliseconds(500));
+  fleet.GetSwitch(6).is_paused = false;
+
+  EXPECT_OK(GetStatus(fleet.Wait(repeat)));
+}
+
 TEST(ShardTest, ARestoreRenewsEveryShard) {
   RunningFleet fleet;
   fleet.RunChange(MakeShardedCreate(6));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/status.h"
+#include "placement/room_planner.h"
 #include "placement/stage_fit.h"
 
 namespace capsule::placement {
@@ -67,15 +68,17 @@ TEST_F(PlannerTest, GrowsInPlaceThenMovesTheRequesterThenOneNeighbor) {
   EXPECT_EQ(PlanResize(memory, 1, 1, MakeDemand(40))->switch_id, 1);
   EXPECT_EQ(PlanResize(memory, 1, 1, MakeDemand(45))->switch_id, 2);
 
-  Demand demand = MakeDemand(55);
-  const auto plan = PlanResize(memory, 1, 1, demand);
-  ASSERT_TRUE(plan->neighbor_move);
-  EXPECT_EQ(plan->switch_id, 1);
-  EXPECT_EQ(plan->neighbor_move->allocation_id, 3);
-  EXPECT_EQ(plan->neighbor_move->destination, 2);
-
-  demand.may_move_neighbor = false;
+  const Demand demand = MakeDemand(55);
   EXPECT_THAT(GetMessage(PlanResize(memory, 1, 1, demand).status()), HasSubstr("no room"));
+  const auto plan = PlanRoom(memory, {.demand = demand,
+                                      .requester = Requester{1, 1},
+                                      .in_place_block_counts = demand.block_counts,
+                                      .max_move_count = 1})
+                        .plan;
+  ASSERT_TRUE(plan && plan->moves.size() == 1);
+  EXPECT_EQ(plan->placements.at(0).switch_id, 1);
+  EXPECT_EQ(plan->moves[0].allocation_id, 3);
+  EXPECT_EQ(plan->moves[0].switch_id, 2);
 }
 
 TEST_F(PlannerTest, FindsTheOnlyUsefulNeighborOnTheFullestOfManySwitches) {
@@ -83,9 +86,9 @@ TEST_F(PlannerTest, FindsTheOnlyUsefulNeighborOnTheFullestOfManySwitches) {
   for (SwitchId id = 1; id < 48; ++id) AddResident(id, id, 60);
   AddResident(48, 48, 35);
   AddResident(48, 49, 45);
-  const auto plan = PlanCreate(memory, MakeDemand(50));
-  ASSERT_TRUE(plan.ok() && plan->neighbor_move);
-  EXPECT_EQ(plan->neighbor_move->allocation_id, 48);
+  const auto plan = PlanRoom(memory, {.demand = MakeDemand(50), .max_move_count = 1}).plan;
+  ASSERT_TRUE(plan && plan->moves.size() == 1);
+  EXPECT_EQ(plan->moves[0].allocation_id, 48);
 }
 
 TEST_F(PlannerTest, ShrinksOnAFullSwitch) {

@@ -28,7 +28,7 @@ Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
       scheduler_(context, ledger_, state_, requests_),
       relocator_(context, state_, requests_, scheduler_),
       maintenance_(context, state_, scheduler_, jobs_),
-      consolidator_(context, state_, relocator_, scheduler_.shortages()),
+      consolidator_(context, state_, relocator_, scheduler_.room_maker().pacer()),
       filler_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_, lifecycle_,
                       jobs_),
@@ -172,7 +172,7 @@ void Leader::FinishLoad() {
   publisher_.ApplyFleet(snapshot->fleet);
   follower_->AnnounceRecentChanges();
   state_.BeginTerm(*snapshot);
-  WakeIncompleteShardSets(state_, records);
+  scheduler_.room_maker().ExpectRepeatedCreates(WakeIncompleteShardSets(state_, records));
   usage_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();

@@ -207,7 +207,7 @@ size_t LedgerState::ReleaseBlocks(const Record& record) {
 size_t LedgerState::GrantBlocks(const Record& record) {
   if (const auto former = FindFormerBlocks(record)) {
     memory_.ReserveLostBlocks(record.id(), record.former_switch_id(),
-                              placement::CountByStage(former->blocks()));
+                              placement::CountByStage(former->blocks()), GetShardSetId(record));
   }
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
@@ -260,24 +260,6 @@ placement::Resident LedgerState::MakeResident(const Record& record,
                                   ? CountArrayBlocks(MakeElasticTables(record.spec(), 0))
                                   : std::vector<uint32_t>(),
           .tenant_id = record.tenant().id()};
-}
-
-void LedgerState::VisitTrialMemory(
-    MemoryTrial trial, absl::FunctionRef<void(const placement::FleetMemory&)> function) {
-  const auto swap_layouts = [&] {
-    for (auto& [switch_id, id, layout] : trial.layouts) {
-      placement::Resident resident = memory_.switches().at(switch_id).residents.at(id);
-      std::swap(resident.layout, layout);
-      memory_.SetResident(switch_id, id, std::move(resident));
-    }
-  };
-  const auto visit = [&](const placement::FleetMemory& memory) {
-    trial.is_at_minimum ? memory_.VisitAtMinimum(function) : function(memory);
-  };
-  context_.work.AddLookups(switches_.size());
-  swap_layouts();
-  trial.is_settled ? memory_.VisitSettled(visit) : visit(memory_);
-  swap_layouts();
 }
 
 bool LedgerState::IsLive(const proto::Residency& residency) const {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "ledger/allocation_index.h"
+#include "ledger/failed_moves.h"
 #include "ledger/ledger.h"
 #include "ledger/ledger_format.h"
 #include "ledger/policy_table.h"
@@ -24,23 +25,6 @@ namespace capsule::allocator {
 struct CommittedRecords {
   std::map<SwitchId, std::optional<proto::SwitchRecord>> switches;
   std::map<AllocationId, RecordPointer> allocations;
-};
-
-// A state of the fleet's memory in which to try a plan.
-struct MemoryTrial {
-  // A part of the blocks of a resident.
-  struct Layout {
-    SwitchId switch_id = 0;
-    AllocationId allocation_id = 0;
-    placement::BlockLayout layout;
-  };
-
-  // Every change in progress has succeeded.
-  bool is_settled = false;
-  // Every elastic allocation is at its minimum.
-  bool is_at_minimum = false;
-  // These residents have no other blocks.
-  std::vector<Layout> layouts = {};
 };
 
 // Gives `record` a new epoch without a switch.
@@ -109,9 +93,7 @@ class LedgerState {
   size_t CountCells() const { return std::max<size_t>(switch_counts_by_cell_.size(), 1); }
   const AllocationIndex& allocations() const { return allocations_; }
   const placement::FleetMemory& memory() const { return memory_; }
-  // Calls `function` while memory() is as `trial` describes.
-  void VisitTrialMemory(MemoryTrial trial,
-                        absl::FunctionRef<void(const placement::FleetMemory&)> function);
+  FailedMoves& failed_moves() { return failed_moves_; }
 
   // The switch still has the contents of `residency`.
   bool IsLive(const proto::Residency& residency) const;
@@ -149,13 +131,16 @@ class LedgerState {
   void SetHealthy(SwitchId switch_id, bool is_healthy);
   bool IsHealthy(SwitchId switch_id) const { return healthy_switch_ids_.contains(switch_id); }
   void SetSpareCount(uint32_t spare_count) { memory_.SetSpareCount(spare_count); }
-  // The reservation lasts while `neighbor_id` moves. Removing an absent one does nothing.
-  void AddReservation(AllocationId neighbor_id, const placement::Reservation& reservation) {
-    memory_.AddReservation(neighbor_id, reservation);
+  // See placement::FleetMemory.
+  placement::ReservationId AddReservation(placement::Reservation reservation) {
+    return memory_.AddReservation(std::move(reservation));
   }
-  void RemoveReservation(AllocationId neighbor_id) {
-    if (memory_.RemoveReservation(neighbor_id)) ++release_count_;
+  void RemoveReservation(placement::ReservationId id) {
+    if (memory_.HasReservation(id)) ++release_count_;
+    memory_.RemoveReservation(id);
   }
+  void CommitReservation(placement::ReservationId id) { memory_.CommitReservation(id); }
+  void PreemptReservations() { memory_.PreemptReservations(); }
   // Until this call, a lost allocation keeps the room that it had on its former switch from others.
   void ReleaseLostBlocks(AllocationId id) {
     if (memory_.ReleaseLostBlocks(id)) ++release_count_;
@@ -242,6 +227,7 @@ class LedgerState {
   AllocationIndex allocations_{context_.work};
   // The blocks of exactly the live residencies.
   placement::FleetMemory memory_;
+  FailedMoves failed_moves_{memory_};
   // One element for each uncommitted mutation.
   std::multiset<SwitchId> uncommitted_switch_ids_;
   // By generation: the loss notices that wait for the commit of its replacement.

@@ -102,8 +102,12 @@ class RequestLog {
   void StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline);
   std::optional<TimePoint> FindQueueDeadline(const std::string& key) const;
 
-  // Stores the deadline again, and that the request has not run, so that both outlast the results
-  // of its age. The request must be waiting.
+  // Elastic allocations shrink for the request. Until `deadline`, no leader lets it be cancelled.
+  void StoreReclaimDeadline(const RequestIdentity& identity, TimePoint deadline);
+  std::optional<TimePoint> FindReclaimDeadline(const std::string& key) const;
+
+  // Stores the queue deadline again, and that the request has not run, so that both outlast the
+  // results of its age. The request must be waiting.
   void RenewQueuedRequest(const RequestIdentity& identity);
 
   // Null if the request is not in progress.
@@ -129,6 +133,9 @@ class RequestLog {
     bool is_incomplete = false;
   };
 
+  void StoreDeadline(const RequestIdentity& identity, const std::string& entry_key,
+                     TimePoint deadline);
+  std::optional<TimePoint> FindDeadline(const std::string& entry_key) const;
   // The request has waited here, so it has not run unless it is in progress or has a result.
   bool IsPending(const std::string& key) const;
   // The results of requests up to this time may be among the writes that a recovery has lost.

@@ -28,6 +28,12 @@ void AdmissionQueue::Remove(uint32_t tenant_id, const std::string& key) {
   }
 }
 
+bool AdmissionQueue::IsHead(uint32_t tenant_id, const std::string& key) const {
+  const auto entry = keys_by_tenant_.find(tenant_id);
+  return entry == keys_by_tenant_.end() ? size_ < kMaxAdmissionQueueSize
+                                        : entry->second.front() == key;
+}
+
 std::optional<std::string> AdmissionQueue::TakeTurn() {
   if (remaining_turn_count_ == 0 || tenant_order_.empty()) return std::nullopt;
   --remaining_turn_count_;

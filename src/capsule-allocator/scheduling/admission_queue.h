@@ -25,6 +25,8 @@ class AdmissionQueue {
   // The oldest request of the tenant whose turn it is. Absent when the round is over.
   std::optional<std::string> TakeTurn();
 
+  // Whether `key` is its tenant's oldest request, or would be after a Push.
+  bool IsHead(uint32_t tenant_id, const std::string& key) const;
   size_t size() const { return size_; }
 
  private:

@@ -8,9 +8,9 @@
 #include "ledger/elastic_tables.h"
 #include "ledger/spec_limits.h"
 #include "ledger/validation.h"
+#include "placement/stage_fit.h"
 #include "request_handling/managed_allocation.h"
 #include "request_handling/queries.h"
-#include "scheduling/elastic_reclaim.h"
 #include "scheduling/lifecycle.h"
 #include "scheduling/shard_sets.h"
 
@@ -19,32 +19,21 @@ namespace {
 
 using Request = proto::LedgerRequest;
 
-// The leader cancels a move that takes longer.
-constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
-// The wait for a move ends within this time once the switch that it vacates is silent.
-constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
-
-// A move holds more memory than the allocation does before or after it.
-bool HoldsTwoCopies(const Record& record) {
-  return record.has_primary() && (record.has_move() || !record.revoked().empty());
+// At least what a change from `current` to `target` adds to its tenant's usage.
+uint64_t CountAddedWords(const Tables& current, const Tables& target) {
+  return CountGrantedWords(target) -
+         (current.empty() ? 0 : CountWords(TakeSmallerRowCounts(target, current)));
 }
 
-// Such a request waits in the admission queue, for its own timeout.
-bool MayQueue(const Request& request) {
-  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0;
-}
-
-bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
-  return plan.ok() && !plan->neighbor_move;
+// Those of every shard, at the size that counts toward the quota.
+Tables ListQuotaTables(const proto::AllocationSpec& spec) {
+  Tables tables = MakeLargestTables(spec);
+  for (uint32_t index = 1; index < spec.shard_count(); ++index)
+    tables.MergeFrom(MakeLargestTables(spec));
+  return tables;
 }
 
 }  // namespace
-
-AttemptResult WaitFor(AllocationId blocker_id) {
-  AttemptResult result;
-  result.blocker_id = blocker_id;
-  return result;
-}
 
 AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   const Request& request = change.request;
@@ -94,11 +83,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  Tables all_tables = MakeLargestTables(record.spec());
-  for (uint32_t index = 1; index < record.spec().shard_count(); ++index) {
-    all_tables.MergeFrom(MakeLargestTables(record.spec()));
-  }
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), {}, all_tables));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(change, record, {}, ListQuotaTables(record.spec())));
   CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
@@ -110,31 +95,30 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
-                           MakeDemand(state_, record, record.spec().tables()));
-  demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  const ShardPlans plans = PlanShards(state_.memory(), record, demand);
-  if (plans.granted.size() == record.spec().shard_count()) {
-    StoreNewShards(context_, state_, record, plans.granted);
-    return {};
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
+                           MakeDemand(change, record, record.spec().tables()));
+  absl::StatusOr<std::vector<placement::Plan>> plans = PlanShards(state_.memory(), record, demand);
+  if (!plans.ok()) {
+    const RoomMaker::Outcome outcome =
+        room_maker_.MakeRoom(change, record, MakeShardGoal(record, demand), plans.status(),
+                             CountAddedWords({}, ListQuotaTables(record.spec())));
+    if (const auto* result = std::get_if<AttemptResult>(&outcome)) return *result;
+    plans.emplace();
+    for (const Room& room : std::get<std::vector<Room>>(outcome))
+      plans->push_back(FitRoom(room, record.spec().tables()));
   }
-  const auto plan_next_shard = [&](const placement::FleetMemory& memory) {
-    return placement::PlanCreate(memory, plans.next_demand);
-  };
-  return HandleShortage(change, record, plans.next_demand, plans.next_plan, [&] {
-    const std::optional<AttemptResult> wait = WaitForRelease(change, record, plan_next_shard);
-    return wait ? wait : WaitForDonor(change, ReclaimForShards(state_, record, demand));
-  });
+  StoreNewShards(context_, state_, record, *plans);
+  return {};
 }
 
-absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
+absl::StatusOr<Tables> ChangeHandler::CheckResize(const PendingChange& change,
                                                   const Record& record) const {
   if (IsElastic(record.spec())) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {:016x} is elastic; update its desired_word_count instead",
                      record.id());
   }
-  const RowCounts& row_counts = request.resize().row_counts();
+  const RowCounts& row_counts = change.request.resize().row_counts();
   const Tables& current = record.spec().tables();
   if (row_counts.size() != current.size()) {
     return MakeInvalidArgument("row_counts has {} entries and allocation {:016x} has {} tables",
@@ -142,7 +126,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), current, tables));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(change, record, current, tables));
   return tables;
 }
 
@@ -154,80 +138,93 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
   Record record = **current;
   state_.ApplyNewestPolicy(record);
   const SwitchId switch_id = record.primary().host().switch_id();
-  const absl::StatusOr<Tables> tables = CheckResize(change.request, record);
+  const absl::StatusOr<Tables> tables = CheckResize(change, record);
   if (!tables.ok()) return false;
-  absl::StatusOr<placement::Demand> demand = MakeDemand(state_, record, *tables);
+  const absl::StatusOr<placement::Demand> demand = MakeDemand(change, record, *tables);
   if (!demand.ok()) return false;
-  demand->may_move_neighbor = false;
   const auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), *demand);
-  return IsGranted(plan) && plan->switch_id == switch_id;
+  return plan.ok() && plan->switch_id == switch_id;
 }
 
 AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
-  CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change.request, record));
+  CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change, record));
   const Tables& current = record.spec().tables();
   *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
   record.set_last_version(record.last_version() + change.merged_resize_count);
   record.set_revision(record.revision() + change.merged_resize_count);
-  if (record.has_primary()) return ResizeOnSwitch(change, std::move(record), std::move(tables));
+  if (record.has_primary()) return ResizeOnSwitch(change, std::move(record), tables);
   const bool grows = HasMoreRows(tables, current);
   if (grows && !AwaitsPlacement(record)) return WaitFor(record.id());
   *record.mutable_spec()->mutable_tables() = std::move(tables);
   return grows ? Place(change, std::move(record)) : FinishInLedger(std::move(record));
 }
 
-AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record, Tables tables) {
+AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record,
+                                            const Tables& tables) {
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand, MakeDemand(change, record, tables));
+  const absl::StatusOr<AttemptResult> started = StartResize(change, record, tables, demand);
+  if (started.ok()) return *started;
   const SwitchId switch_id = record.primary().host().switch_id();
   const Tables& current = record.spec().tables();
-  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, record, tables));
-  demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  const bool shrinks = HasMoreRows(current, tables);
-  // A move cannot shrink a table. The shrink follows on the new switch.
-  const auto get_moved_tables = [&] { return TakeLargerRowCounts(tables, current); };
-  const auto plan_one_step = [&](const placement::FleetMemory& memory, placement::Demand& tried) {
-    auto plan = placement::PlanResize(memory, switch_id, record.id(), tried);
-    if (!plan.ok() || plan->switch_id == switch_id || !shrinks) return plan;
-    tried.block_counts = CountArrayBlocks(get_moved_tables());
-    const absl::Status status = CheckQuota(state_, record.tenant(), current, get_moved_tables());
-    return status.ok() ? placement::PlanResize(memory, switch_id, record.id(), tried) : status;
-  };
-  const auto plan_first_move = [&](const placement::FleetMemory& memory) {
-    return change.has_moved_first
-               ? std::nullopt
-               : PlanMoveForResizeInTwoSteps(memory, record, demand.racks, tables);
-  };
-  // Succeeds where one of the steps below would.
-  const auto plan_any_step = [&](const auto& memory) -> absl::StatusOr<placement::Plan> {
-    placement::Demand tried = demand;
-    absl::StatusOr<placement::Plan> plan = plan_one_step(memory, tried);
-    if (plan.ok() || !shrinks) return plan;
-    if (CanResizeInTwoSteps(memory, record, tables)) return placement::Plan{switch_id, {}, {}};
-    if (auto move = plan_first_move(memory)) return *std::move(move);
-    return plan;
-  };
-  placement::Demand tried = demand;
-  const absl::StatusOr<placement::Plan> plan = plan_one_step(state_.memory(), tried);
-  if (!plan.ok() && shrinks) {
-    if (StartResizeInTwoSteps(state_, record, tables)) return {};
-    if (const auto move = plan_first_move(state_.memory())) {
-      StartMove(state_, *state_.allocations().Find(record.id()), move->switch_id, current,
-                move->layout);
-      change.has_moved_first = true;
-      return WaitFor(record.id());
-    }
-  }
-  if (!IsGranted(plan)) {
-    return HandleShortage(change, record, tried, plan,
-                          [&] { return WaitForRoom(change, record, plan_any_step); });
-  }
-  if (plan->switch_id == switch_id) {
-    BeginResizeInPlace(record, tables, plan->layout);
+  const Tables moved_tables = TakeLargerRowCounts(tables, current);
+  placement::Goal goal{.demand = demand,
+                       .requester = placement::Requester{switch_id, record.id()},
+                       .in_place_block_counts = demand.block_counts};
+  goal.demand.block_counts = CountArrayBlocks(moved_tables);
+  if (!CheckQuota(change, record, current, moved_tables).ok()) goal.demand.block_counts.clear();
+  const RoomMaker::Outcome outcome = room_maker_.MakeRoom(
+      change, record, std::move(goal), started.status(), CountAddedWords(current, tables));
+  if (const auto* result = std::get_if<AttemptResult>(&outcome)) return *result;
+  const Room& room = std::get<std::vector<Room>>(outcome).front();
+  if (room.switch_id != switch_id) {
+    StartMove(state_, std::move(record), room.switch_id, moved_tables,
+              FitRoom(room, moved_tables).layout);
+  } else if (const auto layout = placement::FitLayout(room.free_blocks, demand.block_counts,
+                                                      DecodeBlocks(record.primary().layout()))) {
+    BeginResizeInPlace(record, tables, *layout);
     state_.StoreAllocation(std::move(record));
   } else {
-    tables = get_moved_tables();
-    StartMove(state_, std::move(record), plan->switch_id, tables, plan->layout);
+    CAPSULE_CHECK(StartResizeInTwoSteps(state_, record, tables, room.free_blocks),
+                  "allocation {:016x} does not fit its room on switch {}", record.id(), switch_id);
   }
   return {};
+}
+
+absl::StatusOr<AttemptResult> ChangeHandler::StartResize(PendingChange& change, Record& record,
+                                                         const Tables& tables,
+                                                         placement::Demand demand) {
+  const placement::FleetMemory& memory = state_.memory();
+  const SwitchId switch_id = record.primary().host().switch_id();
+  const Tables& current = record.spec().tables();
+  const bool shrinks = HasMoreRows(current, tables);
+  auto plan = placement::PlanResize(memory, switch_id, record.id(), demand);
+  if (plan.ok() && plan->switch_id == switch_id) {
+    BeginResizeInPlace(record, tables, plan->layout);
+    state_.StoreAllocation(std::move(record));
+    return AttemptResult();
+  }
+  // A move cannot shrink a table. The shrink follows on the new switch.
+  const Tables moved_tables = TakeLargerRowCounts(tables, current);
+  if (plan.ok() && shrinks) {
+    demand.block_counts = CountArrayBlocks(moved_tables);
+    const absl::Status status = CheckQuota(change, record, current, moved_tables);
+    plan = status.ok() ? placement::PlanResize(memory, switch_id, record.id(), demand) : status;
+  }
+  if (plan.ok()) {
+    StartMove(state_, std::move(record), plan->switch_id, moved_tables, plan->layout);
+    return AttemptResult();
+  }
+  if (!shrinks) return plan.status();
+  if (StartResizeInTwoSteps(state_, record, tables, memory.switches().at(switch_id).free_blocks))
+    return AttemptResult();
+  const auto move = change.has_moved_first
+                        ? std::nullopt
+                        : PlanMoveForResizeInTwoSteps(memory, record, demand.racks, tables);
+  if (!move) return plan.status();
+  StartMove(state_, *state_.allocations().Find(record.id()), move->switch_id, current,
+            move->layout);
+  change.has_moved_first = true;
+  return WaitFor(record.id());
 }
 
 AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
@@ -242,14 +239,16 @@ AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
   if (destination && state_.FindSwitch(*destination) == nullptr) {
     return MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", *destination);
   }
-  CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
-                           MakeDemand(state_, record, record.spec().tables()));
+  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
+                           MakeDemand(change, record, record.spec().tables()));
   const absl::Status status = PlanAndStartMove(state_, record, destination);
   if (status.ok()) return {};
-  const auto plan_move = [&](const placement::FleetMemory& memory) {
-    return PlanMoveOf(memory, record, demand.racks, destination);
-  };
-  return WaitForRoom(change, record, plan_move).value_or(status);
+  demand.switch_id = destination;
+  const RoomMaker::Outcome outcome =
+      room_maker_.MakeRoom(change, record, MakeRelocationGoal(record, demand), status, 0);
+  if (const auto* result = std::get_if<AttemptResult>(&outcome)) return *result;
+  StartMoveInto(state_, record, std::get<std::vector<Room>>(outcome).front());
+  return {};
 }
 
 AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
@@ -297,16 +296,15 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
-                           MakeDemand(state_, record, record.spec().tables()));
-  demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  const auto plan_create = [&](const placement::FleetMemory& memory) {
-    return placement::PlanCreate(memory, demand);
-  };
-  const auto plan = plan_create(state_.memory());
-  if (!IsGranted(plan)) {
-    return HandleShortage(change, record, demand, plan,
-                          [&] { return WaitForRoom(change, record, plan_create); });
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
+                           MakeDemand(change, record, record.spec().tables()));
+  auto plan = placement::PlanCreate(state_.memory(), demand);
+  if (!plan.ok()) {
+    const RoomMaker::Outcome outcome =
+        room_maker_.MakeRoom(change, record, {.demand = demand}, plan.status(),
+                             CountAddedWords({}, MakeLargestTables(record.spec())));
+    if (const auto* result = std::get_if<AttemptResult>(&outcome)) return *result;
+    plan = FitRoom(std::get<std::vector<Room>>(outcome).front(), record.spec().tables());
   }
   if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
@@ -314,61 +312,21 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   return {};
 }
 
-AttemptResult ChangeHandler::HandleShortage(
-    PendingChange& change, const Record& record, const placement::Demand& demand,
-    const absl::StatusOr<placement::Plan>& plan,
-    absl::FunctionRef<std::optional<AttemptResult>()> wait_for_room) {
-  if (plan.ok()) {
-    const placement::Move& move = *plan->neighbor_move;
-    ++change.moved_neighbor_count;
-    StartPlannedMove(state_, move);
-    state_.AddReservation(move.allocation_id, plan->reservation);
-    return WaitFor(move.allocation_id);
+absl::Status ChangeHandler::CheckQuota(const PendingChange& change, const Record& record,
+                                       const Tables& current, const Tables& target) const {
+  const uint32_t tenant_id = record.tenant().id();
+  return allocator::CheckQuota(
+      state_, record.tenant(), current, target,
+      change.commitment ? 0 : room_maker_.commitments().CountWords(tenant_id));
+}
+
+absl::StatusOr<placement::Demand> ChangeHandler::MakeDemand(const PendingChange& change,
+                                                            const Record& record,
+                                                            const Tables& tables) const {
+  if (!change.commitment && room_maker_.commitments().HasGroupOf(record)) {
+    return absl::UnavailableError("another member of its rack group is about to be placed; retry");
   }
-  if (std::optional<AttemptResult> wait = wait_for_room()) return *std::move(wait);
-  shortages_.Push({record.tenant().id(), record.id(), demand, context_.now});
-  AttemptResult result = plan.status();
-  result.is_out_of_memory = true;
-  return result;
-}
-
-std::optional<AttemptResult> ChangeHandler::WaitForRoom(PendingChange& change, const Record& record,
-                                                        Planner planner) {
-  const std::optional<AttemptResult> wait = WaitForRelease(change, record, planner);
-  return wait ? wait : WaitForDonor(change, ReclaimElasticMemory(state_, record, planner));
-}
-
-std::optional<AttemptResult> ChangeHandler::WaitForDonor(
-    PendingChange& change, std::optional<AllocationId> donor_id) const {
-  if (!donor_id) return std::nullopt;
-  change.release_deadline.reset();
-  AttemptResult result = WaitFor(*donor_id);
-  result.retry_time = context_.now + kPendingMoveCheckInterval;
-  return result;
-}
-
-std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change,
-                                                           const Record& record,
-                                                           Planner planner) const {
-  if (!change.release_deadline) change.release_deadline = context_.now + kPendingReleaseTimeout;
-  if (context_.now >= *change.release_deadline) return std::nullopt;
-  const placement::FleetMemory& memory = state_.memory();
-  absl::StatusOr<placement::Plan> settled_plan;
-  state_.VisitTrialMemory({.is_settled = true},
-                          [&](const auto& settled) { settled_plan = planner(settled); });
-  const std::optional<AllocationId> blocker_id =
-      settled_plan.ok() ? placement::FindBlockingChange(memory, *settled_plan)
-                        : FindMemberInTwoRacks(state_, record);
-  if (!blocker_id) return std::nullopt;
-  AttemptResult result = WaitFor(*blocker_id);
-  // A reservation hides free blocks, so it must not cause a refusal however long it lasts.
-  if (memory.reservations().contains(*blocker_id)) return result;
-  if (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)) &&
-      !std::exchange(change.has_waited_for_move, true)) {
-    change.release_deadline = context_.now + kPendingMoveTimeout;
-  }
-  result.retry_time = std::min(*change.release_deadline, context_.now + kPendingMoveCheckInterval);
-  return result;
+  return allocator::MakeDemand(state_, record, tables);
 }
 
 AttemptResult ChangeHandler::FinishInLedger(Record record) {

@@ -4,7 +4,8 @@
 #include <ranges>
 
 #include "placement/stage_fit.h"
-#include "scheduling/elastic_reclaim.h"
+#include "scheduling/elastic_shrinks.h"
+#include "scheduling/placer.h"
 
 namespace capsule::allocator {
 namespace {
@@ -141,7 +142,8 @@ void ElasticSizer::ApplyShare(Visit& visit, size_t index) {
                                 state_.memory().HasResident(cursor_, input.id) &&
                                 CountWords(record->spec().tables()) == word_count &&
                                 record->spec().desired_word_count() == spec.desired_word_count();
-  if (!is_share_current || (is_growth && !visit.may_grow) || IsBusy(*record)) {
+  if (!is_share_current ||
+      (is_growth && (!visit.may_grow || state_.memory().IsReserved(input.id))) || IsBusy(*record)) {
     if (is_share_current && !is_growth) pending_word_counts_[input.id] = share;
     visit.is_settled = false;
   } else if (is_growth ? StartGrowth(*record, share) : StartElasticShrink(state_, *record, share)) {

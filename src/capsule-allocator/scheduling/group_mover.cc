@@ -10,12 +10,15 @@ namespace {
 constexpr Duration kMemberHoldTimeout = std::chrono::milliseconds(500);
 // Exceeds a failed move and the longest delay before the next attempt.
 constexpr Duration kGroupStateLifetime = kCopyTimeout + 2 * kMaxRelocationRetryDelay;
+// The Relocator asks more often for a group that still has to move.
+constexpr Duration kUnusedPlanLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
 void GroupMover::Tick() {
   for (auto& [key, group] : groups_) {
     if (!group.held_ids.empty() && context_.now >= group.hold_deadline) Postpone(group);
+    if (context_.now - group.use_time > kUnusedPlanLifetime) group.plan.reset();
   }
   std::erase_if(groups_, [&](const auto& entry) {
     return context_.now - entry.second.use_time > kGroupStateLifetime;
@@ -26,6 +29,7 @@ absl::Status GroupMover::MoveGroup(const Record& record) {
   Group& group = groups_[{record.tenant().id(), record.spec().racks().affinity_group()}];
   group.use_time = context_.now;
   if (context_.now < group.retry_time) return group.error;
+  if (AdvancePlan(group, record)) return absl::OkStatus();
   const absl::StatusOr<SwitchId> destination_id =
       StartMoveGroup(state_, record, group.tried_switch_ids);
   group.error = destination_id.status();
@@ -41,18 +45,29 @@ absl::Status GroupMover::MoveGroup(const Record& record) {
   if (destination_id.ok()) {
     group.tried_switch_ids.insert(*destination_id);
   } else if (absl::IsResourceExhausted(group.error)) {
-    const auto move = group.neighbor_move_count < kMaxNeighborMoves
-                          ? PlanEvictionForGroup(state_, record)
-                          : std::nullopt;
-    group.neighbor_move_count = move ? group.neighbor_move_count + 1 : 0;
-    if (!move) return group.error;
-    StartEviction(state_, *move);
-    return absl::OkStatus();
+    if (StartPlan(group, record)) return absl::OkStatus();
   } else if (absl::IsAborted(group.error)) {
     group.tried_switch_ids.clear();
     Postpone(group);
   }
   return group.error;
+}
+
+bool GroupMover::AdvancePlan(Group& group, const Record& record) {
+  if (!group.plan) return false;
+  const std::optional<placement::Goal> goal = MakeGroupGoal(state_, record);
+  if (!goal || group.plan->Advance(*goal).state != PlanProgress::State::kWaiting)
+    group.plan.reset();
+  return group.plan != nullptr;
+}
+
+bool GroupMover::StartPlan(Group& group, const Record& record) {
+  const std::optional<placement::Goal> goal = MakeGroupGoal(state_, record);
+  std::optional<placement::RoomPlan> plan =
+      goal ? DecideRoom(context_, state_, *goal).plan : std::nullopt;
+  if (!plan || plan->moves.empty()) return false;
+  group.plan = std::make_unique<ActivePlan>(context_, state_, *goal, *std::move(plan));
+  return AdvancePlan(group, record);
 }
 
 void GroupMover::ReleaseMembers(Group& group) {

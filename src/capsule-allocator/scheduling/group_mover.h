@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <utility>
@@ -32,12 +33,15 @@ class GroupMover {
     absl::Status error;
     std::vector<AllocationId> held_ids;
     TimePoint hold_deadline;
-    // Since the last refusal for lack of room.
-    uint32_t neighbor_move_count = 0;
+    // The moves of other allocations that make room.
+    std::unique_ptr<ActivePlan> plan;
     // Of the last call.
     TimePoint use_time;
   };
 
+  // Returns false if there is no plan, or none any longer.
+  bool AdvancePlan(Group& group, const Record& record);
+  bool StartPlan(Group& group, const Record& record);
   void ReleaseMembers(Group& group);
   void Postpone(Group& group);
 

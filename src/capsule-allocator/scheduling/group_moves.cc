@@ -63,7 +63,6 @@ std::vector<Member> ListMembers(const LedgerState& state, const Record& record,
                          state.draining_switch_ids().contains(member->primary().host().switch_id());
     const Tables tables = shrinks ? MakeElasticTables(spec, 0) : spec.tables();
     members.push_back({member, MakeDemandWithoutAffinity(state, *member, tables)});
-    members.back().demand.may_move_neighbor = false;
   }
   std::ranges::stable_sort(members, std::greater<>(), [](const Member& member) {
     return std::reduce(member.demand.block_counts.begin(), member.demand.block_counts.end());
@@ -247,15 +246,14 @@ absl::StatusOr<SwitchId> MoveToOneSwitch(LedgerState& state, const Record& recor
   return error;
 }
 
-std::optional<placement::Move> PlanGroupEviction(const LedgerState& state, const Record& record,
-                                                 GroupAction action) {
+std::optional<placement::Goal> MakeGoal(const LedgerState& state, const Record& record,
+                                        GroupAction action) {
   const std::vector<Member> members = ListMembers(state, record, action);
   const absl::StatusOr<uint32_t> source_rack = FindSourceRack(state, members);
   if (!source_rack.ok()) return std::nullopt;
   // One array for each stage, with the blocks that the members have in it now.
   placement::Demand demand;
   demand.block_counts.assign(kStageCount, 0);
-  demand.may_move_neighbor = false;
   demand.racks.excluded = {*source_rack};
   for (const Member& member : members) {
     for (const auto& [switch_id, host] : state.memory().switches()) {
@@ -271,8 +269,9 @@ std::optional<placement::Move> PlanGroupEviction(const LedgerState& state, const
   if (std::reduce(demand.block_counts.begin(), demand.block_counts.end()) > kBlocksPerSwitch)
     return std::nullopt;
   for (uint32_t& count : demand.block_counts) count = std::clamp(count, 1U, kBlocksPerStage);
-  if (placement::PlanCreate(state.memory(), demand).ok()) return std::nullopt;
-  return placement::PlanEviction(state.memory(), demand);
+  // The lost members may fit nowhere in that rack, so nothing shrinks for it.
+  return placement::Goal{
+      .demand = std::move(demand), .max_move_count = UINT32_MAX, .may_shrink = false};
 }
 
 bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
@@ -319,9 +318,8 @@ absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record
   return MoveToOneSwitch(state, record, excluded_ids, GroupAction::kStart);
 }
 
-std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state,
-                                                    const Record& record) {
-  return PlanGroupEviction(state, record, GroupAction::kStart);
+std::optional<placement::Goal> MakeGroupGoal(const LedgerState& state, const Record& record) {
+  return MakeGoal(state, record, GroupAction::kStart);
 }
 
 void MoveGroupsToReservedRacks(LedgerState& state) {
@@ -395,8 +393,10 @@ bool CanMoveMembersAtMinimum(LedgerState& state, const Record& record) {
   if (record.spec().racks().affinity_group().empty()) return false;
   if (MoveToOneRack(state, record, std::nullopt, kTrial)) return true;
   const absl::Status status = MoveToOneSwitch(state, record, {}, kTrial).status();
-  return status.ok() ||
-         (absl::IsResourceExhausted(status) && PlanGroupEviction(state, record, kTrial));
+  if (!absl::IsResourceExhausted(status)) return status.ok();
+  const std::optional<placement::Goal> goal = MakeGoal(state, record, kTrial);
+  const auto plan = goal ? placement::PlanRoom(state.memory(), *goal).plan : std::nullopt;
+  return plan && !plan->moves.empty();
 }
 
 }  // namespace capsule::allocator

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_state.h"
-#include "placement/planner.h"
+#include "placement/room_planner.h"
 
 namespace capsule::allocator {
 
@@ -18,9 +18,9 @@ bool MoveAffinityGroup(LedgerState& state, const Record& record);
 absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,
                                         const std::set<SwitchId>& excluded_ids);
 
-// For a group that StartMoveGroup has found no room for: the first of the moves of other
-// allocations that make room for its serving members on one switch of another rack.
-std::optional<placement::Move> PlanEvictionForGroup(const LedgerState& state, const Record& record);
+// For a group that StartMoveGroup has found no room for: the room for its serving members on one
+// switch of another rack. Absent if they cannot move together.
+std::optional<placement::Goal> MakeGroupGoal(const LedgerState& state, const Record& record);
 
 // The members of the affinity group of `record`. Empty if it has none.
 const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record);

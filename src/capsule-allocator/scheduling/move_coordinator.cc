@@ -79,6 +79,7 @@ void MoveCoordinator::Tick() {
   const AllocationIdSet& moving_ids = state_.allocations().moving_ids();
   std::erase_if(progress_, [&](const auto& entry) { return !moving_ids.contains(entry.first); });
   for (const AllocationId id : moving_ids) state_.Wake(id);
+  state_.failed_moves().ForgetExpired(context_.now);
 }
 
 void MoveCoordinator::ResendCancellation(const Record& record, Progress& progress) {
@@ -154,6 +155,9 @@ void MoveCoordinator::AdvanceMove(const Record& record) {
   } else if (!is_source_live) {
     lifecycle_.DeclareLost(record, state_.DescribeFailure(record.primary()));
   } else if (destination == DestinationState::kCancelled) {
+    state_.failed_moves().RecordFailure(record.primary().host().switch_id(),
+                                        record.move().destination().host().switch_id(),
+                                        context_.now);
     Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
   } else {
     HandleDestinationDown(record, source);
@@ -182,6 +186,8 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
 }
 
 void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
+  state_.failed_moves().Forget(record.primary().host().switch_id(),
+                               record.move().destination().host().switch_id());
   // The destination has activated these too.
   std::vector<Record> records = ListOtherMovesOfGroup(state_.allocations(), record);
   std::vector<proto::CompletedMove> moves = {DescribeMove(record)};

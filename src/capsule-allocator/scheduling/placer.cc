@@ -146,12 +146,17 @@ std::optional<AllocationId> FindMemberInTwoRacks(const LedgerState& state, const
 }
 
 absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
-                        const Tables& current, const Tables& target) {
+                        const Tables& current, const Tables& target, uint64_t pending_word_count) {
   const uint64_t quota = GetQuotaWords(state, tenant);
   const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(tenant.id());
   const uint64_t used_words = usage.CountQuotaWords();
   const uint64_t target_words = usage.CountQuotaWords(current, target);
-  if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
+  if (quota == 0 || target_words <= used_words || target_words + pending_word_count <= quota)
+    return absl::OkStatus();
+  if (target_words <= quota) {
+    return absl::UnavailableError(
+        "the quota cannot be checked until another request of the tenant has been granted; retry");
+  }
   if (target_words - quota <= usage.transient_word_count) {
     return absl::UnavailableError(
         "the quota cannot be checked until an allocation of the tenant has moved; retry");
@@ -198,15 +203,15 @@ void BeginShrink(const LedgerState& state, Record& record, const Tables& tables)
   demand.block_counts = CountArrayBlocks(tables);
   const SwitchId switch_id = record.primary().host().switch_id();
   const auto plan = placement::PlanResize(state.memory(), switch_id, record.id(), demand);
-  CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id && !plan->neighbor_move,
+  CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id,
                 "allocation {:016x} cannot shrink on switch {}", record.id(), switch_id);
   BeginResizeInPlace(record, tables, plan->layout);
 }
 
-bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tables) {
-  const auto& host = state.memory().switches().at(record.primary().host().switch_id());
+bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tables,
+                           const placement::FreeBlocks& free_blocks) {
   const placement::BlockLayout current = DecodeBlocks(record.primary().layout());
-  const auto layouts = FitInTwoSteps(host.free_blocks, current, record, tables);
+  const auto layouts = FitInTwoSteps(free_blocks, current, record, tables);
   if (!layouts) return false;
   BeginResizeInPlace(record, TakeSmallerRowCounts(tables, record.spec().tables()), layouts->shrunk);
   for (const placement::BlockId block : placement::ListRetiredBlocks(layouts->grown, current)) {
@@ -215,13 +220,6 @@ bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tabl
   record.mutable_operation()->set_has_pending_growth(true);
   state.StoreAllocation(std::move(record));
   return true;
-}
-
-bool CanResizeInTwoSteps(const placement::FleetMemory& memory, const Record& record,
-                         const Tables& tables) {
-  const auto& host = memory.switches().at(record.primary().host().switch_id());
-  return FitInTwoSteps(host.free_blocks, DecodeBlocks(record.primary().layout()), record, tables)
-      .has_value();
 }
 
 std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::FleetMemory& memory,
@@ -238,7 +236,7 @@ std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::Flee
     placement::FreeBlocks free_blocks = host.free_blocks;
     for (const placement::BlockId block : layout->blocks()) free_blocks.Grant(block);
     if (FitInTwoSteps(free_blocks, *layout, record, tables))
-      return placement::Plan{switch_id, *layout, std::nullopt};
+      return placement::Plan{switch_id, *layout};
   }
   return std::nullopt;
 }
@@ -260,29 +258,14 @@ void StartPlannedMove(LedgerState& state, const placement::Move& move) {
   StartMove(state, *record, move.destination, record->spec().tables(), move.layout);
 }
 
-void StartEviction(LedgerState& state, const placement::Move& move) {
-  StartPlannedMove(state, move);
-  placement::Reservation reservation{.switch_id = move.source};
-  reservation.block_counts.fill(kBlocksPerStage);
-  state.AddReservation(move.allocation_id, reservation);
-}
-
-absl::StatusOr<placement::Plan> PlanMoveOf(const placement::FleetMemory& memory,
-                                           const Record& record, const placement::RackFilter& racks,
-                                           std::optional<SwitchId> destination) {
-  CAPSULE_ASSIGN_OR_RETURN(placement::Move move,
-                           placement::PlanMove(memory, record.primary().host().switch_id(),
-                                               record.id(), racks, destination));
-  return placement::Plan{move.destination, std::move(move.layout), std::nullopt};
-}
-
 absl::Status PlanAndStartMove(LedgerState& state, Record record,
                               std::optional<SwitchId> destination) {
   const Tables tables = record.spec().tables();
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand, MakeDemand(state, record, tables));
-  CAPSULE_ASSIGN_OR_RETURN(const placement::Plan plan,
-                           PlanMoveOf(state.memory(), record, demand.racks, destination));
-  StartMove(state, std::move(record), plan.switch_id, tables, plan.layout);
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Move move,
+                           placement::PlanMove(state.memory(), record.primary().host().switch_id(),
+                                               record.id(), demand.racks, destination));
+  StartMove(state, std::move(record), move.destination, tables, move.layout);
   return absl::OkStatus();
 }
 

@@ -1,7 +1,6 @@
 // Between allocation records and the planner: builds its input and applies its output.
 #pragma once
 
-#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <optional>
@@ -11,9 +10,6 @@
 #include "placement/planner.h"
 
 namespace capsule::allocator {
-
-// Pure, so that a request can be tried in any state of the memory.
-using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::FleetMemory&)>;
 
 // What `record` needs in order to hold `tables`, with its rack constraints resolved against the
 // other members of its groups. UNAVAILABLE while its affinity group is changing rack.
@@ -35,9 +31,10 @@ std::optional<uint32_t> FindReservedRack(const placement::FleetMemory& memory,
 std::optional<AllocationId> FindMemberInTwoRacks(const LedgerState& state, const Record& record);
 
 // Whether the tenant may replace tables `current` by tables `target`. UNAVAILABLE while that
-// depends on the shrink that follows the move of a resize.
+// depends on the shrink that follows the move of a resize, or on requests that are about to add
+// `pending_word_count` words.
 absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
-                        const Tables& current, const Tables& target);
+                        const Tables& current, const Tables& target, uint64_t pending_word_count);
 
 // As after the operator has lowered it.
 bool ExceedsQuota(const LedgerState& state, const proto::Tenant& tenant);
@@ -55,18 +52,14 @@ proto::MoveRecord& BeginMove(const LedgerState& state, Record& record, SwitchId 
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(LedgerState& state, const placement::Move& move);
 
-// The same for a move of PlanEviction. No plan uses its source until it has ended.
-void StartEviction(LedgerState& state, const placement::Move& move);
-
 // Starts a resize in place to `tables`, of which none grows.
 void BeginShrink(const LedgerState& state, Record& record, const Tables& tables);
 
 // For a resize to `tables` whose growth needs the memory that its shrink frees: starts the shrink.
 // The record holds the blocks of the growth as retired ones meanwhile, so the growth cannot fail.
-// Returns false if it would not fit the switch even then.
-bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tables);
-bool CanResizeInTwoSteps(const placement::FleetMemory& memory, const Record& record,
-                         const Tables& tables);
+// Returns false if it would not fit `free_blocks`, which are of its switch, even then.
+bool StartResizeInTwoSteps(LedgerState& state, Record record, const Tables& tables,
+                           const placement::FreeBlocks& free_blocks);
 // A move, at the current size, to a switch where that would succeed.
 std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::FleetMemory& memory,
                                                            const Record& record,
@@ -75,11 +68,6 @@ std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::Flee
 // The switch has confirmed the shrink, and has zeroed `held_blocks`.
 void BeginPendingGrowth(Record& record, const Tables& tables,
                         std::span<const placement::BlockId> held_blocks);
-
-// placement::PlanMove for the primary of `record`.
-absl::StatusOr<placement::Plan> PlanMoveOf(const placement::FleetMemory& memory,
-                                           const Record& record, const placement::RackFilter& racks,
-                                           std::optional<SwitchId> destination);
 
 // Plans and starts a move of an idle record, at its current size.
 absl::Status PlanAndStartMove(LedgerState& state, Record record,

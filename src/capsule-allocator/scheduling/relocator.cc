@@ -6,8 +6,9 @@
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
+#include "ledger/elastic_tables.h"
 #include "placement/stage_fit.h"
-#include "scheduling/elastic_reclaim.h"
+#include "scheduling/elastic_shrinks.h"
 #include "scheduling/group_moves.h"
 #include "scheduling/lifecycle.h"
 
@@ -70,6 +71,7 @@ void Relocator::Tick() {
   step_budget_ = kMaxRelocationStepsPerTick;
   group_mover_.Tick();
   if (state_.HasUnrecordedLosses()) return;
+  for (const AllocationId id : plans_.TakeDueIds()) Relocate(id);
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
        count > 0 && !unplaced_ids.empty() && !IsLedgerBehind(); --count) {
@@ -183,11 +185,7 @@ void Relocator::Resume(AllocationId id) {
       skipped && CanStartDrainMove(skipped.mapped())) {
     Relocate(id);
   }
-  if (!neighbor_move_ || neighbor_move_->allocation_id != id) return;
-  const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
-  state_.RemoveReservation(id);
-  step_budget_ = std::max<size_t>(step_budget_, 1);
-  Relocate(finished.requester_id);
+  for (const AllocationId waiting_id : plans_.ListWaitingIds(id)) Relocate(waiting_id);
 }
 
 bool Relocator::HasUnblockedWork() const {
@@ -241,15 +239,16 @@ void Relocator::DrainSwitch(SwitchId switch_id) {
 
 void Relocator::Relocate(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
+  if (!record || !NeedsRelocation(*record)) return plans_.Erase(id);
   // A plan needs every lost allocation and its reservation, and may move the members of a group.
-  if (!record || !NeedsRelocation(*record) || state_.HasUnrecordedLosses() ||
+  if (state_.HasUnrecordedLosses() ||
       (record->has_primary() ? IsBusy(*record)
                              : !AwaitsPlacement(*record) || state_.fleet().recovering())) {
     return;
   }
   if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
   if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
-  auto demand = MakeDemand(state_, *record, record->spec().tables());
+  const auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
   const bool awaits_move_of_member = AwaitsMoveOfMember(state_, *record);
   if (AcceptsPlacements(state_, record->former_switch_id()) && !awaits_move_of_member)
@@ -257,15 +256,14 @@ void Relocator::Relocate(AllocationId id) {
   // The first member to be placed decides the rack of all.
   if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
     return;
-  if (demand.ok()) demand->may_move_neighbor = false;
   const absl::Status refusal =
       demand.ok() ? RelocateToFreeMemory(*record, *demand) : demand.status();
-  if (refusal.ok()) {
-    searches_.erase(id);
-    return;
-  }
+  if (refusal.ok()) return;
+  if (!demand.ok()) plans_.Erase(id);
+  if (demand.ok() && AdvancePlan(*record, *demand)) return;
   if (record->has_operation()) {
-    if (demand.ok() && ReclaimForRelocation(state_, *record, *demand)) return;
+    Search search;
+    if (demand.ok() && MakeRoom(*record, *demand, search)) return;
     return FinishCreate(*record, refusal);
   }
 
@@ -275,44 +273,51 @@ void Relocator::Relocate(AllocationId id) {
   if (!std::exchange(search.awaits_move_of_member, awaits_move_of_member) && awaits_move_of_member)
     search.retry_time = context_.now;
   if (!IsSearchDue(search)) return;
+  if (demand.ok() && MakeRoom(*record, *demand, search)) return;
   --step_budget_;
-  const bool has_started =
-      demand.ok() ? StartNextStep(*record, *demand, search) : MoveGroupMembers(*record, search);
-  if (!has_started && !(search.error.ok() && ShrinkForFurtherMoves(state_, *record))) {
-    RecordBlockage(*record, refusal, search);
-    // No returning switch will make room for that member.
-    if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);
+  if (MoveGroupMembers(*record, search)) return;
+  if (search.error.ok() && CountSurplusWords(record->spec()) > 0 &&
+      CanMoveMembersAtMinimum(state_, *record) && StartElasticShrink(state_, *record, 0)) {
+    return;
   }
+  RecordBlockage(*record, refusal, search);
+  // No returning switch will make room for that member.
+  if (awaits_move_of_member && !IsAnySwitchDown(state_)) state_.ReleaseLostBlocks(id);
 }
 
 absl::Status Relocator::RelocateToFreeMemory(const Record& record,
                                              const placement::Demand& demand) {
   if (record.has_primary()) {
-    Drain& drain = drains_[record.primary().host().switch_id()];
-    if (const auto last = drain.destination_ids.extract(record.id())) {
-      drain.failed_destination_ids.insert(last.mapped());
-    }
-    if (!StartDrainMove(record, demand, drain)) {
-      CAPSULE_RETURN_IF_ERROR(PlanAndStartMove(state_, record, std::nullopt));
-    }
-    const SwitchId destination_id = drain.destination_ids[record.id()] =
-        state_.allocations().Find(record.id())->move().destination().host().switch_id();
-    if (drain.failed_destination_ids.contains(destination_id)) {
-      drain.failed_destination_ids.clear();
-      drain.blocked_reason = fmt::format(
-          "moves have failed to reach every switch that has room for allocation {:016x}, such as "
-          "switch {}",
-          record.id(), destination_id);
-    }
+    CAPSULE_ASSIGN_OR_RETURN(
+        const placement::Move move,
+        placement::PlanMove(state_.memory(), record.primary().host().switch_id(), record.id(),
+                            demand.racks, std::nullopt));
+    TakeSwitch(record, {move.destination, move.layout});
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
-  RecordReplacement(record, plan.switch_id);
-  Record next = record;
-  AssignPrimary(state_, next, plan);
-  state_.StoreAllocation(std::move(next));
+  TakeSwitch(record, plan);
   return absl::OkStatus();
+}
+
+void Relocator::TakeSwitch(const Record& record, const placement::Plan& plan) {
+  searches_.erase(record.id());
+  plans_.Erase(record.id());
+  if (!record.has_primary()) {
+    RecordReplacement(record, plan.switch_id);
+    Record next = record;
+    AssignPrimary(state_, next, plan);
+    return state_.StoreAllocation(std::move(next));
+  }
+  const SwitchId source = record.primary().host().switch_id();
+  if (state_.memory().HasMoveFailed(source, plan.switch_id)) {
+    drains_[source].blocked_reason = fmt::format(
+        "moves have failed to reach every switch that has room for allocation {:016x}, such as "
+        "switch {}",
+        record.id(), plan.switch_id);
+  }
+  StartMove(state_, record, plan.switch_id, record.spec().tables(), plan.layout);
 }
 
 absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
@@ -328,7 +333,7 @@ absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
     const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
     if (const auto former = FindFormerBlocks(record); former && host.Accepts(demand.racks)) {
       if (auto layout = placement::FitSameStages(host.free_blocks, *former))
-        return placement::Plan{switch_id, *std::move(layout), std::nullopt};
+        return placement::Plan{switch_id, *std::move(layout)};
     }
     preferred.switch_id = switch_id;
     if (auto plan = placement::PlanCreate(state_.memory(), preferred); plan.ok()) return plan;
@@ -347,16 +352,6 @@ void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
   priority_ids_.erase(record.id());
 }
 
-bool Relocator::StartDrainMove(const Record& record, const placement::Demand& demand,
-                               const Drain& drain) {
-  if (drain.failed_destination_ids.empty()) return false;
-  placement::FleetMemory memory = state_.memory().CopyWithoutResidents();
-  for (const SwitchId id : drain.failed_destination_ids) memory.RemoveSwitch(id);
-  const auto plan = placement::PlanCreate(memory, demand);
-  if (plan.ok()) StartMove(state_, record, plan->switch_id, record.spec().tables(), plan->layout);
-  return plan.ok();
-}
-
 void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
   if (!state_.IsUnansweredCreate(record.operation())) {
     // An earlier leader may have answered, so the create succeeds with a lost allocation.
@@ -367,23 +362,36 @@ void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
   state_.StoreAllocation(std::move(record));
 }
 
-bool Relocator::IsSearchDue(const Search& search) const {
-  // A switch may have room once its reservation ends.
-  return step_budget_ > 0 && context_.now >= search.retry_time &&
-         state_.memory().reservations().empty() && !neighbor_move_;
+bool Relocator::IsSearchDue(const Search& search) {
+  return step_budget_ > 0 && context_.now >= search.retry_time && !slice_.IsOver();
 }
 
-bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
-                              Search& search) {
-  if (ReclaimForRelocation(state_, record, demand)) return true;
-  const std::optional<placement::Move> move = search.neighbor_move_count < kMaxNeighborMoves
-                                                  ? placement::PlanEviction(state_.memory(), demand)
-                                                  : std::nullopt;
-  if (!move) return MoveGroupMembers(record, search);
-  ++search.neighbor_move_count;
-  StartEviction(state_, *move);
-  neighbor_move_ = {move->allocation_id, record.id()};
-  return true;
+bool Relocator::AdvancePlan(const Record& record, const placement::Demand& demand) {
+  const PlanProgress progress = plans_.Advance(record, demand);
+  if (progress.state == PlanProgress::State::kReady &&
+      (!record.has_primary() || CanStartDrainMove(record.primary().host().switch_id()))) {
+    TakeSwitch(record, FitRoom(progress.rooms.front(), record.spec().tables()));
+  }
+  return progress.state != PlanProgress::State::kBroken;
+}
+
+bool Relocator::MakeRoom(const Record& record, const placement::Demand& demand, Search& search) {
+  if (!record.has_primary()) {
+    // It has no keys to drop.
+    if (IsElastic(record.spec()) && StartElasticShrink(state_, record, 0)) return true;
+    if (!CheckLostMembersAllowRack(state_, record).ok()) return false;
+  }
+  if (!search.release_deadline) search.release_deadline = context_.now + kPendingReleaseTimeout;
+  const bool may_wait = !record.has_operation() && context_.now < *search.release_deadline;
+  switch (plans_.Start(record, demand, may_wait)) {
+    case RelocationPlans::Result::kStarted:
+      return AdvancePlan(record, demand);
+    case RelocationPlans::Result::kPostponed:
+      return true;
+    case RelocationPlans::Result::kNoRoom:
+      break;
+  }
+  return false;
 }
 
 bool Relocator::MoveWholeGroup(const Record& record) {
@@ -409,7 +417,7 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   search.retry_delay =
       std::clamp(2 * search.retry_delay, kMinRelocationRetryDelay, kMaxRelocationRetryDelay);
   search.retry_time = context_.now + search.retry_delay;
-  search.neighbor_move_count = 0;
+  search.release_deadline.reset();
 
   const std::string& reason = search.blocked_reason =
       DescribeBlockage(record, refusal, std::exchange(search.error, {}));

@@ -20,6 +20,7 @@
 #include "request_handling/request_log.h"
 #include "scheduling/group_mover.h"
 #include "scheduling/placer.h"
+#include "scheduling/relocation_plans.h"
 
 namespace capsule::allocator {
 
@@ -54,8 +55,8 @@ class Relocator {
   struct Search {
     TimePoint retry_time;
     Duration retry_delay{};
-    // Since the last delay.
-    uint32_t neighbor_move_count = 0;
+    // Until then it waits for the memory that changes in progress free. Set anew after each delay.
+    std::optional<TimePoint> release_deadline;
     // See AwaitsMoveOfMember. The allocation keeps its reserved blocks meanwhile.
     bool awaits_move_of_member = false;
     // Since the last delay: what has made a step fail, other than a lack of room.
@@ -65,11 +66,7 @@ class Relocator {
   };
   struct Drain {
     AllocationId cursor = 0;
-    // Of the last move that was started for each allocation.
-    std::map<AllocationId, SwitchId> destination_ids;
-    // Those that a move has failed to reach. They are tried again once no other has room.
-    std::set<SwitchId> failed_destination_ids;
-    // Set from then on.
+    // Set once a move has had no destination but one that an earlier move has failed to reach.
     std::string blocked_reason;
   };
   // Of PlaceLostAllocations, since the last tick.
@@ -77,11 +74,6 @@ class Relocator {
     size_t cost = 0;
     size_t placed_count = 0;
     bool is_interrupted = false;
-  };
-  struct NeighborMove {
-    AllocationId allocation_id = 0;
-    // It is relocated when the move has ended, before any request can take the room.
-    AllocationId requester_id = 0;
   };
 
   bool NeedsRelocation(const Record& record) const;
@@ -103,14 +95,15 @@ class Relocator {
                                                const placement::Demand& demand) const;
   // The lost `record` is about to get `switch_id`.
   void RecordReplacement(const Record& record, SwitchId switch_id);
-  // Returns false unless it has started a move to a switch that no move of the drain has failed to
-  // reach.
-  bool StartDrainMove(const Record& record, const placement::Demand& demand, const Drain& drain);
+  // Gives `record` the switch and the blocks of `plan`.
+  void TakeSwitch(const Record& record, const placement::Plan& plan);
+  // Returns false if `record` has no plan, or none any longer.
+  bool AdvancePlan(const Record& record, const placement::Demand& demand);
+  // Step 2. Returns false if there is neither a plan nor anything to wait for.
+  bool MakeRoom(const Record& record, const placement::Demand& demand, Search& search);
   void RecordBlockageEvent(std::string_view kind, std::string description);
   void FinishCreate(Record record, const absl::Status& refusal);
-  bool IsSearchDue(const Search& search) const;
-  // Takes one of steps 2 and 3. Returns false when none is left.
-  bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
+  bool IsSearchDue(const Search& search);
   bool MoveWholeGroup(const Record& record);
   bool MoveGroupMembers(const Record& record, Search& search);
   void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
@@ -139,7 +132,8 @@ class Relocator {
   std::map<AllocationId, SwitchId> skipped_switch_ids_;
   absl::btree_map<AllocationId, Search> searches_;
   AllocationId search_cursor_ = 0;
-  std::optional<NeighborMove> neighbor_move_;
+  RelocationPlans plans_{context_, state_};
+  WorkSlice slice_{context_.options, context_.work};
   // By tenant ID and name: those that no rack had room for since the last cleanup.
   std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
   // What is left of this tick's work.

@@ -46,6 +46,12 @@ proto::LedgerResponse Scheduler::Cancel(const proto::LedgerRequest& request) {
   }
   const std::string key = MakeRequestKey(request, request_id);
   const absl::Status cancellation = absl::CancelledError("the request was cancelled");
+  if (AwaitsShrinks(key)) {
+    return MakeResponse(MakeError(
+        absl::StatusCode::kUnavailable,
+        "elastic allocations are shrinking for request '{}', which is about to be granted; retry",
+        request_id));
+  }
   if (entries_.contains(key)) Remove(key, cancellation);
   const RequestIdentity* running = requests_.FindInProgress(key);
   const std::optional<proto::RequestResult> stored = requests_.FindResult(key);
@@ -74,8 +80,17 @@ proto::LedgerResponse Scheduler::Cancel(const proto::LedgerRequest& request) {
   return response;
 }
 
+bool Scheduler::AwaitsShrinks(const std::string& key) const {
+  if (const auto entry = entries_.find(key); entry == entries_.end()) {
+    if (requests_.FindInProgress(key) != nullptr || requests_.FindResult(key)) return false;
+  } else if (entry->second.has_committed) {
+    return entry->second.change.commitment != nullptr;
+  }
+  // The shrinks began in an earlier term, and the front end sends the request again.
+  return requests_.FindReclaimDeadline(key) > context_.now;
+}
+
 void Scheduler::Resume(AllocationId id) {
-  state_.RemoveReservation(id);
   if (!state_.allocations().Find(id)) FlushChanges(id);
   ResumeWaiters(id);
 }
@@ -142,6 +157,10 @@ size_t Scheduler::MergeResizes(AllocationId id, std::span<const std::string> key
 void Scheduler::ServeQueue() {
   if (std::exchange(served_release_count_, state_.release_count()) != state_.release_count()) {
     queue_.StartRound();
+    if (waiting_keys_.contains(kAnyReleaseId)) {
+      interrupted_ids_.insert(kAnyReleaseId);
+      context_.work.RequestTurn();
+    }
   }
   while (attempts_since_tick_ < kMaxQueueAttemptsPerTick && queue_.size() > 0 && !slice_.IsOver()) {
     const std::optional<std::string> key = queue_.TakeTurn();
@@ -160,8 +179,12 @@ void Scheduler::Tick() {
   }
   while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
     const std::string key = deadlines_.begin()->second;
-    Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
-                          entries_.at(key).shortage));
+    if (Entry& entry = entries_.at(key); entry.change.commitment) {
+      Dequeue(key, entry);
+    } else {
+      Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
+                            entry.shortage));
+    }
   }
   for (size_t count = 0; count < kMaxRenewalsPerTick && !renewal_times_.empty() &&
                          renewal_times_.begin()->first <= context_.now;
@@ -177,7 +200,7 @@ void Scheduler::RefuseWaitingChanges(absl::FunctionRef<absl::Status(const Pendin
   // A change that blocks its allocation is last, because its end starts those behind it.
   std::set<std::pair<bool, std::string>> keys;
   for (const auto& [key, entry] : entries_) {
-    if (!entry.blocker_id || entry.is_queued) continue;
+    if (!entry.blocker_id || entry.is_queued || entry.change.commitment) continue;
     keys.emplace(*entry.blocker_id != entry.change.identity.allocation_id, key);
   }
   for (const auto& [is_blocking, key] : keys) {
@@ -198,34 +221,47 @@ void Scheduler::Attempt(const std::string& key) {
   }
   context_.work.AddAttempt();
   state_.RecordLoss(id);
+  entry.change.queue_time = std::max(entry.queue_deadline - context_.now, Duration::zero());
+  entry.change.is_queue_head = queue_.IsHead(entry.tenant_id, key);
   const AttemptResult result = handler_.Attempt(entry.change);
+  if (entry.change.commitment && !std::exchange(entry.has_committed, true))
+    requests_.StoreReclaimDeadline(entry.change.identity, context_.now + kReclaimTimeout);
   if (result.retry_time) {
     entry.has_retry_time = true;
     retry_times_.emplace(*result.retry_time, key);
   }
-  if (result.blocker_id) {
-    AddWaiter(key, entry, *result.blocker_id);
-  } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
+  if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
     entry.shortage = GetMessage(result.status);
-    Enqueue(key, entry);
+    if (!Enqueue(key, entry)) return;
+    if (result.blocker_id) AddWaiter(key, entry, *result.blocker_id, /*blocks_allocation=*/false);
     UnblockAllocation(id, key);
+  } else if (result.blocker_id) {
+    AddWaiter(key, entry, *result.blocker_id);
   } else {
     Remove(key, result.status);
   }
 }
 
-void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id) {
+void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id,
+                          bool blocks_allocation) {
   const AllocationId id = entry.change.identity.allocation_id;
   Priority priority = entry.change.request.is_operator() ? kOperator : kOwner;
   if (id != blocker_id) priority = kOtherAllocation;
   std::vector<std::string>& keys = waiting_keys_[blocker_id][priority];
-  if (keys.size() >= kMaxWaitersPerAllocation) {
+  // A plan holds its room, so the memory bounds those that have one.
+  if (keys.size() >= kMaxWaitersPerAllocation && !entry.change.plan) {
+    if (priority == kOtherAllocation && context_.now < entry.queue_deadline) {
+      entry.shortage = "no switch has room yet";
+      if (Enqueue(key, entry)) UnblockAllocation(id, key);
+      return;
+    }
     return Remove(key,
                   MakeError(absl::StatusCode::kResourceExhausted,
                             "{} requests already wait for allocation {:016x}; send fewer at once",
                             keys.size(), blocker_id));
   }
   entry.blocker_id = blocker_id;
+  if (!blocks_allocation) return keys.push_back(key);
   // A blocked request whose own allocation has become busy is older than that one's waiters.
   const bool was_blocked = UnmarkBlocked(id, key);
   keys.insert(was_blocked && priority != kOtherAllocation ? keys.begin() : keys.end(), key);
@@ -255,18 +291,19 @@ void Scheduler::UnblockAllocation(AllocationId id, const std::string& key) {
   }
 }
 
-void Scheduler::Enqueue(const std::string& key, Entry& entry) {
-  if (entry.is_queued) return;
+bool Scheduler::Enqueue(const std::string& key, Entry& entry) {
+  if (entry.is_queued) return true;
   if (!queue_.Push(entry.tenant_id, key)) {
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
                           "the admission queue is full ({} requests for a tenant, {} in all): {}",
                           kMaxTenantAdmissionQueueSize, kMaxAdmissionQueueSize, entry.shortage));
-    return;
+    return false;
   }
   entry.is_queued = true;
   deadlines_.emplace(entry.queue_deadline, key);
   requests_.StoreQueueDeadline(entry.change.identity, entry.queue_deadline);
   ScheduleRenewal(key, entry);
+  return true;
 }
 
 void Scheduler::ScheduleRenewal(const std::string& key, Entry& entry) {
@@ -290,6 +327,7 @@ void Scheduler::Remove(const std::string& key, const absl::Status& status) {
   const auto keys = allocation_keys_.find(id);
   keys->second.erase(entry.position);
   if (keys->second.empty()) allocation_keys_.erase(keys);
+  if (status.ok()) room_maker().RecordGrant(entry.change, entry.tenant_id);
   entries_.erase(key);
   UnblockAllocation(id, key);
 }

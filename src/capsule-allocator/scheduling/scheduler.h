@@ -28,7 +28,8 @@ class Scheduler {
   // The request has begun in the RequestLog.
   void Submit(RequestIdentity identity, proto::LedgerRequest request);
 
-  // `request` has a cancel body. The result holds once the ledger has committed.
+  // `request` has a cancel body. The result holds once the ledger has committed. UNAVAILABLE while
+  // elastic allocations shrink for the request.
   proto::LedgerResponse Cancel(const proto::LedgerRequest& request);
 
   // The allocation is idle or gone. Call it before anything starts another change of it.
@@ -59,7 +60,7 @@ class Scheduler {
     if (held_ids_.erase(id) > 0) state_.Wake(id);
   }
 
-  ShortageQueue& shortages() { return handler_.shortages(); }
+  RoomMaker& room_maker() { return handler_.room_maker(); }
   size_t queued_count() const { return queue_.size(); }
 
  private:
@@ -70,6 +71,8 @@ class Scheduler {
   // It leaves most of the retry window for a failover.
   static constexpr Duration kQueueRenewalInterval = kRetryWindow / 3;
   static constexpr size_t kMaxRenewalsPerTick = 32;
+  // It covers a failover, and a switch that is silent meanwhile.
+  static constexpr Duration kReclaimTimeout = std::chrono::seconds(15);
 
   struct Entry {
     PendingChange change;
@@ -77,6 +80,8 @@ class Scheduler {
     uint32_t tenant_id = 0;
     TimePoint queue_deadline;
     bool is_queued = false;
+    // It has had a PendingChange::commitment.
+    bool has_committed = false;
     // While it is queued: of the next RequestLog::RenewQueuedRequest.
     TimePoint renewal_time;
     // The allocation that it waits for. A queued entry keeps its position meanwhile.
@@ -89,6 +94,8 @@ class Scheduler {
     std::string shortage;
   };
 
+  // Elastic allocations shrink for the request, which has not started.
+  bool AwaitsShrinks(const std::string& key) const;
   void ResumeWaiters(AllocationId id);
   // Attempts `keys`, which waited for the allocation, until it is busy or blocked, or the slice is
   // over. The rest wait again.
@@ -96,7 +103,9 @@ class Scheduler {
   // `keys` waited for the allocation. Returns how many of the first were merged into the next.
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
   void Attempt(const std::string& key);
-  void AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id);
+  // With `blocks_allocation`, the later changes of its own allocation wait behind it.
+  void AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id,
+                 bool blocks_allocation = true);
   void RemoveWaiter(const std::string& key, Entry& entry);
   // Attempts the changes of an allocation that is gone, wherever they wait, which ends them.
   void FlushChanges(AllocationId id);
@@ -104,7 +113,8 @@ class Scheduler {
   bool UnmarkBlocked(AllocationId id, const std::string& key);
   // Also attempts the changes that waited behind `key`.
   void UnblockAllocation(AllocationId id, const std::string& key);
-  void Enqueue(const std::string& key, Entry& entry);
+  // Returns false if it has removed the entry, because the queue is full.
+  bool Enqueue(const std::string& key, Entry& entry);
   void ScheduleRenewal(const std::string& key, Entry& entry);
   void Dequeue(const std::string& key, Entry& entry);
   // Forgets the entry. An error becomes the answer to its request.

@@ -5,8 +5,7 @@
 #include <utility>
 
 #include "base/status.h"
-#include "placement/stage_fit.h"
-#include "scheduling/elastic_reclaim.h"
+#include "scheduling/placer.h"
 
 namespace capsule::allocator {
 namespace {
@@ -45,16 +44,6 @@ void ConfineToBestRack(const placement::FleetMemory& memory, uint32_t shard_coun
       *std::ranges::max_element(racks, {}, [&](uint32_t rack) { return room_counts.at(rack); })};
 }
 
-// Whether the neighbor that `plans.next_plan` moves leaves an earlier shard too little room.
-bool TakesRoomOfShard(const placement::FleetMemory& memory, const ShardPlans& plans) {
-  const placement::Move& move = *plans.next_plan->neighbor_move;
-  if (std::ranges::count(plans.granted, move.destination, &placement::Plan::switch_id) == 0)
-    return false;
-  placement::FreeBlocks free_blocks = memory.switches().at(move.destination).free_blocks;
-  for (const placement::BlockId block : move.layout.blocks()) free_blocks.Grant(block);
-  return !placement::CanFit(free_blocks.stage_counts(), plans.next_demand.block_counts, {});
-}
-
 }  // namespace
 
 std::vector<RecordPointer> ListShards(const LedgerState& state, const Record& record) {
@@ -74,63 +63,37 @@ std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record
   return std::nullopt;
 }
 
-ShardPlans PlanShards(const placement::FleetMemory& memory, const Record& record,
-                      placement::Demand demand, std::span<const SwitchId> preferred_ids) {
+absl::StatusOr<std::vector<placement::Plan>> PlanShards(const placement::FleetMemory& memory,
+                                                        const Record& record,
+                                                        placement::Demand demand) {
   const proto::RackConstraints& racks = record.spec().racks();
   const uint32_t shard_count = record.spec().shard_count();
   if (!racks.affinity_group().empty()) ConfineToBestRack(memory, shard_count, demand);
   const bool needs_own_rack = !racks.anti_affinity_group().empty();
-  const bool may_move_neighbor = demand.may_move_neighbor;
-  const auto has_room = [&](SwitchId id) {
-    return placement::CanReceive(id, memory.switches().at(id), demand);
-  };
   // The shards are equal and on distinct switches, so no plan takes the room of another.
-  ShardPlans plans;
-  for (auto preferred = preferred_ids.begin(); plans.granted.size() < shard_count;) {
-    demand.may_move_neighbor = may_move_neighbor && plans.granted.size() + 1 == shard_count;
-    preferred = std::find_if(preferred, preferred_ids.end(), has_room);
-    if (preferred != preferred_ids.end()) demand.switch_id = *preferred;
+  std::vector<placement::Plan> plans;
+  while (plans.size() < shard_count) {
     absl::StatusOr<placement::Plan> plan = placement::PlanCreate(memory, demand);
-    demand.switch_id.reset();
     if (!plan.ok()) {
-      plan = MakeError(plan.status().code(),
+      return MakeError(plan.status().code(),
                        "each of the {} shards needs a {} of its own{}, and {} have room: {}",
                        shard_count, needs_own_rack ? "rack" : "switch",
-                       racks.affinity_group().empty() ? "" : " in one rack", plans.granted.size(),
+                       racks.affinity_group().empty() ? "" : " in one rack", plans.size(),
                        GetMessage(plan.status()));
-    }
-    if (!plan.ok() || plan->neighbor_move) {
-      plans.next_plan = std::move(plan);
-      plans.next_demand = std::move(demand);
-      break;
     }
     demand.excluded_switch_ids.push_back(plan->switch_id);
     if (needs_own_rack) demand.racks.excluded.push_back(memory.switches().at(plan->switch_id).rack);
-    plans.granted.push_back(*std::move(plan));
+    plans.push_back(*std::move(plan));
   }
   return plans;
 }
 
-std::optional<AllocationId> ReclaimForShards(LedgerState& state, const Record& record,
-                                             const placement::Demand& demand) {
-  if (state.allocations().elastic_ids().empty()) return std::nullopt;
-  // Those that need no shrink.
-  std::vector<SwitchId> preferred_ids;
-  state.VisitTrialMemory({.is_settled = true}, [&](const placement::FleetMemory& memory) {
-    for (const auto& [id, host] : memory.switches()) {
-      if (placement::CanReceive(id, host, demand)) preferred_ids.push_back(id);
-    }
-  });
-  return ReclaimForPlans(
-      state, record, [&](const auto& memory) -> absl::StatusOr<std::vector<placement::Plan>> {
-        ShardPlans plans = PlanShards(memory, record, demand, preferred_ids);
-        if (plans.granted.size() == record.spec().shard_count()) return std::move(plans.granted);
-        CAPSULE_RETURN_IF_ERROR(plans.next_plan.status());
-        if (TakesRoomOfShard(memory, plans))
-          return absl::ResourceExhaustedError("the neighbor would take the room of a shard");
-        plans.granted.push_back(*std::move(plans.next_plan));
-        return std::move(plans.granted);
-      });
+placement::Goal MakeShardGoal(const Record& record, const placement::Demand& demand) {
+  const proto::RackConstraints& racks = record.spec().racks();
+  return {.demand = demand,
+          .shard_count = record.spec().shard_count(),
+          .shares_rack = !racks.affinity_group().empty(),
+          .needs_distinct_racks = !racks.anti_affinity_group().empty()};
 }
 
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,
@@ -177,14 +140,19 @@ void AdvanceShardSet(LedgerState& state, const Record& record) {
   }
 }
 
-void WakeIncompleteShardSets(LedgerState& state, const std::vector<RecordPointer>& records) {
+std::set<uint32_t> WakeIncompleteShardSets(LedgerState& state,
+                                           const std::vector<RecordPointer>& records) {
+  std::set<uint32_t> tenant_ids;
   for (const RecordPointer& record : records) {
     const proto::AllocationSpec& spec = record->spec();
     if (spec.shard_count() == 0) continue;
     const RecordPointer next = state.allocations().Find(
         GetShardSetId(*record) + (spec.shard_index() + 1) % spec.shard_count());
-    if (!next || !IsVisible(*next)) state.Wake(record->id());
+    if (next && IsVisible(*next)) continue;
+    state.Wake(record->id());
+    tenant_ids.insert(record->tenant().id());
   }
+  return tenant_ids;
 }
 
 Duration GetCommonIdleTime(const LedgerState& state, const Record& record, TimePoint start_time) {

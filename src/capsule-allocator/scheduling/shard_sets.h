@@ -7,11 +7,11 @@
 #pragma once
 
 #include <optional>
-#include <span>
+#include <set>
 #include <vector>
 
 #include "ledger/ledger_state.h"
-#include "placement/planner.h"
+#include "placement/room_planner.h"
 
 namespace capsule::allocator {
 
@@ -21,22 +21,12 @@ std::vector<RecordPointer> ListShards(const LedgerState& state, const Record& re
 // A shard of the set of `record` with a change in progress.
 std::optional<AllocationId> FindBusyShard(const LedgerState& state, const Record& record);
 
-struct ShardPlans {
-  // For the first shards. None moves a neighbor.
-  std::vector<placement::Plan> granted;
-  // If those are too few: for the next shard. It is a refusal, or moves a neighbor.
-  absl::StatusOr<placement::Plan> next_plan;
-  placement::Demand next_demand;
-};
-
-// Plans the shards of the new `record`, each of which needs `demand`. Only the last may move a
-// neighbor. It takes those of `preferred_ids` that have room before any other switch.
-ShardPlans PlanShards(const placement::FleetMemory& memory, const Record& record,
-                      placement::Demand demand, std::span<const SwitchId> preferred_ids = {});
-
-// ReclaimForPlans for all shards of the new `record`.
-std::optional<AllocationId> ReclaimForShards(LedgerState& state, const Record& record,
-                                             const placement::Demand& demand);
+// Plans the shards of the new `record`, each of which needs `demand`, in the free memory.
+absl::StatusOr<std::vector<placement::Plan>> PlanShards(const placement::FleetMemory& memory,
+                                                        const Record& record,
+                                                        placement::Demand demand);
+// The same for placement::PlanRoom.
+placement::Goal MakeShardGoal(const Record& record, const placement::Demand& demand);
 
 // Stores one copy of the new `record` for each of `plans`.
 void StoreNewShards(Context& context, LedgerState& state, const Record& record,
@@ -48,8 +38,9 @@ bool AwaitsOtherShards(const LedgerState& state, const Record& record);
 // Call it after each step of `record`. Applies the rule above, and wakes shard 0.
 void AdvanceShardSet(LedgerState& state, const Record& record);
 
-// For a new leader: wakes a shard of each set to which the rule applies.
-void WakeIncompleteShardSets(LedgerState& state, const std::vector<RecordPointer>& records);
+// For a new leader: wakes a shard of each set to which the rule applies. Returns their tenants.
+std::set<uint32_t> WakeIncompleteShardSets(LedgerState& state,
+                                           const std::vector<RecordPointer>& records);
 
 // The length of the interval in which the last reports prove every shard of `record` idle, after
 // `start_time`. It is not positive if there is none.

@@ -105,7 +105,7 @@ bool SwitchFiller::StartMoveBetween(SwitchId source, SwitchId destination, int64
     const RecordPointer record = state_.allocations().Find(id);
     const int64_t word_count = CountWords(record->spec().tables());
     if (word_count > max_word_count) continue;
-    if (resident.movable) {
+    if (state_.memory().IsMovable(id, resident)) {
       candidates.emplace_back(word_count, id);
     } else if (awaited_id_ == 0 && IsBusy(*record)) {
       awaited_id_ = id;

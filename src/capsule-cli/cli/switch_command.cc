@@ -83,7 +83,7 @@ absl::Status WaitUntilEmpty(Context& context, Client& client, std::span<SwitchIn
     if (Clock::now() > stall_deadline) {
       return MakeError(
           absl::StatusCode::kDeadlineExceeded,
-          "{0} {1} still holds {2} allocations and keeps draining ({3}); add memory that "
+          "{0} {1} still holds {2} allocations and keeps draining ({3}); provide a switch that "
           "they can use, or end the drain with `capsule {0} add {1}`",
           noun, number, allocation_count, reason);
     }

@@ -20,6 +20,22 @@ StageCounts CountByStage(std::span<const BlockId> blocks) {
   return counts;
 }
 
+std::vector<uint32_t> CountByArray(const BlockLayout& layout) {
+  std::vector<uint32_t> counts(layout.size());
+  for (size_t array = 0; array < layout.size(); ++array) counts[array] = layout[array].size();
+  return counts;
+}
+
+std::vector<uint32_t> ScaleSurplus(std::vector<uint32_t> block_counts,
+                                   std::span<const uint32_t> min_block_counts, uint32_t numerator,
+                                   uint32_t denominator) {
+  for (size_t array = 0; array < block_counts.size(); ++array) {
+    const uint32_t min_count = min_block_counts[array];
+    block_counts[array] = min_count + (block_counts[array] - min_count) * numerator / denominator;
+  }
+  return block_counts;
+}
+
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after) {
   std::bitset<kBlocksPerSwitch> in_use;
   for (const BlockId block : after.blocks()) in_use.set(block);
@@ -63,14 +79,6 @@ void FreeBlocks::Release(BlockId block) {
   masks_[block / kMaskBits] ^= uint64_t{1} << (block % kMaskBits);
   ++stage_counts_[GetStage(block)];
   ++total_count_;
-}
-
-void FreeBlocks::ReleaseAll(const FreeBlocks& other) {
-  for (size_t index = 0; index < masks_.size(); ++index) masks_[index] |= ~other.masks_[index];
-  for (uint32_t stage = 0; stage < kStageCount; ++stage) {
-    stage_counts_[stage] += kBlocksPerStage - other.stage_counts_[stage];
-  }
-  total_count_ += kBlocksPerSwitch - other.total_count_;
 }
 
 void FreeBlocks::SetReservedCounts(const StageCounts& counts) {

@@ -1,8 +1,11 @@
 // Block maps in the form that the planner works on.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <functional>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -50,6 +53,32 @@ constexpr uint32_t CountBlocks(uint32_t row_count) {
 
 StageCounts CountByStage(std::span<const BlockId> blocks);
 
+inline uint32_t SumCounts(std::span<const uint32_t> counts) {
+  return std::reduce(counts.begin(), counts.end());
+}
+inline StageCounts AddCounts(StageCounts counts, const StageCounts& added) {
+  for (uint32_t stage = 0; stage < kStageCount; ++stage) counts[stage] += added[stage];
+  return counts;
+}
+// No count falls below 0.
+inline StageCounts SubtractCounts(StageCounts counts, const StageCounts& removed) {
+  for (uint32_t stage = 0; stage < kStageCount; ++stage)
+    counts[stage] -= std::min(counts[stage], removed[stage]);
+  return counts;
+}
+// In every stage.
+inline bool HasAtLeast(const StageCounts& counts, const StageCounts& required) {
+  return std::ranges::equal(counts, required, std::greater_equal());
+}
+
+// One count for each array.
+std::vector<uint32_t> CountByArray(const BlockLayout& layout);
+
+// For each array: its minimum, and `numerator` / `denominator` of its blocks beyond that.
+std::vector<uint32_t> ScaleSurplus(std::vector<uint32_t> block_counts,
+                                   std::span<const uint32_t> min_block_counts, uint32_t numerator,
+                                   uint32_t denominator);
+
 // The blocks of `before` that `after` does not use. They stay granted until the switch has zeroed
 // them.
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after);
@@ -68,8 +97,6 @@ class FreeBlocks {
   // Abort if `block` is already granted, or already free.
   void Grant(BlockId block);
   void Release(BlockId block);
-  // Releases the blocks that are granted in `other`. They must be granted here.
-  void ReleaseAll(const FreeBlocks& other);
 
   // Grants and returns a block of `stage`, which must have one, for the first of `array_count`
   // arrays whose rows are accessed together. A switch runs fastest when their blocks have the same
@@ -79,6 +106,8 @@ class FreeBlocks {
   // Leaves up to `counts` free blocks of each stage out of stage_counts() and total_count(), so
   // that no plan uses them. Replaces the previous call. Grant() requires a stage count above 0.
   void SetReservedCounts(const StageCounts& counts);
+  // With the reserved blocks.
+  StageCounts CountUngrantedBlocks() const { return AddCounts(stage_counts_, reserved_counts_); }
 
   const StageCounts& stage_counts() const { return stage_counts_; }
   uint32_t total_count() const { return total_count_; }

@@ -5,7 +5,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -54,6 +53,8 @@ struct Resident {
   uint32_t CountBlocks() const { return layout.blocks().size() + retired_blocks.size(); }
   // The blocks of `layout` beyond `min_block_counts`.
   uint32_t CountSurplusBlocks() const;
+  // The blocks of `layout` that a shrink to `block_counts` frees.
+  StageCounts CountBlocksBeyond(std::span<const uint32_t> block_counts) const;
 
   template <typename Function>
   void ForEachBlock(Function function) const {
@@ -76,10 +77,22 @@ struct SwitchMemory {
   FreeBlocks free_blocks;
   // Its key in FleetMemory::accepting_switches(), if it is there.
   std::optional<uint32_t> indexed_used_count = std::nullopt;
-  // The RackFilter::shard_set_id of each resident that has one.
+  // The RackFilter::shard_set_id of each resident and each reservation that has one.
   std::vector<AllocationId> shard_set_ids = {};
   // How many residents have each number of blocks.
   absl::btree_map<uint32_t, uint32_t> resident_counts_by_size = {};
+  // What the Reservations need beyond the blocks of their departing residents, and the part of that
+  // which is committed.
+  StageCounts reserved_counts{};
+  StageCounts committed_counts{};
+  // The blocks of elastic residents above their minimums, and their retired blocks. Neither has
+  // those of a Reservation's departing residents.
+  StageCounts surplus_counts{};
+  StageCounts shrinking_counts{};
+  // The residents that have such retired blocks.
+  absl::btree_set<AllocationId> shrinking_ids = {};
+  // The other blocks that the changes in progress free if they succeed.
+  StageCounts releasing_counts{};
 
   bool Accepts(const RackFilter& filter) const;
   uint32_t GetMaxResidentBlockCount() const {
@@ -87,19 +100,29 @@ struct SwitchMemory {
   }
 };
 
+// Erases one element that equals `id`, if there is one.
+void EraseShardSetId(std::vector<AllocationId>& ids, AllocationId id);
+
 // The blocks of a switch that no plan can use, and its ID.
 using SwitchFullness = std::pair<uint32_t, SwitchId>;
 
-// Keeps the room that the move of a neighbor makes for the request that caused the move.
+// Keeps the room for one step of a RoomPlan from every other plan.
 struct Reservation {
-  // The switch that the neighbor leaves.
   SwitchId switch_id = 0;
-  // What the request takes there. The part that the neighbor does not hold is kept from other
-  // plans.
+  // What the step takes there. The part that the departing residents do not hold is kept from the
+  // free blocks, and then from the surplus of elastic residents.
   StageCounts block_counts{};
-  // The allocation that grows, which no plan moves meanwhile. 0 for a create.
+  // Not 0: no other shard of this set gets the switch.
+  AllocationId shard_set_id = 0;
+  // The residents that the plan moves off the switch. No other plan moves or shrinks them.
+  std::vector<AllocationId> departing_ids = {};
+  // The allocation that the room is for, which no other plan moves. 0 for none.
   AllocationId requester_id = 0;
+  // PreemptReservations may remove it, until it is committed.
+  bool is_preemptible = false;
 };
+
+using ReservationId = uint64_t;
 
 class FleetMemory {
  public:
@@ -129,36 +152,46 @@ class FleetMemory {
     switches_.at(switch_id).has_delays = has_delays;
   }
 
-  void AddReservation(AllocationId neighbor_id, const Reservation& reservation);
-  // Returns false if `neighbor_id` has none.
-  bool RemoveReservation(AllocationId neighbor_id);
+  // These are in reservations.cc. ClearSwitch removes the reservations of its switch, and an
+  // unknown ID is ignored.
+  ReservationId AddReservation(Reservation reservation);
+  void RemoveReservation(ReservationId id);
+  // Elastic residents shrink for it from now on.
+  void CommitReservation(ReservationId id);
+  void PreemptReservations();
+  bool HasReservation(ReservationId id) const { return reservations_.contains(id); }
+  bool has_reservations() const { return !reservations_.empty(); }
+  // A reservation names it as departing, or as its requester.
+  bool IsReserved(AllocationId id) const {
+    return departures_.contains(id) || requester_ids_.contains(id);
+  }
+  bool IsDeparting(SwitchId switch_id, AllocationId allocation_id) const;
   // Keeps free blocks from every plan, for an allocation that has lost them. That outlasts
   // RemoveSwitch. The allocation must have no such reservation yet.
-  void ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id, const StageCounts& counts);
+  void ReserveLostBlocks(AllocationId allocation_id, SwitchId switch_id, const StageCounts& counts,
+                         AllocationId shard_set_id);
   // Returns whether that makes blocks available to a plan.
   bool ReleaseLostBlocks(AllocationId allocation_id);
   bool HasLostBlocks(AllocationId id) const { return lost_reservations_.contains(id); }
   // The sum of what ReserveLostBlocks keeps on the switch.
   StageCounts GetLostCounts(SwitchId switch_id) const {
-    const auto found = lost_counts_.find(switch_id);
-    return found == lost_counts_.end() ? StageCounts{} : found->second;
+    const auto found = lost_totals_.find(switch_id);
+    return found == lost_totals_.end() ? StageCounts{} : found->second.block_counts;
   }
-  bool IsMovable(AllocationId allocation_id, const Resident& resident) const;
+  bool IsMovable(AllocationId allocation_id, const Resident& resident) const {
+    return resident.movable && !IsReserved(allocation_id);
+  }
 
-  // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.
-  std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
-  // Calls `function` while the memory is as it will be if every change in progress succeeds,
-  // without reservations(). That invalidates references to residents.
-  void VisitSettled(absl::FunctionRef<void(const FleetMemory&)> function);
-  // Calls `function` while the surplus blocks of every elastic allocation are free, which takes a
-  // constant time for each switch that has any. The residents keep their layouts, so a plan reads
-  // them with the next three functions. PlanCreate, PlanResize and PlanMove do.
-  void VisitAtMinimum(absl::FunctionRef<void(const FleetMemory&)> function);
-  uint32_t CountBlocks(const Resident& resident) const {
-    return resident.CountBlocks() - (is_at_minimum_ ? resident.CountSurplusBlocks() : 0);
+  // Plans avoid a move between such a pair of switches while they have another choice.
+  void SetMoveFailed(SwitchId source, SwitchId destination, bool has_failed);
+  bool HasMoveFailed(SwitchId source, SwitchId destination) const {
+    return failed_moves_.contains({source, destination});
   }
-  StageCounts GetStageCounts(const Resident& resident) const;
-  Resident CopyResident(SwitchId switch_id, AllocationId allocation_id) const;
+  std::vector<SwitchId> ListFailedDestinations(SwitchId source) const;
+
+  // An allocation whose change in progress frees blocks of the switch when it ends.
+  std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
+  bool HasUnsettledResidents() const { return !unsettled_keys_.empty(); }
   // For trying out several grants. The residents' blocks stay granted.
   FleetMemory CopyWithoutResidents() const;
 
@@ -177,16 +210,32 @@ class FleetMemory {
                        [&](const SwitchFullness& entry) { return entry.second == switch_id; });
   }
   const Load& total_load() const { return total_load_; }
-  // By the ID of the neighbor.
-  const std::map<AllocationId, Reservation>& reservations() const { return reservations_; }
 
  private:
+  struct ReservationEntry {
+    Reservation reservation;
+    // By its departing residents.
+    StageCounts held_counts{};
+    bool is_committed = false;
+  };
+  struct LostTotals {
+    StageCounts block_counts{};
+    std::vector<AllocationId> shard_set_ids;
+  };
+
   // `sign` is 1 or -1.
   void AddLoad(SwitchMemory& memory, const Resident& resident, double sign);
-  // Adds the resident to `unsettled_keys_`, `surplus_blocks_` and its switch's
-  // `resident_counts_by_size`, or removes it.
+  // Adds the resident to `unsettled_keys_` and the totals of its switch, or removes it.
   void IndexResident(SwitchId switch_id, AllocationId allocation_id, const Resident& resident,
                      bool is_added);
+  // Adds the blocks of the resident that a change or a plan can free to their total, or removes
+  // them.
+  void IndexReleasableBlocks(SwitchId switch_id, AllocationId allocation_id,
+                             const Resident& resident, bool is_added);
+  // Adds the entry to the totals of its switch, or removes it.
+  void IndexReservation(const ReservationEntry& entry, bool is_added);
+  void SetDepartures(ReservationId id, bool is_added);
+  void RemoveReservationsOf(SwitchId switch_id);
   // Call it after each change of a switch. It also updates `accepting_switches_`.
   void ApplyReservations(SwitchId switch_id);
   void UpdateIndex(SwitchId switch_id, SwitchMemory& memory);
@@ -195,15 +244,18 @@ class FleetMemory {
   absl::btree_set<SwitchFullness> accepting_switches_;
   // Of the residents that are not settled.
   absl::btree_set<std::pair<SwitchId, AllocationId>> unsettled_keys_;
-  // For each switch that has surplus blocks: exactly those are granted.
-  std::map<SwitchId, FreeBlocks> surplus_blocks_;
-  bool is_at_minimum_ = false;
   uint32_t spare_count_ = 0;
   Load total_load_;
-  std::map<AllocationId, Reservation> reservations_;
+  std::map<ReservationId, ReservationEntry> reservations_;
+  ReservationId last_reservation_id_ = 0;
+  // By Reservation::departing_ids.
+  absl::flat_hash_map<AllocationId, ReservationId> departures_;
+  absl::btree_multiset<AllocationId> requester_ids_;
+  // Pairs of source and destination.
+  absl::btree_set<std::pair<SwitchId, SwitchId>> failed_moves_;
   // Those of ReserveLostBlocks, and their sums. A copy for planning has only the sums.
   absl::flat_hash_map<AllocationId, Reservation> lost_reservations_;
-  absl::flat_hash_map<SwitchId, StageCounts> lost_counts_;
+  absl::flat_hash_map<SwitchId, LostTotals> lost_totals_;
 };
 
 }  // namespace capsule::placement

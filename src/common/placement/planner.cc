@@ -10,13 +10,6 @@
 namespace capsule::placement {
 namespace {
 
-// The emptiest switches whose residents may make room. A search ends with the first batch that has
-// a plan.
-constexpr size_t kNeighborBatchSize = 64;
-constexpr size_t kMaxNeighborHosts = 256;
-// Bounds the search for a destination among the neighbors whose departure makes room.
-constexpr size_t kMaxSingleNeighborsTried = 1024;
-
 // Rebalancing must cut the peak load to this fraction.
 constexpr double kRebalanceMaxPeakRatio = 0.95;
 
@@ -30,118 +23,49 @@ absl::Status DescribeRefusal(const FleetMemory& memory, const Demand& demand,
                      "words, and arrays cannot share a stage",
                      needed_words, demand.block_counts.size(), kStageCount, kStageWords);
   }
-  const std::vector<SwitchId> emptiest_ids = ListEmptiestSwitches(memory, demand, 1, excluded);
   const char* other = excluded ? "other " : "";
-  if (emptiest_ids.empty()) {
+  const auto& switches = memory.accepting_switches();
+  const auto find_emptiest = [&](const Demand& constraints) {
+    return std::ranges::find_if(switches, [&](const SwitchFullness& entry) {
+      return entry.second != excluded &&
+             IsEligible(entry.second, memory.switches().at(entry.second), constraints);
+    });
+  };
+  const auto emptiest = find_emptiest(demand);
+  if (emptiest == switches.end()) {
+    Demand relaxed{.block_counts = {}, .racks = demand.racks, .switch_id = demand.switch_id};
+    relaxed.racks.shard_set_id = 0;
+    if (find_emptiest(relaxed) != switches.end()) {
+      return MakeError(
+          kCode, "each {}switch that the allocation may use holds another of its shards", other);
+    }
+    if (find_emptiest({}) == switches.end()) {
+      return MakeError(kCode,
+                       "no {}switch accepts allocations now: each is down, silent, draining or of "
+                       "an earlier release",
+                       other);
+    }
     return MakeError(kCode, "no {}switch that meets the rack constraints accepts {} words now",
                      other, needed_words);
   }
-  const uint64_t free_words =
-      uint64_t{memory.switches().at(emptiest_ids.front()).free_blocks.total_count()} * kBlockWords;
+  const uint64_t free_words = uint64_t{kBlocksPerSwitch - emptiest->first} * kBlockWords;
   return MakeError(kCode, "no room for {} words in {} arrays: the emptiest {}switch has {} free{}",
                    needed_words, demand.block_counts.size(), other, free_words,
                    free_words < needed_words ? "" : ", but in too few stages");
 }
 
-// A resident whose departure makes room for the request. Ordered by the blocks to copy.
-struct Neighbor {
-  uint32_t copied_block_count = 0;
-  SwitchId switch_id = 0;
-  AllocationId allocation_id = 0;
-
-  auto operator<=>(const Neighbor&) const = default;
-};
-
-void ListNeighbors(const FleetMemory& memory, SwitchId switch_id, const Demand& demand,
-                   std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
-  const SwitchMemory& host = memory.switches().at(switch_id);
-  const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
-  const uint32_t block_count = SumBlocks(demand);
-  const size_t available_count = host.free_blocks.total_count() + current.blocks().size();
-  const uint32_t max_neighbor_count =
-      std::min(memory.FindMaxFreeCount(switch_id), host.GetMaxResidentBlockCount());
-  if (available_count + max_neighbor_count < block_count) return;
-  for (const auto& [id, resident] : host.residents) {
-    const uint32_t neighbor_count = memory.CountBlocks(resident);
-    if (!memory.IsMovable(id, resident) || (requester && id == requester->allocation_id) ||
-        neighbor_count > max_neighbor_count || available_count + neighbor_count < block_count) {
-      continue;
-    }
-    StageCounts free_counts = host.free_blocks.stage_counts();
-    std::ranges::transform(free_counts, memory.GetStageCounts(resident), free_counts.begin(),
-                           std::plus());
-    if (CanFit(free_counts, demand.block_counts, current)) {
-      neighbors.push_back({neighbor_count + (current.empty() ? block_count : 0), switch_id, id});
-    }
-  }
-}
-
-Reservation MakeReservation(const FleetMemory& memory, const Demand& demand,
-                            std::optional<Requester> requester, const Move& move) {
-  FreeBlocks free_blocks = memory.switches().at(move.source).free_blocks;
-  memory.CopyResident(move.source, move.allocation_id).ForEachBlock([&](BlockId block) {
-    free_blocks.Release(block);
-  });
-  const BlockLayout& current = GetCurrentLayout(memory, move.source, requester);
-  const BlockLayout planned = FitLayout(free_blocks, demand.block_counts, current).value();
-  return {move.source, CountByStage(ListRetiredBlocks(planned, current)),
-          requester ? requester->allocation_id : 0};
-}
-
-std::optional<Plan> ChooseNeighbor(const FleetMemory& memory, const Demand& demand,
-                                   std::optional<Requester> requester,
-                                   std::vector<Neighbor> neighbors) {
-  std::ranges::sort(neighbors);
-  neighbors.resize(std::min(neighbors.size(), kMaxSingleNeighborsTried));
-  for (const auto& [copied_block_count, host, id] : neighbors) {
-    Demand displaced = GetCurrentDemand(memory.CopyResident(host, id));
-    displaced.spread_min_free_blocks = demand.spread_min_free_blocks;
-    if (const auto destination = ChooseSwitch(memory, displaced, host)) {
-      const Move move{id, host, *destination, FitNewLayout(memory, *destination, displaced)};
-      return Plan{host, {}, move, MakeReservation(memory, demand, requester, move)};
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Plan> PlanNeighborMove(const FleetMemory& memory, const Demand& demand,
-                                     std::optional<Requester> requester) {
-  std::vector<Neighbor> neighbors;
-  std::optional<SwitchId> own_id;
-  if (requester)
-    ListNeighbors(memory, own_id.emplace(requester->switch_id), demand, requester, neighbors);
-  for (size_t count = 0;
-       const SwitchId id : ListEmptiestSwitches(memory, demand, kMaxNeighborHosts, own_id)) {
-    ListNeighbors(memory, id, demand, requester, neighbors);
-    if (++count % kNeighborBatchSize != 0) continue;
-    if (auto plan = ChooseNeighbor(memory, demand, requester, std::exchange(neighbors, {})))
-      return plan;
-  }
-  return ChooseNeighbor(memory, demand, requester, std::move(neighbors));
-}
-
 absl::StatusOr<Plan> PlanOnAnySwitch(const FleetMemory& memory, const Demand& demand,
-                                     std::optional<Requester> requester) {
-  std::optional<SwitchId> excluded;
-  if (requester) excluded = requester->switch_id;
-  if (const auto switch_id = ChooseSwitch(memory, demand, excluded)) {
-    return Plan{*switch_id, FitNewLayout(memory, *switch_id, demand), std::nullopt};
-  }
-  if (demand.may_move_neighbor) {
-    if (auto plan = PlanNeighborMove(memory, demand, requester)) return *std::move(plan);
-  }
-  return DescribeRefusal(memory, demand, excluded);
+                                     std::optional<SwitchId> excluded) {
+  const std::optional<SwitchId> switch_id = ChooseSwitch(memory, demand, excluded);
+  if (!switch_id) return DescribeRefusal(memory, demand, excluded);
+  return Plan{*switch_id, FitNewLayout(memory, *switch_id, demand)};
 }
 
 }  // namespace
 
 Demand GetCurrentDemand(const Resident& resident) {
-  Demand demand{.block_counts = {}, .racks = resident.racks};
+  Demand demand{.block_counts = CountByArray(resident.layout), .racks = resident.racks};
   demand.packets_per_s = resident.packets_per_s;
-  demand.block_counts.reserve(resident.layout.size());
-  for (size_t array = 0; array < resident.layout.size(); ++array) {
-    demand.block_counts.push_back(resident.layout[array].size());
-  }
   return demand;
 }
 
@@ -159,31 +83,15 @@ absl::StatusOr<Plan> PlanResize(const FleetMemory& memory, SwitchId switch_id,
   const SwitchMemory& host = memory.switches().at(switch_id);
   if (auto layout = FitLayout(host.free_blocks, demand.block_counts,
                               host.residents.at(allocation_id).layout)) {
-    return Plan{switch_id, *std::move(layout), std::nullopt};
+    return Plan{switch_id, *std::move(layout)};
   }
-  return PlanOnAnySwitch(memory, demand, Requester{switch_id, allocation_id});
-}
-
-std::optional<AllocationId> FindBlockingChange(const FleetMemory& memory,
-                                               const Plan& settled_plan) {
-  if (const std::optional<Move>& move = settled_plan.neighbor_move) {
-    for (const auto& [neighbor_id, reservation] : memory.reservations()) {
-      if (reservation.requester_id == move->allocation_id) return neighbor_id;
-    }
-    const Resident& neighbor = memory.switches().at(move->source).residents.at(move->allocation_id);
-    if (!neighbor.movable) return move->allocation_id;
-    if (!CanReceive(move->destination, memory.switches().at(move->destination),
-                    GetCurrentDemand(neighbor))) {
-      return memory.FindPendingRelease(move->destination);
-    }
-  }
-  return memory.FindPendingRelease(settled_plan.switch_id);
+  return PlanOnAnySwitch(memory, demand, switch_id);
 }
 
 absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
                               AllocationId allocation_id, const RackFilter& racks,
                               std::optional<SwitchId> destination) {
-  Demand demand = GetCurrentDemand(memory.CopyResident(source, allocation_id));
+  Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
   demand.racks = racks;
   if (destination) {
     const SwitchMemory* target = memory.switches().Find(*destination);

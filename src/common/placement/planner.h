@@ -1,6 +1,7 @@
 // Chooses switches and blocks. Every function is pure: the caller grants what a plan names.
 // Refusals are RESOURCE_EXHAUSTED, with the reason. A plan compares a fixed number of switches, in
-// the order of their free memory, and looks at others only while it has found no room.
+// the order of their free memory, and looks at others only while it has found no room. These
+// plans use free blocks only: room_planner.h makes room where they find none.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -21,8 +22,6 @@ struct Demand {
   // The switches planned for the other shards of a new set.
   std::vector<SwitchId> excluded_switch_ids = {};
   double packets_per_s = 0;
-  // False when this request has already moved a neighbor.
-  bool may_move_neighbor = true;
   // Requests are spread over the switches that keep this many blocks free. When none would, they
   // are packed tightly, which keeps large gaps for large requests. Only the comparison in
   // bench/placement sets another value; see journal/placement.md.
@@ -41,18 +40,7 @@ struct Plan {
   // For a resize, a switch other than the current one means that the requester moves.
   SwitchId switch_id = 0;
   // Each entry is a free block or, for a resize in place, the current layout's entry at that index.
-  // Empty when `neighbor_move` is set.
   BlockLayout layout;
-  // The request fits on `switch_id` once this move has finished and its source blocks are free.
-  // The caller runs it with `reservation` in force, and plans again.
-  std::optional<Move> neighbor_move;
-  Reservation reservation = {};
-};
-
-// The allocation that a resize is for.
-struct Requester {
-  SwitchId switch_id = 0;
-  AllocationId allocation_id = 0;
 };
 
 // What `resident` needs on another switch.
@@ -62,24 +50,15 @@ bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand
 
 absl::StatusOr<Plan> PlanCreate(const FleetMemory& memory, const Demand& demand);
 
-// Tries in order: adding blocks, relocating the requester's own blocks, moving the requester, and
-// moving one neighbor. A demand that grows no array always succeeds in place.
+// Tries in order: adding blocks, relocating the requester's own blocks, and moving the requester.
+// A demand that grows no array always succeeds in place.
 absl::StatusOr<Plan> PlanResize(const FleetMemory& memory, SwitchId switch_id,
                                 AllocationId allocation_id, const Demand& demand);
-
-// `settled_plan` is a plan within memory.VisitSettled(), of a request that `memory` refuses.
-// Returns an allocation whose change in progress must end before that plan can start.
-std::optional<AllocationId> FindBlockingChange(const FleetMemory& memory, const Plan& settled_plan);
 
 // Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
 absl::StatusOr<Move> PlanMove(const FleetMemory& memory, SwitchId source,
                               AllocationId allocation_id, const RackFilter& racks,
                               std::optional<SwitchId> destination);
-
-// For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
-// with a destination for each displaced resident. The caller runs the first move and plans again.
-std::optional<Move> PlanEviction(const FleetMemory& memory, const Demand& demand,
-                                 std::optional<Requester> requester = std::nullopt);
 
 enum class LoadMetric : uint8_t { kPacketRate, kCoreShare };
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 namespace capsule::placement {
 namespace {
@@ -175,6 +176,28 @@ BlockId GrantBlock(FreeBlocks& free_blocks, StageRange range,
   return free_blocks.GrantFromStage(stage, end_array - array);
 }
 
+// Sets `counts` within `range` so that `block_count` blocks come from its emptiest stages.
+void TakeFromEmptiestStages(const StageCounts& free_counts, StageRange range, uint32_t block_count,
+                            StageCounts& counts) {
+  const auto take_above = [&](uint32_t level) {
+    uint32_t taken_count = 0;
+    for (uint32_t stage = range.begin; stage < range.end; ++stage)
+      taken_count += counts[stage] = free_counts[stage] - std::min(free_counts[stage], level);
+    return taken_count;
+  };
+  const uint32_t max_level =
+      *std::max_element(free_counts.begin() + range.begin, free_counts.begin() + range.end);
+  const auto levels = std::views::iota(max_level - std::min(max_level, block_count), max_level + 1);
+  const uint32_t level = *std::ranges::partition_point(
+      levels, [&](uint32_t candidate) { return take_above(candidate) > block_count; });
+  uint32_t missing_count = block_count - take_above(level);
+  for (uint32_t stage = range.begin; missing_count > 0; ++stage) {
+    if (free_counts[stage] < level) continue;
+    ++counts[stage];
+    --missing_count;
+  }
+}
+
 }  // namespace
 
 bool CanFit(const StageCounts& free_counts, std::span<const uint32_t> block_counts,
@@ -211,6 +234,19 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
     layout.EndArray();
   }
   return layout;
+}
+
+StageCounts FitStageCounts(const StageCounts& free_counts, std::span<const uint32_t> block_counts,
+                           const BlockLayout& current) {
+  const StageRanges ranges = ChooseRanges(free_counts, block_counts, current);
+  StageCounts counts{};
+  for (size_t array = 0; array < block_counts.size(); ++array) {
+    const auto kept_count = std::ranges::count_if(
+        GetSurvivors(current, array, block_counts[array]),
+        [&](BlockId block) { return ranges[array].Contains(GetStage(block)); });
+    TakeFromEmptiestStages(free_counts, ranges[array], block_counts[array] - kept_count, counts);
+  }
+  return counts;
 }
 
 std::optional<BlockLayout> FitSameStages(FreeBlocks free_blocks, const BlockLayout& former) {

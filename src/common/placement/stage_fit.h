@@ -21,6 +21,11 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
                                      std::span<const uint32_t> block_counts,
                                      const BlockLayout& current);
 
+// How many free blocks of each stage FitLayout takes. FitLayout also succeeds with only those.
+// Requires CanFit.
+StageCounts FitStageCounts(const StageCounts& free_counts, std::span<const uint32_t> block_counts,
+                           const BlockLayout& current);
+
 // Free blocks in the stages that the arrays of `former` had. Absent if a stage has too few.
 std::optional<BlockLayout> FitSameStages(FreeBlocks free_blocks, const BlockLayout& former);
 

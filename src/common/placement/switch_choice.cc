@@ -1,7 +1,7 @@
 #include "placement/switch_choice.h"
 
 #include <algorithm>
-#include <numeric>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -34,25 +34,8 @@ std::optional<SwitchId> FindCheapestSwitch(const FleetMemory& memory, const Dema
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-}  // namespace
-
-uint32_t SumBlocks(const Demand& demand) {
-  return std::accumulate(demand.block_counts.begin(), demand.block_counts.end(), 0U);
-}
-
-bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
-  return candidate.accepts_placements && candidate.Accepts(demand.racks) &&
-         demand.switch_id.value_or(id) == id &&
-         std::ranges::count(demand.excluded_switch_ids, id) == 0;
-}
-
-double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric) {
-  return GetLoad(memory.total_load(), metric) /
-         std::max<size_t>(memory.accepting_switches().size(), 1);
-}
-
-std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
-                                     std::optional<SwitchId> excluded) {
+std::optional<SwitchId> ChooseEligibleSwitch(const FleetMemory& memory, const Demand& demand,
+                                             std::optional<SwitchId> excluded) {
   if (demand.switch_id) {
     const SwitchMemory* required = memory.switches().Find(*demand.switch_id);
     const bool has_room = required != nullptr && CanReceive(*demand.switch_id, *required, demand);
@@ -101,25 +84,35 @@ std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& de
   return id ? id : pack(switches.begin(), spares_end);
 }
 
+}  // namespace
+
+uint32_t SumBlocks(const Demand& demand) { return SumCounts(demand.block_counts); }
+
+bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
+  return candidate.accepts_placements && candidate.Accepts(demand.racks) &&
+         demand.switch_id.value_or(id) == id &&
+         std::ranges::count(demand.excluded_switch_ids, id) == 0;
+}
+
+double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric) {
+  return GetLoad(memory.total_load(), metric) /
+         std::max<size_t>(memory.accepting_switches().size(), 1);
+}
+
+std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
+                                     std::optional<SwitchId> excluded) {
+  const std::vector<SwitchId> avoided_ids =
+      excluded ? memory.ListFailedDestinations(*excluded) : std::vector<SwitchId>();
+  if (!avoided_ids.empty()) {
+    Demand preferred = demand;
+    std::ranges::copy(avoided_ids, std::back_inserter(preferred.excluded_switch_ids));
+    if (const auto id = ChooseEligibleSwitch(memory, preferred, excluded)) return id;
+  }
+  return ChooseEligibleSwitch(memory, demand, excluded);
+}
+
 BlockLayout FitNewLayout(const FleetMemory& memory, SwitchId switch_id, const Demand& demand) {
   return FitLayout(memory.switches().at(switch_id).free_blocks, demand.block_counts, {}).value();
-}
-
-std::vector<SwitchId> ListEmptiestSwitches(const FleetMemory& memory, const Demand& demand,
-                                           size_t max_count, std::optional<SwitchId> excluded) {
-  std::vector<SwitchId> ids;
-  for (const auto& [used_count, id] : memory.accepting_switches()) {
-    if (ids.size() == max_count) break;
-    if (id != excluded && IsEligible(id, memory.switches().at(id), demand)) ids.push_back(id);
-  }
-  return ids;
-}
-
-const BlockLayout& GetCurrentLayout(const FleetMemory& memory, SwitchId switch_id,
-                                    std::optional<Requester> requester) {
-  static const BlockLayout kNoLayout;
-  if (!requester || requester->switch_id != switch_id) return kNoLayout;
-  return memory.switches().at(switch_id).residents.at(requester->allocation_id).layout;
 }
 
 }  // namespace capsule::placement

@@ -25,20 +25,12 @@ double GetLoad(const auto& subject, LoadMetric metric) {
 
 double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric);
 
-// The best switch, other than `excluded`, that has room for the whole of `demand`.
+// The best switch, other than `excluded`, that has room for the whole of `demand`. One that a move
+// from `excluded` has failed to reach is the last choice.
 std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
                                      std::optional<SwitchId> excluded);
 
 // `demand` must fit on the switch.
 BlockLayout FitNewLayout(const FleetMemory& memory, SwitchId switch_id, const Demand& demand);
-
-// Up to `max_count` of those that `demand` may use, other than `excluded`.
-std::vector<SwitchId> ListEmptiestSwitches(const FleetMemory& memory, const Demand& demand,
-                                           size_t max_count,
-                                           std::optional<SwitchId> excluded = std::nullopt);
-
-// The blocks that the requester already has on the switch.
-const BlockLayout& GetCurrentLayout(const FleetMemory& memory, SwitchId switch_id,
-                                    std::optional<Requester> requester);
 
 }  // namespace capsule::placement

@@ -27,7 +27,6 @@ def test_drain_to_an_empty_switch_ends():
     )
 
 
-@known_bug("B831")
 def test_drain_that_shards_block_names_them():
     api = start_fleet(3, allocator_count=1).connect_api()
     create_allocation(api, 128, shard_count=3)

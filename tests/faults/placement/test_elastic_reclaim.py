@@ -4,7 +4,6 @@ from harness import (
     STAGE_COUNT,
     STAGE_WORDS,
     check_promise,
-    known_bug,
     make_request_id,
     make_spec,
     poll_until,
@@ -21,7 +20,6 @@ def start_fleet_with_surplus():
     return fleet, create_elastic_allocation(owner, rack=0, expected_row_count=STAGE_WORDS)
 
 
-@known_bug("B853", is_deterministic=False)
 def test_burst_of_queued_creates_is_not_refused_during_a_shrink():
     fleet, _ = start_fleet_with_surplus()
     tenants = [fleet.connect_api(profile=fleet.create_tenant(f"t{index}")) for index in range(10)]
@@ -40,7 +38,6 @@ def test_burst_of_queued_creates_is_not_refused_during_a_shrink():
     check_promise(not errors, f"the surplus has room, but creates got {sorted(errors)[:3]}")
 
 
-@known_bug("B951", is_deterministic=False)
 def test_cancelled_create_shrinks_no_elastic_allocation():
     fleet, elastic = start_fleet_with_surplus()
     api = fleet.connect_api()

@@ -39,7 +39,6 @@ def check_placement(api, allocation):
     check_promise(is_serving, "the allocation stays lost, although the fleet has room")
 
 
-@known_bug("B845", is_deterministic=False)
 def test_lost_allocation_gets_a_neighbor_move_into_elastic_surplus():
     fleet = start_fleet(3, allocator_count=1)
     api = fleet.connect_api()
@@ -56,7 +55,6 @@ def test_lost_allocation_gets_a_neighbor_move_into_elastic_surplus():
     check_placement(api, large)
 
 
-@known_bug("B846", is_deterministic=False)
 def test_lost_allocation_gets_moves_of_over_64_small_neighbors():
     fleet = start_fleet(3, allocator_count=1)
     api = fleet.connect_api()
@@ -70,7 +68,6 @@ def test_lost_allocation_gets_moves_of_over_64_small_neighbors():
     check_placement(api, large)
 
 
-@known_bug("B847", is_deterministic=False)
 def test_lost_shard_serves_once_every_switch_has_returned():
     fleet = start_fleet(5, allocator_count=1)
     api = fleet.connect_api()

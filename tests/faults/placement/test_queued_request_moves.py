@@ -5,7 +5,6 @@ import time
 from harness import (
     STAGE_COUNT,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -37,7 +36,6 @@ def check_grants(calls):
     check_promise(all(result.ok for result in results), f"the fleet has room, but got {results}")
 
 
-@known_bug("B848", is_deterministic=False)
 def test_queued_sharded_create_is_granted_after_several_moves():
     fleet = start_fleet(5, allocator_count=1)
     operator, tenant = fleet.connect_api(), connect_tenant(fleet, "acme")
@@ -48,7 +46,6 @@ def test_queued_sharded_create_is_granted_after_several_moves():
     check_grants([call])
 
 
-@known_bug("B849", is_deterministic=False)
 def test_two_queued_creates_are_granted_after_several_moves_each():
     fleet = start_fleet(4, allocator_count=1)
     operator = fleet.connect_api()
@@ -60,7 +57,6 @@ def test_two_queued_creates_are_granted_after_several_moves_each():
     check_grants(calls)
 
 
-@known_bug("B850", is_deterministic=False)
 def test_queued_create_is_granted_after_later_refusals_of_its_tenant():
     fleet = start_fleet(3, allocator_count=1)
     operator, tenant = fleet.connect_api(), connect_tenant(fleet, "acme")
@@ -76,7 +72,6 @@ def test_queued_create_is_granted_after_later_refusals_of_its_tenant():
     check_grants([call])
 
 
-@known_bug("B851", is_deterministic=False)
 def test_moves_for_a_queued_create_avoid_a_destination_that_failed():
     fleet = start_fleet(5, allocator_count=1)
     api = fleet.connect_api()
@@ -92,7 +87,6 @@ def test_moves_for_a_queued_create_avoid_a_destination_that_failed():
     check_grants([call])
 
 
-@known_bug("B716", is_deterministic=False)
 def test_repeated_refusals_move_each_neighbor_about_once():
     allocation_count = 40
     fleet = start_fleet(4, allocator_count=1)

@@ -6,7 +6,6 @@ from harness import (
     STAGE_WORDS,
     add_filter_rules,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     run_in_background,
@@ -20,7 +19,6 @@ SWITCH_COUNT = 64
 
 
 @pytest.mark.own_cores
-@known_bug("B854", is_deterministic=False)
 def test_sharded_create_is_granted_if_the_leader_crashes_between_its_transactions():
     fleet = start_fleet(SWITCH_COUNT, rack_count=16)
     leader = fleet.wait_for_leader()

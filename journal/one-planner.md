@@ -1,0 +1,47 @@
+# One planner
+
+## Problem
+
+Five parts made room, each by itself: a request's move of one neighbor, the consolidation after a refusal, the reclaim of elastic surplus, the evictions for
+drains and lost allocations, and the loop over shards. Each chose one step, and planned again after it. In fleets that were 40% full, one create caused 580 moves and
+was never granted, two undid each other's moves, and surplus blocked every move. See [the bugs](bugs/B845-B951-separate-planners.md).
+The last commit with those planners is 6fbea85b.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A patch for each of the twenty bugs | Not built. Each pair of the five parts would need a rule |
+| One step at a time, with a lock on the switch that is being emptied | Not built. The old evictions had that lock. A step that fits says nothing about the next, so shrinks would still be for nothing |
+| Plan on real block maps | The old trial states did. Each changed the fleet's memory and restored it, and a layout for each displaced allocation costs time for each block |
+| Plan the whole goal on counts for each stage, and reserve it | Chosen. Any free block serves, so counts decide everything. Blocks are chosen when a step starts |
+| Let a move use the room that an earlier one vacates | Not built. The moves would need an order, so one busy allocation would hold up the rest, and the shrinks could not come last |
+| Store plans in the ledger | Not built. A series has up to 2,000 steps, and its finished moves already shorten the next leader's plan. That leaves B1000 |
+
+## Design
+
+- `PlanRoom` is pure. Each switch keeps running totals of its surplus, pending releases and reservations, so a trial state is one pass over the switches.
+- A *target* is a switch for one shard, and a *displacement* is a set of its residents whose departure makes room. With up to eight candidates every minimal set is listed.
+  Otherwise there are two greedy ones, largest first and smallest first. The search combines targets, and then assigns destinations, first without backtracking.
+- An `ActivePlan` holds one reservation for each step, and its owner advances it: a waiting request, a lost or draining allocation, or a move group. It checks every step
+  each time, and a broken plan is replaced in the same event.
+- The first shrink commits the plan. Shrinks are chosen late, for all committed plans of a switch together, so a burst of 2,048 creates takes at most three.
+- A lost allocation or a drain may preempt the series of a queued request, unless that is committed.
+- A request without a queue timeout still moves at most one neighbor. Waiting for a series would grant it (K23), but would end that promise.
+
+## Bounded work
+
+The search counts its work in the units of [the leader's meter](bounded-work.md). A search for one move may use 2,000 units to list and 2,000 to choose, one for a series 8,000 each, and
+one call 20,000 in all. Searches for a series that fail are spaced so that they take a tenth of the leader's time.
+
+## The oracle
+
+`tests/support/room_oracle.h` draws fleets of two to five switches with up to four allocations each, with elastic sizes, rack constraints and shards. It tries every set of switches
+and every destination of their residents, where no switch both loses and receives one. Its allocations have an array in every stage. Other shapes are checked only for safety, by the simulator.
+
+| Test | Cases | Checks |
+|---|---|---|
+| `RoomPlannerTest.WhateverFitsASmallFleetGetsAPlanThatRuns` | 3,000 | No plan only if the oracle has none. Each plan runs on real block maps, in reverse order, and its shrinks free exactly what is missing |
+| `RoomPlanTest.WhateverFitsASmallFleetGetsItsRoomAndNothingElseChangesAnything` | 150, on simulated fleets | The same for queued creates and growths, drains and losses. A refusal changes no version, and moves end |
+
+The first found that the shrinks of equal donors freed one row of blocks too many.

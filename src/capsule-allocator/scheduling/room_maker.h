@@ -1,0 +1,65 @@
+// Decides what a client's request that finds no free memory may wait for, and runs its plan.
+//
+// A request moves at most one neighbor itself. The first of each tenant in the admission queue also
+// gets consolidation moves.
+#pragma once
+
+#include <set>
+#include <variant>
+#include <vector>
+
+#include "scheduling/consolidation_pacer.h"
+#include "scheduling/move_budget.h"
+#include "scheduling/pending_change.h"
+
+namespace capsule::allocator {
+
+class RoomMaker {
+ public:
+  // The room for each shard, which the request must take at once, or the result of its attempt.
+  using Outcome = std::variant<std::vector<Room>, AttemptResult>;
+
+  RoomMaker(Context& context, LedgerState& state) : context_(context), state_(state) {}
+
+  // `record` is that of `change`, and `refusal` is why it does not fit the free memory.
+  // `added_word_count` is at least what it adds to its tenant's usage.
+  Outcome MakeRoom(PendingChange& change, const Record& record, placement::Goal goal,
+                   const absl::Status& refusal, uint64_t added_word_count);
+  // The change has started.
+  void RecordGrant(const PendingChange& change, uint32_t tenant_id) {
+    budget_.RefundMoves(tenant_id, change.charged_move_count);
+  }
+  // The last leader has stored only some shards of these tenants' creates. Their repeats wait for
+  // the switches of those shards.
+  void ExpectRepeatedCreates(std::set<uint32_t> tenant_ids);
+
+  const Commitments& commitments() const { return commitments_; }
+  ConsolidationPacer& pacer() { return pacer_; }
+
+ private:
+  // Gives `change` a plan. Returns the result of its attempt if there is none.
+  std::optional<AttemptResult> StartPlan(PendingChange& change, const Record& record,
+                                         placement::Goal& goal, const absl::Status& refusal);
+  // From when `change` may have a series of moves. Absent if it may not.
+  std::optional<TimePoint> GetSeriesTime(const PendingChange& change, uint32_t tenant_id) const;
+  AttemptResult WaitForChange(PendingChange& change, AllocationId blocker_id) const;
+  // For a request that cannot wait for `plan`: its first move leaves less for a retry to do.
+  void StartFirstMove(const placement::RoomPlan& plan, uint32_t tenant_id);
+  PlanProgress AdvancePlan(PendingChange& change, const placement::Goal& goal, uint32_t tenant_id);
+
+  Context& context_;
+  LedgerState& state_;
+  ConsolidationPacer pacer_{context_, state_};
+  MoveBudget budget_;
+  Commitments commitments_;
+  // Of ExpectRepeatedCreates.
+  std::set<uint32_t> repeating_tenant_ids_;
+  TimePoint repeat_deadline_;
+  // Of the next search for a series of moves for a request without a queue timeout.
+  TimePoint series_search_time_;
+  // The searches for queued requests that have failed so far take their share of the time until
+  // then.
+  TimePoint search_backlog_time_;
+};
+
+}  // namespace capsule::allocator
