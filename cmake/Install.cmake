@@ -32,7 +32,15 @@ install(FILES packaging/CapsuleConfig.cmake ${PROJECT_BINARY_DIR}/CapsuleConfigV
         DESTINATION ${package_directory})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME capsule.conf)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/capsule)
+# The manual and every file that it links to, at their paths in the repository.
+set(manual_directory ${CMAKE_INSTALL_DATADIR}/doc/capsule)
+install(DIRECTORY docs examples journal proto DESTINATION ${manual_directory}
+        PATTERN CMakeLists.txt EXCLUDE)
+foreach(path README.md CHANGELOG.md bench/peers/README.md packaging/fleet.example.toml
+             tools/wireshark/capsule.lua)
+  cmake_path(GET path PARENT_PATH directory)
+  install(FILES ${path} DESTINATION ${manual_directory}/${directory})
+endforeach()
 install(FILES packaging/fleet.example.toml packaging/prometheus/alerts.yml tools/wireshark/capsule.lua
         DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
 install(DIRECTORY bench/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)

@@ -52,8 +52,24 @@ cmake --build consumer/build
 "$root/usr/bin/capsule" up
 [[ $(consumer/build/consumer) == 42 ]]
 
+# Every relative link of the manual leads to an installed file.
+manual_directory=$root/usr/share/doc/capsule
+for page in "$manual_directory"/{,docs/}*.md; do
+  while read -r link; do
+    [[ -e $(dirname "$page")/$link ]]
+  done < <(grep -oP '\]\(\K(?!\w+:)[^)#]+' "$page" | sort -u)
+done
+
+# The tutorial's program, with the tutorial's compiler command.
+cp -r "$manual_directory/examples" .
+library_directory=$(dirname "$(find "$root" -name libcapsule.so)")
+CPATH=$root/usr/include LIBRARY_PATH=$library_directory \
+  bash -c "$(grep '^c++ ' "$manual_directory/docs/tutorial.md")"
+[[ $(LD_LIBRARY_PATH=$library_directory ./rate-limiter-example \
+  examples/rate_limiter/rate_limiter.asm) == "allowed: 10"* ]]
+
 # The examples of the C and Go manuals, from the installed files alone.
-print_example() { sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{/^\`\`\`/!p}" "$root/usr/share/doc/capsule/$1.md"; }
+print_example() { sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{/^\`\`\`/!p}" "$manual_directory/docs/$1.md"; }
 PKG_CONFIG_PATH=$(dirname "$(find "$root" -name capsule.pc)")
 export PKG_CONFIG_PATH LD_LIBRARY_PATH=$PKG_CONFIG_PATH/.. GOCACHE=$work_directory/go-cache
 print_example c >example.c
