@@ -17,9 +17,11 @@ constexpr uint32_t kSwitchBaseIp = 0x0a000100;
 constexpr int64_t kSliceWords = 4096;
 constexpr int64_t kUnixTimeOffsetMs = 1'800'000'000'000;
 
-Address GetReplicaAddress(uint32_t replica_id) { return {kReplicaBaseIp + replica_id, 2}; }
-
 }  // namespace
+
+Address TestFleet::GetReplicaAddress(uint32_t replica_id) {
+  return {kReplicaBaseIp + replica_id, 2};
+}
 
 TestFleet::TestFleet(FleetShape shape)
     : shape_(shape),
@@ -343,8 +345,13 @@ void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
   }
   transaction_count += effects.store_writes.size();
   for (OutgoingMessage& outgoing : effects.node_messages) {
-    SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
-                    std::move(outgoing.message));
+    if (const uint32_t relay_id = (replica_id - 1 + outgoing.route_number) % kReplicaCount + 1;
+        relay_id != replica_id) {
+      RelayCommand(replica_id, relay_id, std::move(outgoing));
+    } else {
+      SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
+                      std::move(outgoing.message));
+    }
   }
   for (const proto::HeadAnnouncement& announcement : effects.head_announcements) {
     SendToOtherReplicas(replica, [announcement](Authority& other, TimePoint now) {
@@ -385,7 +392,8 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
   if (to.ip < kSwitchBaseIp) {
     Replica& replica = GetReplica(to.ip - kReplicaBaseIp);
     if (replica.is_isolated) return;
-    Transmit(&sender, replica, [&replica, message = std::move(message)] {
+    Transmit(&sender, replica, [this, &replica, from, message = std::move(message)] {
+      if (message.has_report()) RelayAnswer(replica, from, message);
       replica.authority->HandleNodeMessage(replica.now, message);
     });
   } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
@@ -400,6 +408,27 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
       SendNodeMessage(node, to, from, std::move(answer));
     });
   }
+}
+
+void TestFleet::RelayCommand(uint32_t origin_id, uint32_t relay_id, OutgoingMessage outgoing) {
+  const Replica& origin = GetReplica(origin_id);
+  Replica& relay = GetReplica(relay_id);
+  if (origin.is_isolated || relay.is_isolated) return;
+  Transmit(&origin, relay, [=, this, &relay, outgoing = std::move(outgoing)] {
+    relay.relay_origin_ids[outgoing.node_address.ip] = origin_id;
+    SendNodeMessage(relay, GetReplicaAddress(relay_id), outgoing.node_address, outgoing.message);
+  });
+}
+
+void TestFleet::RelayAnswer(Replica& relay, Address switch_address,
+                            const proto::NodeMessage& message) {
+  if (relay.authority->IsLeader()) relay.relay_origin_ids.clear();
+  const auto entry = relay.relay_origin_ids.find(switch_address.ip);
+  if (entry == relay.relay_origin_ids.end()) return;
+  Replica& origin = GetReplica(entry->second);
+  if (origin.is_isolated || relay.is_isolated) return;
+  Transmit(&relay, origin,
+           [&origin, message] { origin.authority->HandleNodeMessage(origin.now, message); });
 }
 
 void TestFleet::Watch(const proto::Allocation& allocation) {

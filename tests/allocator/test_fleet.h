@@ -71,6 +71,8 @@ class TestFleet {
     Duration busy_time{};
     // In the current step.
     bool has_read_ledger = false;
+    // By the IP of a switch: the replica whose command this one has last relayed to it.
+    std::map<uint32_t, uint32_t> relay_origin_ids;
   };
   struct Switch : Node {
     proto::SwitchSpec spec;
@@ -99,6 +101,7 @@ class TestFleet {
   std::optional<uint32_t> FindLeader();
 
   // Replica IDs count from 1.
+  static Address GetReplicaAddress(uint32_t replica_id);
   Replica& GetReplica(uint32_t replica_id) { return replicas_.at(replica_id - 1); }
   Switch& GetSwitch(SwitchId switch_id) { return switches_.at(switch_id - 1); }
   void KillReplica(uint32_t replica_id);
@@ -178,6 +181,8 @@ class TestFleet {
   void PollWatch(Replica& replica);
   void HandleResponse(Response response);
   void SendNodeMessage(const Node& sender, Address from, Address to, proto::NodeMessage message);
+  void RelayCommand(uint32_t origin_id, uint32_t relay_id, OutgoingMessage outgoing);
+  void RelayAnswer(Replica& relay, Address switch_address, const proto::NodeMessage& message);
   void Watch(const proto::Allocation& allocation);
 
   const FleetShape shape_;

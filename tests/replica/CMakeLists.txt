@@ -3,6 +3,7 @@ capsule_add_test(postponement_test SOURCES postponement_test.cc DEPENDS capsule_
 capsule_add_test(change_buffer_test SOURCES change_buffer_test.cc DEPENDS capsule_proto absl::flat_hash_map)
 capsule_add_test(change_feed_test SOURCES change_feed_test.cc DEPENDS capsule_authority)
 capsule_add_test(ledger_host_test SOURCES ledger_host_test.cc DEPENDS capsule_cell_host LABEL threads)
+capsule_add_test(leader_judge_test SOURCES leader_judge_test.cc DEPENDS capsule_cell_host)
 capsule_add_test(pending_calls_test SOURCES pending_calls_test.cc DEPENDS capsule_cell_host)
 capsule_add_test(switch_reachability_test SOURCES switch_reachability_test.cc DEPENDS capsule_fleet capsule_proto)
 capsule_add_test(load_shedder_test SOURCES load_shedder_test.cc DEPENDS capsule_base absl::btree absl::flat_hash_map)

@@ -99,6 +99,7 @@ struct TestReplica {
   }
 
   void HandleMessage(Address /*sender*/, const proto::NodeMessage& message) {
+    if (message.has_probe()) return;
     proto::ReplicaMessage body;
     ASSERT_TRUE(body.ParseFromString(message.replica_message()));
     if (body.has_request()) return host->HandleForwardedRequest(body);

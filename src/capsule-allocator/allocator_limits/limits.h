@@ -85,13 +85,11 @@ inline constexpr uint64_t kMaxCatchUpProbes = 3;
 inline constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
 inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(50);
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
-// After this many more, the leader steps down as an isolated one does.
-inline constexpr uint32_t kMaxStalledHeartbeats = 45;
-// An election delays every switch, so a larger fleet waits for that many stalled heartbeats for
-// each this many switches.
-inline constexpr size_t kSwitchesPerStall = 64;
-// For this long it then hands the leadership over whenever it is elected.
-inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
+// See CommandRoute. The first fits twice between an exclusion and the deadline of its loss notice.
+inline constexpr uint32_t kFirstRouteTimeoutHeartbeats = 2;
+inline constexpr uint32_t kLaterRouteTimeoutHeartbeats = 5;
+// The leader then tries its own connection again.
+inline constexpr Duration kRelayDuration = std::chrono::seconds(30);
 // Of one cell. See journal/one-lease.md.
 inline constexpr size_t kMaxGrantorCount = 64;
 inline constexpr int kMaxGrantorSetCount = 8;

@@ -58,7 +58,6 @@ struct Authority::State {
   std::unique_ptr<Follower> follower = std::make_unique<Follower>(context, Duration::zero());
   std::unique_ptr<Leader> leader;
   TimePoint next_isolation_step_down;
-  TimePoint stall_backoff_end;
   // By replica ID.
   std::map<uint32_t, TimePoint> member_start_times;
   HeldReports held_reports{context};
@@ -80,9 +79,7 @@ void Authority::Tick(TimePoint now) {
       state_->StepDown(*leader->resignation());
     } else if (leader->IsIsolated() && now >= state_->next_isolation_step_down) {
       state_->next_isolation_step_down = now + kMinIsolationInterval;
-      if (leader->HasStalledSwitch()) state_->stall_backoff_end = now + kStallBackoff;
-      state_->StepDown(
-          {"most of its switches are silent, or one confirms no command", kIsolationBackoff});
+      state_->StepDown({"most of its switches are silent", kIsolationBackoff});
     }
   }
   if (state_->leader) return;
@@ -193,9 +190,5 @@ proto::LedgerHead::Confirmation Authority::GetConfirmation() const {
 bool Authority::IsLeader() const { return state_->leader && state_->leader->IsReady(); }
 
 bool Authority::IsSaturated() const { return state_->leader && state_->leader->IsSaturated(); }
-
-bool Authority::DeclinesLeadership() const {
-  return state_->context.now < state_->stall_backoff_end;
-}
 
 }  // namespace capsule::allocator

@@ -43,7 +43,7 @@ class Authority {
   // takeover would only add to. That leader steps down by itself if it cannot commit.
   void PostponeElection(TimePoint now, uint32_t leader_id);
 
-  // The host of `replica_id` says that the process is gone. If it led, the election starts
+  // The process of `replica_id` is gone, or cannot work. If it led, the election starts
   // without a timeout. A false report costs one takeover.
   void HandleReplicaCrash(TimePoint now, uint32_t replica_id);
 
@@ -68,8 +68,6 @@ class Authority {
   bool IsSaturated() const;
   // See WorkMeter.
   uint64_t GetWorkCount() const;
-  // This replica has recently stepped down because a switch confirmed none of its commands.
-  bool DeclinesLeadership() const;
 
  private:
   struct State;

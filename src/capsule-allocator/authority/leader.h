@@ -50,7 +50,6 @@ class Leader {
     // An inactive leader runs no tick of the Relocator, which alone ends that placement.
     return ledger_.IsSaturated() || (IsActive() && relocator_.IsPlacingInBulk());
   }
-  bool HasStalledSwitch() const { return monitor_.HasStalledSwitch(); }
   // When set, the term is over.
   const std::optional<Resignation>& resignation() const { return resignation_; }
   Ledger& ledger() { return ledger_; }

@@ -16,10 +16,11 @@ uint64_t Context::StartWrite(StoreWrite write) {
   return last_call_id;
 }
 
-void Context::Send(std::string_view node_address, proto::NodeMessage message) {
+void Context::Send(std::string_view node_address, proto::NodeMessage message,
+                   uint32_t route_number) {
   const absl::StatusOr<Address> address = Address::Parse(node_address);
   CAPSULE_CHECK(address.ok(), "a registered switch has the invalid address '{}'", node_address);
-  effects.node_messages.push_back({*address, std::move(message)});
+  effects.node_messages.push_back({*address, std::move(message), route_number});
 }
 
 void Context::Respond(RequestHandle handle, proto::LedgerResponse response) {

@@ -33,8 +33,8 @@ struct Context {
   uint64_t StartRead(std::string key, bool is_prefix, bool allows_stale = false);
   uint64_t StartWrite(StoreWrite write);
 
-  // `node_address` must be valid.
-  void Send(std::string_view node_address, proto::NodeMessage message);
+  // `node_address` must be valid. See OutgoingMessage for `route_number`.
+  void Send(std::string_view node_address, proto::NodeMessage message, uint32_t route_number = 0);
 
   // `handle` must be unanswered.
   void Respond(RequestHandle handle, proto::LedgerResponse response);

@@ -71,6 +71,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat, bool coun
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
   if (is_behind && counts_lag) ++progress_.lagging_heartbeat_count;
+  route_.HandleHeartbeat(context_->now, progress_.lagging_heartbeat_count);
   if (is_behind && context_->now - send_time_ >= kMinSwitchResendInterval) {
     is_resend_due_ = true;
     ScheduleFlush();
@@ -139,7 +140,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
       }
     }
   }
-  context_->Send(record_.spec().node_address(), std::move(message));
+  context_->Send(record_.spec().node_address(), std::move(message), route_.TakeNumber());
 }
 
 const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/command_route.h"
 #include "ledger/context.h"
 
 namespace capsule::allocator {
@@ -47,7 +48,7 @@ class SwitchSession {
   bool HasSealedMove(AllocationId id, uint32_t move_version) const;
 
   bool HasConfirmedMembership() const;
-  // The switch answers probes, but has confirmed nothing for a while. Its stream may be broken.
+  // The switch answers probes, but has confirmed nothing for a while. No path to it may work.
   bool IsStalled() const;
   std::vector<proto::Placement> ListPlacements() const;
 
@@ -98,6 +99,7 @@ class SwitchSession {
   uint64_t membership_digest_ = 0;
   uint64_t membership_sequence_ = 0;
   Progress progress_;
+  CommandRoute route_;
   // Nothing is sent before a heartbeat has shown that the switch is not ahead of the store.
   bool has_heartbeat_ = false;
   bool is_resend_due_ = false;

@@ -112,12 +112,6 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat, is_ledger_current);
   const bool is_stalled = session != nullptr && session->IsStalled();
-  contact.stalled_heartbeat_count = is_stalled ? contact.stalled_heartbeat_count + 1 : 0;
-  if (contact.stalled_heartbeat_count > kMaxStalledHeartbeats) {
-    stalled_ids_.insert(switch_id);
-  } else {
-    stalled_ids_.erase(switch_id);
-  }
   state_.WakeWaiters(switch_id);
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
@@ -250,17 +244,7 @@ bool SwitchMonitor::HasCaughtUp() {
 }
 
 bool SwitchMonitor::IsIsolated() const {
-  return (isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout) ||
-         HasStalledSwitch();
-}
-
-bool SwitchMonitor::HasStalledSwitch() const {
-  size_t heartbeat_count = 0;
-  for (const SwitchId id : stalled_ids_) {
-    if (IsResponsive(id)) heartbeat_count += contacts_.at(id).stalled_heartbeat_count;
-  }
-  return heartbeat_count >
-         kMaxStalledHeartbeats * std::max<size_t>(1, state_.switches().size() / kSwitchesPerStall);
+  return isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout;
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {

@@ -12,7 +12,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -67,11 +66,8 @@ class SwitchMonitor {
   // Of the current round of probes.
   uint64_t probe_counter() const { return probe_counter_; }
 
-  // Most switches that are up have been silent, or some have been stalled, for so long that another
-  // replica might do better.
+  // Most switches that are up have been silent for so long that another replica might do better.
   bool IsIsolated() const;
-  // The second of those cases.
-  bool HasStalledSwitch() const;
 
  private:
   struct ReceivedRequest {
@@ -93,7 +89,6 @@ class SwitchMonitor {
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
-    uint32_t stalled_heartbeat_count = 0;
     // The newest, with its time of arrival and the round of probes at that time.
     proto::StarvationReport starvation;
     TimePoint starvation_time;
@@ -196,8 +191,6 @@ class SwitchMonitor {
   std::optional<uint64_t> contact_change_count_;
   // See ProbeRequest. They wait for the end of the first round.
   std::map<SwitchId, uint64_t> ended_incarnations_;
-  // Those above kMaxStalledHeartbeats.
-  std::set<SwitchId> stalled_ids_;
   // While this is the state's switch_change_count, ticks between two probes have nothing to do.
   std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;

@@ -1,7 +1,7 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
   SOURCES ledger_host.cc ledger_router.cc ledger_runner.cc event_file.cc event_log.cc
-          leader_balancer.cc pending_calls.cc
+          leader_balancer.cc leader_judge.cc pending_calls.cc
   DEPENDS capsule_authority capsule_fleet capsule_net absl::time)
 
 # What the front-end threads run. Its tests run under TSan.

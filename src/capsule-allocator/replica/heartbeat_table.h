@@ -16,7 +16,10 @@ namespace capsule::replica {
 class HeartbeatTable {
  public:
   explicit HeartbeatTable(const Fleet& fleet) {
-    for (const AllocatorConfig& allocator : fleet.allocators) entries_[allocator.id];
+    for (const AllocatorConfig& allocator : fleet.allocators) {
+      entries_[allocator.id];
+      peer_addresses_[allocator.id] = allocator.etcd_peer_address;
+    }
   }
 
   void RecordHeartbeat(uint32_t allocator_id, const proto::ReplicaHeartbeat& heartbeat) {
@@ -31,6 +34,19 @@ class HeartbeatTable {
         Clock::now() + kReplicaHeartbeatLifetime - allocator::kReplicaIsolationTimeout;
     const auto is_recent = [&](const auto& entry) { return entry.second.expiry >= min_expiry; };
     return 2 * std::ranges::count_if(entries_, is_recent) > std::ssize(entries_);
+  }
+
+  // See ReplicaHeartbeat.is_member_joining.
+  std::vector<Address> ListJoiningPeerAddresses() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<Address> addresses;
+    for (const auto& [allocator_id, entry] : entries_) {
+      if (entry.heartbeat.is_member_joining() && Clock::now() < entry.expiry &&
+          peer_addresses_.contains(allocator_id)) {
+        addresses.push_back(peer_addresses_.at(allocator_id));
+      }
+    }
+    return addresses;
   }
 
   void AddStoreProblems(proto::FleetStatus& status) const {
@@ -60,6 +76,7 @@ class HeartbeatTable {
     TimePoint expiry;
   };
 
+  std::map<uint32_t, Address> peer_addresses_;
   mutable std::mutex mutex_;
   std::map<uint32_t, Entry> entries_;  // Guarded by mutex_.
 };

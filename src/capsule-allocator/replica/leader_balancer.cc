@@ -5,21 +5,42 @@
 #include "allocator_limits/limits.h"
 
 namespace capsule::replica {
+namespace {
+
+// More than an Ethernet frame.
+constexpr size_t kHeartbeatPaddingBytes = 1500;
+
+std::vector<uint32_t> ListReplicaIds(const Fleet& fleet) {
+  std::vector<uint32_t> ids;
+  ids.reserve(fleet.allocators.size());
+  for (const AllocatorConfig& config : fleet.allocators) ids.push_back(config.id);
+  return ids;
+}
+
+}  // namespace
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
                                const ReplicaBus& bus, LedgerHost& host,
                                const HeartbeatTable& heartbeats,
-                               std::function<proto::ReplicaHeartbeat()> make_heartbeat)
+                               std::function<proto::ReplicaHeartbeat()> make_heartbeat,
+                               StoreControl store)
     : fleet_(fleet),
       bus_(bus),
       runner_(host.runner()),
       heartbeats_(heartbeats),
-      make_heartbeat_(std::move(make_heartbeat)) {
+      make_heartbeat_(std::move(make_heartbeat)),
+      store_(std::move(store)),
+      judge_(bus.own_id(), ListReplicaIds(fleet)) {
   SpawnTask(io_context, RepeatForever(kHeartbeatInterval, [this] { Tick(); }));
 }
 
 void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat) {
-  if (heartbeat.is_leading()) runner_.PostponeElection(sender_id);
+  judge_.HandleHeartbeat(sender_id, heartbeat);
+  if (heartbeat.is_leading() && !judge_.IsDeposing(sender_id)) runner_.PostponeElection(sender_id);
+  // The campaigns of the sender could lose each race against this replica's commits.
+  if (runner_.GetLeader() == LeaderHint{bus_.own_id(), heartbeat.health().takeover_term()}) {
+    runner_.TransferLeadership(sender_id);
+  }
   const TimePoint now = Clock::now();
   for (const std::string& text : heartbeat.added_switch_addresses()) {
     const absl::StatusOr<Address> address = Address::Parse(text);
@@ -29,6 +50,10 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
   if (heartbeat.is_cut_off()) SendProbes(reachability_.ListAddresses());
   ready_replicas_[sender_id] = {now, heartbeat.reachable_switch_count(),
                                 heartbeat.recent_answer_count(), heartbeat.declines_leadership()};
+}
+
+void LeaderBalancer::HandleReplicaProbe(Address sender, const proto::Probe& probe) {
+  if (const auto id = bus_.FindReplicaId(sender)) judge_.HandleProbe(*id, probe.counter());
 }
 
 void LeaderBalancer::HandleCrash(uint32_t replica_id) {
@@ -79,14 +104,37 @@ void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
   heartbeat.set_reachable_switch_count(reachable_switch_count_);
 }
 
+void LeaderBalancer::JudgeLeader(proto::ReplicaHeartbeat& heartbeat, bool may_lead) {
+  const LeaderHint leader = runner_.GetLeader();
+  const LeaderJudge::Verdict verdict = judge_.Tick({
+      .leader = leader,
+      .is_leading = runner_.IsLeading(),
+      .may_lead = may_lead,
+      .reachable_switch_count = reachability_.CountReachableSwitches(
+          Clock::now(), kReachabilityTimeout + kReachabilitySettleTime),
+      .commit_times = runner_.GetCommitTimes(),
+      .store = store_.get_health(),
+  });
+  if (verdict.fault) {
+    spdlog::warn("taking over from allocator {}: {}", leader.replica_id.value_or(0),
+                 DescribeFault(*verdict.fault));
+  }
+  store_.apply_verdict(verdict);
+  if (verdict.deposed_id) runner_.HandleReplicaCrash(*verdict.deposed_id);
+  const uint64_t probe_count = judge_.report().probe_count();
+  for (uint64_t age = ReplicaLink::kProbesPerTick; age > 0; --age) {
+    bus_.ProbeOtherReplicas(probe_count + 1 - age);
+  }
+  *heartbeat.mutable_health() = judge_.report();
+  heartbeat.set_declines_leadership(judge_.DeclinesLeadership());
+  heartbeat.mutable_padding()->resize(kHeartbeatPaddingBytes);
+}
+
 void LeaderBalancer::TransferToBetterReplica() {
   const std::optional<uint32_t> best_id = FindBestCandidate();
   const ReadyReplica best = best_id ? ready_replicas_.at(*best_id) : ReadyReplica();
   const bool is_behind = reachability_.UpdateComparison(best.reachable_switch_count, Clock::now());
-  // An election takes no account of a replica that declines.
-  const bool is_declining = runner_.DeclinesLeadership() && !best.declines_leadership &&
-                            best.reachable_switch_count >= reachable_switch_count_;
-  if (best_id && (is_declining || is_behind)) runner_.TransferLeadership(*best_id);
+  if (best_id && is_behind) runner_.TransferLeadership(*best_id);
 }
 
 void LeaderBalancer::TransferIfCutOff(proto::ReplicaHeartbeat& heartbeat) {
@@ -124,12 +172,12 @@ std::optional<uint32_t> LeaderBalancer::FindReplicaWithRecentAnswers() const {
 void LeaderBalancer::Tick() {
   proto::ReplicaMessage message;
   proto::ReplicaHeartbeat& heartbeat = *message.mutable_heartbeat() = make_heartbeat_();
-  heartbeat.set_is_ready_to_lead(runner_.TakeStoreSuccess() && heartbeat.is_ready_to_lead() &&
-                                 !is_stopping_);
+  const bool may_lead = heartbeat.is_ready_to_lead() && !is_stopping_;
+  heartbeat.set_is_ready_to_lead(runner_.TakeStoreSuccess() && may_lead);
   // The claim of a replica that can send but not receive would postpone its own replacement.
   heartbeat.set_is_leading(runner_.IsLeading() && heartbeats_.HearsMajority());
-  heartbeat.set_declines_leadership(runner_.DeclinesLeadership());
   ProbeSwitches(heartbeat);
+  JudgeLeader(heartbeat, may_lead);
   TransferIfCutOff(heartbeat);
   bus_.SendToOtherReplicas(message);
   TransferToBetterReplica();

@@ -1,6 +1,7 @@
 #include "replica/ledger_host.h"
 
 #include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <asio/dispatch.hpp>
@@ -11,6 +12,8 @@
 
 namespace capsule::replica {
 namespace {
+
+constexpr Duration kRelayLogInterval = std::chrono::seconds(5);
 
 allocator::LedgerOptions MakeLedgerOptions(const Fleet& fleet, uint32_t own_id,
                                            allocator::LedgerOptions options) {
@@ -50,8 +53,8 @@ uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id) {
          fleet.allocators.begin();
 }
 
-LedgerHost::LedgerHost(const Fleet& fleet, asio::io_context& datagram_context,
-                       const ReplicaBus& bus, asio::io_context& ledger_context, LedgerStore& store,
+LedgerHost::LedgerHost(const Fleet& fleet, asio::io_context& datagram_context, ReplicaBus& bus,
+                       asio::io_context& ledger_context, LedgerStore& store,
                        ChangeCallback on_changes, const allocator::LedgerOptions& base_options)
     : datagram_context_(datagram_context),
       bus_(bus),
@@ -86,14 +89,22 @@ void LedgerHost::SendToSwitches(std::vector<allocator::OutgoingMessage> messages
   for (allocator::OutgoingMessage& outgoing : messages) {
     if (outgoing.message.has_probe()) {
       probes.push_back(std::move(outgoing));
-    } else {
-      auto& [node_address, message] = outgoing;
-      bus_.SendToNode(node_address, std::move(message));
+      continue;
     }
+    auto& [node_address, message, route_number] = outgoing;
+    if (message.has_configure()) {
+      const std::optional<uint32_t> relay_id = bus_.SetRoute(node_address, route_number);
+      if (relay_id && Clock::now() >= next_relay_log_time_) {
+        next_relay_log_time_ = Clock::now() + kRelayLogInterval;
+        spdlog::info("the switch at {} is late to confirm a command; allocator {} relays the next",
+                     node_address.ToString(), *relay_id);
+      }
+    }
+    bus_.SendToNode(node_address, std::move(message));
   }
   if (probes.empty()) return;
   asio::dispatch(datagram_context_, [this, probes = std::move(probes)]() mutable {
-    for (auto& [node_address, probe] : probes) bus_.SendToNode(node_address, std::move(probe));
+    for (auto& probe : probes) bus_.SendDirectly(probe.node_address, std::move(probe.message));
   });
 }
 

@@ -21,7 +21,7 @@ class LedgerHost final : private LedgerRunner::Output {
 
   // `on_changes` receives, on the thread of `ledger_context`, the changes that this replica commits
   // as the leader. `base_options` supplies the options that do not follow from `fleet`.
-  LedgerHost(const Fleet& fleet, asio::io_context& datagram_context, const ReplicaBus& bus,
+  LedgerHost(const Fleet& fleet, asio::io_context& datagram_context, ReplicaBus& bus,
              asio::io_context& ledger_context, LedgerStore& store, ChangeCallback on_changes,
              const allocator::LedgerOptions& base_options = {});
 
@@ -40,15 +40,18 @@ class LedgerHost final : private LedgerRunner::Output {
 
  private:
   void SendToSwitches(std::vector<allocator::OutgoingMessage> messages) override;
+  void HandleLeaderChange() override { bus_.ClearRoutes(); }
   void AnnounceHead(proto::HeadAnnouncement announcement) override;
   void PublishChanges(proto::EncodedChangeBatch batch) override;
   void PublishEvents(const std::vector<proto::FleetEvent>& events) override;
 
   asio::io_context& datagram_context_;
-  const ReplicaBus& bus_;
+  ReplicaBus& bus_;
   const ChangeCallback on_changes_;
   LedgerRunner runner_;
   EventLog event_log_;
+  // Thread of the ledger only.
+  TimePoint next_relay_log_time_;
   // When each replica may be sent the whole event log again. Thread of the bus only.
   absl::flat_hash_map<uint32_t, TimePoint> next_event_log_times_;
 };

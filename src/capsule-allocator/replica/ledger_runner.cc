@@ -56,6 +56,11 @@ bool LedgerRunner::IsLeading() const {
   return leading_time_ && Clock::now() - *leading_time_ < kMaxStallTime;
 }
 
+CommitTimes LedgerRunner::GetCommitTimes() const {
+  const std::lock_guard lock(mutex_);
+  return {write_time_ ? Clock::now() - *write_time_ : Duration::zero(), commit_latency_};
+}
+
 bool LedgerRunner::TakeStoreSuccess() {
   const std::lock_guard lock(mutex_);
   return std::exchange(has_store_success_, false);
@@ -197,7 +202,7 @@ void LedgerRunner::PerformEffects() {
   const auto on_result = [this](const allocator::StoreResult& result) {
     HandleStoreResult(result);
   };
-  for (auto& write : effects.store_writes) store_.StartWrite(std::move(write), on_result);
+  for (auto& write : effects.store_writes) StartWrite(std::move(write));
   for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
   if (effects.store_watch) {
     // A member without a quorum can answer it, so a result is no store success.
@@ -227,10 +232,29 @@ void LedgerRunner::PerformEffects() {
 
 void LedgerRunner::PublishState() {
   confirmation_ = authority_->GetConfirmation();
-  declines_leadership_ = authority_->DeclinesLeadership();
-  const std::lock_guard lock(mutex_);
-  leader_ = {authority_->GetLeaderId(), authority_->GetTerm()};
-  leading_time_ = authority_->IsLeader() ? std::optional(Clock::now()) : std::nullopt;
+  const LeaderHint leader{authority_->GetLeaderId(), authority_->GetTerm()};
+  {
+    const std::lock_guard lock(mutex_);
+    leading_time_ = authority_->IsLeader() ? std::optional(Clock::now()) : std::nullopt;
+    if (std::exchange(leader_, leader) == leader) return;
+    write_time_.reset();
+    commit_latency_ = {};
+  }
+  output_.HandleLeaderChange();
+}
+
+void LedgerRunner::StartWrite(allocator::StoreWrite write) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!write_time_) write_time_ = Clock::now();
+  }
+  store_.StartWrite(std::move(write), [this](const allocator::StoreResult& result) {
+    if (result.outcome != allocator::StoreResult::Outcome::kUnknown) {
+      const std::lock_guard lock(mutex_);
+      if (const auto time = std::exchange(write_time_, {})) commit_latency_ = Clock::now() - *time;
+    }
+    HandleStoreResult(result);
+  });
 }
 
 void LedgerRunner::HandleStoreResult(const allocator::StoreResult& result) {

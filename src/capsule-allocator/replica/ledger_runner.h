@@ -15,6 +15,7 @@
 #include "authority/authority.h"
 #include "replica/change_buffer.h"
 #include "replica/leader_hint.h"
+#include "replica/leader_judge.h"
 #include "replica/ledger_store.h"
 #include "replica/task.h"
 
@@ -35,6 +36,8 @@ class LedgerRunner {
   class Output {
    public:
     virtual void SendToSwitches(std::vector<allocator::OutgoingMessage> messages) = 0;
+    // Precedes the messages of a new term.
+    virtual void HandleLeaderChange() = 0;
     virtual void AnnounceHead(proto::HeadAnnouncement announcement) = 0;
     virtual void PublishChanges(proto::EncodedChangeBatch batch) = 0;
     virtual void PublishEvents(const std::vector<proto::FleetEvent>& events) = 0;
@@ -51,7 +54,8 @@ class LedgerRunner {
 
   LeaderHint GetLeader() const;
   proto::LedgerHead::Confirmation GetConfirmation() const { return confirmation_; }
-  bool DeclinesLeadership() const { return declines_leadership_; }
+  // Of this replica's writes since the leader last changed.
+  CommitTimes GetCommitTimes() const;
   // False also while the cell's event loop is stalled, so that other replicas take over.
   bool IsLeading() const;
   // True when a store call has succeeded since the last call of this function.
@@ -95,6 +99,7 @@ class LedgerRunner {
   void ScheduleEffects();
   void PerformEffects();
   void PublishState();
+  void StartWrite(allocator::StoreWrite write);
   void HandleStoreResult(const allocator::StoreResult& result);
 
   asio::io_context& io_context_;
@@ -118,13 +123,15 @@ class LedgerRunner {
 
   std::atomic<proto::LedgerHead::Confirmation> confirmation_ =
       proto::LedgerHead::CONFIRMATION_PENDING;
-  std::atomic<bool> declines_leadership_ = false;
   mutable std::mutex mutex_;
   // Guarded by mutex_.
   LeaderHint leader_;
   // When the event loop last found that this replica leads. Absent if it does not.
   std::optional<TimePoint> leading_time_;
   bool has_store_success_ = false;
+  // When the first attempt of the write in flight started.
+  std::optional<TimePoint> write_time_;
+  Duration commit_latency_{};
   std::vector<proto::NodeMessage> heartbeats_;
 };
 

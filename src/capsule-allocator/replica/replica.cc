@@ -5,7 +5,6 @@
 
 #include <asio/signal_set.hpp>
 #include <asio/use_future.hpp>
-#include <bit>
 
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
@@ -119,8 +118,11 @@ void Replica::CreateComponents() {
   ledger_store_.emplace(ledger_loop_.io_context(), *store_);
   host_.emplace(fleet, liveness_loop_.io_context(), *bus_, ledger_loop_.io_context(),
                 *ledger_store_, std::bind_front(&Replica::PostChanges, this), ledger_options);
+  command_relay_.emplace(*bus_);
+  member_control_.emplace(*store_);
   balancer_.emplace(liveness_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
-                    std::bind_front(&Replica::MakeHeartbeat, this));
+                    std::bind_front(&Replica::MakeHeartbeat, this),
+                    member_control_->MakeStoreControl());
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_, *store_);
   evidence_collector_.emplace(fleet, *bus_, *store_, *tenant_log_);
@@ -178,7 +180,13 @@ absl::Status Replica::StartSupervisor() {
     });
   };
   CAPSULE_ASSIGN_OR_RETURN(supervisor_, store::Supervisor::Start(std::move(options)));
-  return absl::OkStatus();
+  if (options_.fleet.allocators.size() == 1) return absl::OkStatus();
+  // Until the ledger runs, a store without commits is normal.
+  const auto is_serving = [this] {
+    return IsStoreMemberServing() && host_->GetLeader().replica_id.has_value();
+  };
+  return member_control_->Start(
+      {options_.id, options_.fleet.allocators, secrets_.etcd, is_serving, nullptr}, heartbeats_);
 }
 
 Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup) {
@@ -214,25 +222,10 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
               }));
   }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
-  if (supervisor_) SpawnTask(io_context_, ColocateStoreLeader());
   SpawnTask(io_context_, RepeatForever(kCompactionInterval / 50, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
               if (host_->GetLeader().replica_id == options_.id) store_->CompactHistoryIfDue();
             }));
-}
-
-// The leader asks for the etcd leadership, which saves a round trip in each
-// commit. A failed attempt pauses writes, so the time between two doubles within a term.
-Task<void> Replica::ColocateStoreLeader() {
-  for (uint64_t term = 0, interval_count = 0;;) {
-    co_await SleepFor(kStoreLeaderInterval);
-    const LeaderHint leader = host_->GetLeader();
-    if (std::exchange(term, leader.term) != leader.term) interval_count = 0;
-    if (host_->runner().IsLeading() && IsStoreMemberServing() &&
-        std::has_single_bit(++interval_count)) {
-      store_->MoveLeaderToLocalMember();
-    }
-  }
 }
 
 Task<void> Replica::StopOnSignal() {
@@ -281,6 +274,7 @@ void Replica::PostChanges(proto::EncodedChangeBatch batch) {
 proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
   proto::ReplicaHeartbeat heartbeat;
   heartbeat.set_is_ready_to_lead(IsStoreMemberServing());
+  heartbeat.set_is_member_joining(!heartbeat.is_ready_to_lead());
   if (supervisor_) heartbeat.set_store_problem(supervisor_->GetProblem());
   if (const absl::Status error = store_->GetRecentError();
       !error.ok() && heartbeat.store_problem().empty()) {
@@ -309,12 +303,21 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   if (message.heartbeat().incarnation() != 0) {
     release_gate_.RecordHeartbeat(sender, message.protocol_version());
   }
+  if (message.has_probe()) return balancer_->HandleReplicaProbe(sender, message.probe());
   if (message.has_replica_message()) {
     proto::ReplicaMessage body;
     if (!body.ParseFromString(message.replica_message())) return;
     bus_->RecordSender(body.sender_id(), sender);
-    HandleReplicaMessage(std::move(body));
-  } else if (message.has_memory_result()) {
+    return HandleReplicaMessage(std::move(body));
+  }
+  if (CommandRelay::IsAnswer(message)) {
+    command_relay_->RelayAnswer(sender, message, host_->runner().IsLeading());
+  }
+  HandleSwitchMessage(sender, std::move(message));
+}
+
+void Replica::HandleSwitchMessage(Address sender, proto::NodeMessage message) {
+  if (message.has_memory_result()) {
     asio::post(io_context_, [this, message = std::move(message)]() mutable {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
     });
@@ -373,6 +376,15 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return asio::post(io_context_, [this, message = std::move(message)] {
         evidence_collector_->HandleReplicaMessage(message);
       });
+    case proto::ReplicaMessage::kRelayedCommand:
+      return command_relay_->RelayCommand(message.sender_id(),
+                                          std::move(*message.mutable_relayed_command()));
+    case proto::ReplicaMessage::kRelayedAnswer:
+      if (const auto sender = Address::Parse(message.relayed_answer().sender());
+          sender.ok() && CommandRelay::IsAnswer(message.relayed_answer())) {
+        HandleSwitchMessage(*sender, std::move(*message.mutable_relayed_answer()));
+      }
+      return;
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }

@@ -21,10 +21,12 @@
 #include "monitor/monitor_server.h"
 #include "net/event_loop.h"
 #include "replica/backup.h"
+#include "replica/command_relay.h"
 #include "replica/control_server.h"
 #include "replica/etcd_ledger_store.h"
 #include "replica/event_file.h"
 #include "replica/leader_balancer.h"
+#include "replica/member_control.h"
 #include "replica/member_report_exchange.h"
 #include "replica/orphan_collector.h"
 #include "replica/policy_reconciler.h"
@@ -74,7 +76,6 @@ class Replica {
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
   Task<void> StartLedger(std::optional<absl::StatusOr<BackupFile>> backup);
-  Task<void> ColocateStoreLeader();
   Task<void> StopOnSignal();
   // These two are thread-safe.
   bool IsStoreMemberServing() const { return !supervisor_ || supervisor_->is_serving(); }
@@ -83,6 +84,7 @@ class Replica {
   proto::ReplicaHeartbeat MakeHeartbeat();
   // On `liveness_loop_` for a datagram, and otherwise on `bus_loop_`.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
+  void HandleSwitchMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
   const ReplicaOptions options_;
@@ -117,6 +119,8 @@ class Replica {
   std::optional<EventFile> event_file_;
   absl::Status event_file_status_;
   std::optional<LeaderBalancer> balancer_;
+  std::optional<CommandRelay> command_relay_;
+  std::optional<MemberControl> member_control_;
   std::optional<LedgerRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <utility>
 
 #include "capsule/ledger.pb.h"
 #include "fleet/fleet_file.h"
@@ -30,8 +32,54 @@ class ReplicaBus {
     if (peer != peer_addresses_.end()) peer->second = node_address;
   }
 
+  std::optional<uint32_t> FindReplicaId(Address node_address) const {
+    for (const auto& [id, address] : CopyPeerAddresses()) {
+      if (address == node_address) return id;
+    }
+    return std::nullopt;
+  }
+
+  // See OutgoingMessage::route_number. Returns the relay if this call has changed to it.
+  std::optional<uint32_t> SetRoute(Address node_address, uint32_t route_number) {
+    const std::lock_guard lock(mutex_);
+    const auto index = static_cast<ptrdiff_t>(route_number % (peer_addresses_.size() + 1));
+    if (index == 0) {
+      relay_ids_.erase(node_address);
+      return std::nullopt;
+    }
+    const uint32_t id = std::next(peer_addresses_.begin(), index - 1)->first;
+    const auto [entry, is_new] = relay_ids_.try_emplace(node_address, id);
+    return is_new || std::exchange(entry->second, id) != id ? std::optional(id) : std::nullopt;
+  }
+
+  void ClearRoutes() {
+    const std::lock_guard lock(mutex_);
+    relay_ids_.clear();
+  }
+
+  // The leader's commands follow the route of the switch. A memory command does not: its client
+  // tries each replica, and its megabytes would delay the heartbeats between them.
   void SendToNode(Address node_address, proto::NodeMessage message) const {
+    const bool is_command = message.has_configure() || message.has_inspect() ||
+                            message.has_tenant_log_entry() || message.has_tenant_log_holders() ||
+                            message.has_read_tenant_log();
+    const std::optional<uint32_t> relay_id = is_command ? FindRelayId(node_address) : std::nullopt;
+    if (!relay_id) return SendDirectly(node_address, std::move(message));
+    proto::ReplicaMessage relayed;
+    relayed.mutable_relayed_command()->set_node_address(node_address.ToString());
+    *relayed.mutable_relayed_command()->mutable_message() = std::move(message);
+    SendToReplica(*relay_id, std::move(relayed));
+  }
+
+  void SendDirectly(Address node_address, proto::NodeMessage message) const {
     bus_.Send(node_address, std::move(message));
+  }
+
+  // A datagram to each other replica, which reads only `number`.
+  void ProbeOtherReplicas(uint64_t number) const {
+    proto::NodeMessage message;
+    message.mutable_probe()->set_counter(number);
+    for (const auto& [id, address] : CopyPeerAddresses()) bus_.Send(address, message);
   }
 
   // Drops a message for this replica or for one that the fleet file does not list.
@@ -53,6 +101,12 @@ class ReplicaBus {
     return peer_addresses_;
   }
 
+  std::optional<uint32_t> FindRelayId(Address node_address) const {
+    const std::lock_guard lock(mutex_);
+    const auto entry = relay_ids_.find(node_address);
+    return entry == relay_ids_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
   proto::NodeMessage WrapMessage(proto::ReplicaMessage& message) const {
     message.set_sender_id(own_id_);
     proto::NodeMessage wrapped;
@@ -63,7 +117,10 @@ class ReplicaBus {
   MessageBus& bus_;
   uint32_t own_id_;
   mutable std::mutex mutex_;
-  std::map<uint32_t, Address> peer_addresses_;  // Guarded by mutex_.
+  // Guarded by mutex_.
+  std::map<uint32_t, Address> peer_addresses_;
+  // By the node address of a switch.
+  std::map<Address, uint32_t> relay_ids_;
 };
 
 }  // namespace capsule::replica

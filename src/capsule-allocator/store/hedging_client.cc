@@ -8,7 +8,6 @@
 
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
-#include "store/page_vote.h"
 
 namespace capsule::store {
 namespace {
@@ -177,7 +176,7 @@ void HedgingClient::RunConfirmedRead(rpc::Method<Request, Response> method, cons
       RunConfirmedRead(method, request, outvoted_count + 1, callback);
     };
     ConfirmRead(io_context_, channels_, other_indexes, request, *std::move(response),
-                std::move(handle_vote));
+                confirm_revision_, std::move(handle_vote));
   };
   const HedgePolicy policy =
       std::is_same_v<Request, RangeRequest> ? kPagePolicy : kSmallRequestPolicy;

@@ -12,6 +12,7 @@
 #include <list>
 
 #include "store/etcd_transport.h"
+#include "store/page_vote.h"
 
 namespace capsule::store {
 
@@ -45,6 +46,9 @@ class HedgingClient {
   }
 
   // See StoreClient.
+  void SetRevisionConfirmer(ConfirmRevision confirm_revision) {
+    confirm_revision_ = std::move(confirm_revision);
+  }
   void RepeatPendingCalls();
   void LocateLeader();
   void MoveLeaderToLocalMember();
@@ -69,6 +73,7 @@ class HedgingClient {
   EtcdChannels channels_;
   const size_t local_endpoint_index_;
   const bool confirms_reads_;
+  ConfirmRevision confirm_revision_;
   size_t preferred_endpoint_index_;
   // During the callback of a call that is not local: the member that has answered it.
   size_t answering_endpoint_index_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <span>
 
@@ -19,6 +20,7 @@ using etcdserverpb::TxnResponse;
 
 // From the call to the first member to those to the others.
 constexpr Duration kVoteHedgeDelay = std::chrono::milliseconds(5);
+constexpr Duration kHashInterval = std::chrono::milliseconds(50);
 
 void PinRevision(RangeRequest& request, int64_t revision) {
   if (request.revision() == 0) request.set_revision(revision);
@@ -72,6 +74,25 @@ class Vote : public std::enable_shared_from_this<Vote> {
     for (const size_t index : std::span(endpoint_indexes).subspan(1))
       ScheduleCall(index, kVoteHedgeDelay);
     StartCall(endpoint_indexes.front());
+  }
+
+  // `endpoint_index` is for the result.
+  void ScheduleHash(ConfirmRevision confirm_revision, size_t endpoint_index) {
+    hash_timer_.expires_after(kHashInterval);
+    hash_timer_.async_wait([=, self = shared_from_this()](const asio::error_code&) {
+      if (!self->callback_ || self->responses_.size() > 1) return;
+      // The vote is not thread-safe, so the other thread must not be the one to destroy it.
+      const auto on_confirmed = [&io_context = self->io_context_, vote = self->weak_from_this(),
+                                 endpoint_index] {
+        asio::post(io_context, [=] {
+          const auto locked = vote.lock();
+          if (locked && locked->callback_) locked->Finish(VoteResult{true, endpoint_index});
+        });
+      };
+      confirm_revision(self->responses_.front().header().member_id(), self->revision_,
+                       on_confirmed);
+      self->ScheduleHash(confirm_revision, endpoint_index);
+    });
   }
 
  private:
@@ -129,6 +150,7 @@ class Vote : public std::enable_shared_from_this<Vote> {
 
   void Finish(absl::StatusOr<VoteResult> result) {
     const auto finished_callback = std::exchange(callback_, nullptr);
+    hash_timer_.cancel();
     for (const rpc::CallHandle& call : std::exchange(calls_, {})) call.Cancel();
     finished_callback(std::move(result));
   }
@@ -148,6 +170,7 @@ class Vote : public std::enable_shared_from_this<Vote> {
   // member.
   bool is_revision_disputed_ = false;
   std::vector<rpc::CallHandle> calls_;
+  asio::steady_timer hash_timer_{io_context_};
   // Null once it has run.
   std::function<void(absl::StatusOr<VoteResult>)> callback_;
 };
@@ -163,17 +186,20 @@ bool HaveSameEntries(const RangeResponse& left, const RangeResponse& right) {
 
 void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
                  const std::vector<size_t>& endpoint_indexes, TxnRequest request,
-                 TxnResponse response, std::function<void(absl::StatusOr<VoteResult>)> callback) {
-  std::make_shared<Vote>(io_context, channels, std::move(request), std::move(response),
-                         std::move(callback))
-      ->Start(endpoint_indexes);
+                 TxnResponse response, const ConfirmRevision& confirm_revision,
+                 std::function<void(absl::StatusOr<VoteResult>)> callback) {
+  const auto vote = std::make_shared<Vote>(io_context, channels, std::move(request),
+                                           std::move(response), std::move(callback));
+  if (confirm_revision) vote->ScheduleHash(confirm_revision, endpoint_indexes.front());
+  vote->Start(endpoint_indexes);
 }
 
 void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
                  const std::vector<size_t>& endpoint_indexes, RangeRequest request,
-                 RangeResponse response, std::function<void(absl::StatusOr<VoteResult>)> callback) {
+                 RangeResponse response, const ConfirmRevision& confirm_revision,
+                 std::function<void(absl::StatusOr<VoteResult>)> callback) {
   ConfirmRead(io_context, channels, endpoint_indexes, ToTransaction(std::move(request)),
-              ToTransaction(std::move(response)), std::move(callback));
+              ToTransaction(std::move(response)), confirm_revision, std::move(callback));
 }
 
 }  // namespace capsule::store

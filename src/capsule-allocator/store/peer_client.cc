@@ -7,6 +7,13 @@
 #include "allocator_limits/limits.h"
 
 namespace capsule::store {
+namespace {
+
+absl::StatusOr<Address> ParsePeerUrl(const std::string& peer_url) {
+  return Address::Parse(std::string(absl::StripPrefix(peer_url, "https://")));
+}
+
+}  // namespace
 
 std::unique_ptr<httplib::SSLClient> MakePeerClient(Address peer_address, const TlsFiles& tls,
                                                    Duration timeout) {
@@ -27,8 +34,7 @@ std::string DescribeFailure(const httplib::Result& result) {
 
 absl::StatusOr<etcdserverpb::MemberListResponse> FetchMembers(const std::string& peer_url,
                                                               const TlsFiles& tls) {
-  CAPSULE_ASSIGN_OR_RETURN(const Address address,
-                           Address::Parse(std::string(absl::StripPrefix(peer_url, "https://"))));
+  CAPSULE_ASSIGN_OR_RETURN(const Address address, ParsePeerUrl(peer_url));
   const httplib::Result result = MakePeerClient(address, tls, kPeerRequestTimeout)->Get("/members");
   const auto members =
       nlohmann::json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
@@ -45,6 +51,25 @@ absl::StatusOr<etcdserverpb::MemberListResponse> FetchMembers(const std::string&
     member.set_is_learner(entry.value("isLearner", false));
   }
   return list;
+}
+
+absl::StatusOr<DatabaseHash> FetchDatabaseHash(const std::string& peer_url, const TlsFiles& tls,
+                                               int64_t revision) {
+  CAPSULE_ASSIGN_OR_RETURN(const Address address, ParsePeerUrl(peer_url));
+  httplib::Request request;
+  request.method = "GET";
+  request.path = "/members/hashkv";
+  request.body = nlohmann::json{{"revision", revision}}.dump();
+  const httplib::Result result = MakePeerClient(address, tls, kPeerRequestTimeout)->send(request);
+  const auto answer =
+      nlohmann::json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
+  if (!answer.contains("hash")) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "the etcd member at {} has no hash of revision {}: {}", peer_url, revision,
+                     DescribeFailure(result));
+  }
+  return DatabaseHash{answer.at("hash").get<uint32_t>(),
+                      answer.value("compact_revision", int64_t{0})};
 }
 
 }  // namespace capsule::store

@@ -24,4 +24,17 @@ std::string DescribeFailure(const httplib::Result& result);
 absl::StatusOr<etcdserverpb::MemberListResponse> FetchMembers(const std::string& peer_url,
                                                               const TlsFiles& tls);
 
+// Of the records of all revisions that a member has, up to a given one.
+struct DatabaseHash {
+  uint32_t value = 0;
+  // The history before it is gone.
+  int64_t compacted_revision = 0;
+
+  bool operator==(const DatabaseHash&) const = default;
+};
+
+// Fails if the member at `peer_url` has not applied `revision`. It reads its whole database.
+absl::StatusOr<DatabaseHash> FetchDatabaseHash(const std::string& peer_url, const TlsFiles& tls,
+                                               int64_t revision);
+
 }  // namespace capsule::store

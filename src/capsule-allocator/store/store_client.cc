@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/check.h"
+#include "store/watch_reader.h"
 
 namespace capsule::store {
 namespace {
@@ -78,48 +79,6 @@ std::string GetPrefixEnd(std::string prefix) {
   ++prefix.back();
   return prefix;
 }
-
-// Divides the responses of a watch into revisions.
-class WatchReader {
- public:
-  // The watch fails if its member is below `min_revision`.
-  WatchReader(std::function<void(absl::StatusOr<KeyRange>)> callback, int64_t min_revision)
-      : callback_(std::move(callback)), min_revision_(min_revision) {}
-
-  void HandleResponse(etcdserverpb::WatchResponse response) {
-    if (!response.canceled() && response.header().revision() < min_revision_) {
-      return Finish(absl::OutOfRangeError("the store has gone back behind the watch's revision"));
-    }
-    if (response.canceled()) {
-      return Finish(response.compact_revision() != 0
-                        ? absl::OutOfRangeError("etcd has compacted the watch's next revision")
-                        : absl::UnavailableError(response.cancel_reason()));
-    }
-    for (etcdserverpb::WatchResponse::Event& event : *response.mutable_events()) {
-      etcdserverpb::KeyValue& entry = *event.mutable_kv();
-      if (entry.mod_revision() != puts_.revision) ReportPuts();
-      puts_.revision = entry.mod_revision();
-      puts_.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
-    }
-    if (!response.fragment()) ReportPuts();
-  }
-
-  void Finish(const absl::Status& status) {
-    if (!callback_) return;
-    std::exchange(callback_,
-                  nullptr)(status.ok() ? absl::UnavailableError("etcd ended the watch") : status);
-  }
-
- private:
-  void ReportPuts() {
-    if (callback_ && !puts_.entries.empty()) callback_(std::exchange(puts_, {}));
-  }
-
-  // Null after an error.
-  std::function<void(absl::StatusOr<KeyRange>)> callback_;
-  const int64_t min_revision_;
-  KeyRange puts_;
-};
 
 // etcd limits a page only by its keys, so the sizes in `page` have to predict those that follow.
 int64_t ComputeNextPageLimit(const RangeResponse& page) {
@@ -195,11 +154,18 @@ struct StoreClient::Session {
   void ReadThroughLog(const std::string& key, OperationBatcher::Callback callback) {
     RequestOp operation;
     operation.mutable_request_range()->set_key(key);
-    logged_reads.Add(std::move(operation), std::move(callback));
+    logged_reads.Add(std::move(operation),
+                     [this, callback = std::move(callback)](absl::StatusOr<ResponseOp> response,
+                                                            bool was_repeated) {
+                       if (response.ok()) ++logged_read_count;
+                       callback(std::move(response), was_repeated);
+                     });
   }
 
   const asio::io_context::executor_type executor;
   HedgingClient client;
+  // Any thread may read it.
+  std::atomic<uint64_t> logged_read_count = 0;
   // Since the last compaction. Any thread may use these two.
   std::atomic<size_t> written_byte_count = 0;
   std::atomic<TimePoint> compaction_time;
@@ -398,6 +364,14 @@ absl::Status StoreClient::GetRecentError() const {
   status.Update(session_->compaction_status.Get());
   return status;
 }
+
+void StoreClient::SetRevisionConfirmer(ConfirmRevision confirm_revision) {
+  asio::dispatch(session_->executor,
+                 std::bind_front(&HedgingClient::SetRevisionConfirmer, &session_->client,
+                                 std::move(confirm_revision)));
+}
+
+uint64_t StoreClient::GetLoggedReadCount() const { return session_->logged_read_count; }
 
 void StoreClient::RepeatPendingCalls() {
   asio::dispatch(session_->executor, [&client = session_->client] { client.RepeatPendingCalls(); });

@@ -105,6 +105,12 @@ class StoreClient {
   // recently. It covers every client that shares the connections. Thread-safe.
   absl::Status GetRecentError() const;
 
+  // For those clients, a further way to confirm a read. See ConfirmRead().
+  void SetRevisionConfirmer(ConfirmRevision confirm_revision);
+
+  // The reads through the log that have succeeded, of the same clients. Thread-safe.
+  uint64_t GetLoggedReadCount() const;
+
   // Sends each unanswered call to the local member now. etcd drops the requests that it has
   // forwarded to a dead leader, so call it when that leader has a successor.
   void RepeatPendingCalls();

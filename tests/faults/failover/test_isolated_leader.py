@@ -47,19 +47,19 @@ def test_leader_that_stops_hearing_the_switches_gives_way_before_it_times_out():
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_allocator_that_cannot_command_a_switch_does_not_keep_the_cell_after_a_failover(is_killed):
+def test_successor_that_cannot_command_a_switch_changes_its_allocations(is_killed):
     fleet = start_fleet()
-    declining = fleet.wait_for_leader()
-    api = fleet.connect_api(declining)
+    leader = fleet.wait_for_leader()
+    successor = next(node for node in fleet.allocators if node != leader)
+    api = fleet.connect_api(successor)
     allocation = api.create_allocation(rack=0)
     add_filter_rules(
-        f"ip saddr {fleet.get_ip(declining)} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop"
+        f"ip saddr {fleet.get_ip(successor)} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop"
     )
-    api.call("ResizeAllocation", timeout_s=20, allocation_id=allocation.id, row_counts=[64])
 
-    (fleet.kill if is_killed else fleet.terminate)(fleet.wait_for_leader())
+    (fleet.kill if is_killed else fleet.terminate)(leader)
 
     resize = api.try_call(
-        "ResizeAllocation", timeout_s=10, allocation_id=allocation.id, row_counts=[32]
+        "ResizeAllocation", timeout_s=4, allocation_id=allocation.id, row_counts=[32]
     )
     check_promise(resize.ok, f"the resize got {resize}")

@@ -1,7 +1,6 @@
 """Faults of one link, replica or cell that leave the rest of the fleet working."""
 
 import contextlib
-import time
 
 import grpc
 from harness import (
@@ -124,12 +123,17 @@ def test_lost_allocation_of_short_lived_clients_does_not_expire():
     check_promise(not poll_until(use_and_check_expiry, 12), "an allocation in use has expired")
 
 
-def test_leader_that_cannot_command_a_switch_does_not_get_the_leadership_back():
+def test_followers_relay_every_command_of_a_switch_that_the_leader_cannot_command():
     fleet = start_fleet(8, 2)
     leader = fleet.wait_for_leader()
-    api = fleet.connect_api()
+    api = fleet.connect_api(leader)
     allocation = api.create_allocation(rack=0)
     block_commands(fleet, [leader], "s1")
-    api.call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1])
-    time.sleep(4)
-    check_promise(fleet.wait_for_leader() != leader, f"{leader} leads again")
+    # The first follower is the first relay.
+    for row_count, killed_nodes in [(1, []), (2, [min(set(fleet.allocators) - {leader})])]:
+        fleet.kill(*killed_nodes)
+        result = api.try_call(
+            "ResizeAllocation", timeout_s=4, allocation_id=allocation.id, row_counts=[row_count]
+        )
+        check_promise(result.ok, f"the resize to {row_count} rows returned {result}")
+    check_promise("error" not in (output := fleet.try_cli("verify")), f"verify returned {output}")

@@ -8,13 +8,14 @@ from cli_runner import NOTICE_TIMEOUT_S
 from harness import (
     add_filter_rules,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
+    start_process,
     wait_until,
 )
-from harness.store import ETCD_PEER_PORT
+from harness.processes import list_process_tree
+from harness.store import ETCD_CLIENT_PORT, ETCD_PEER_PORT, run_etcdctl, wait_for_etcd_leader
 
 import capsule
 
@@ -53,10 +54,17 @@ class WatchedAllocation:
         check_promise(delay_s < NOTICE_TIMEOUT_S, f"`lost` arrived after {delay_s:.2f} s")
 
 
-@known_bug("B741", is_deterministic=False)
-def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice():
+@pytest.mark.parametrize("is_only_raft", [False, True])
+def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice(is_only_raft):
     watched = WatchedAllocation()
-    watched.drop_leader_packets([*watched.followers, *watched.fleet.switches], "ip length > 1400")
+    condition = "ip length > 1400"
+    if is_only_raft:
+        # Then only the commit index shows the fault.
+        leader_ip = watched.fleet.get_ip(watched.leader)
+        condition += (
+            f" ip saddr {leader_ip} meta l4proto tcp ct original proto-dst {ETCD_PEER_PORT}"
+        )
+    watched.drop_leader_packets([*watched.followers, *watched.fleet.switches], condition)
     # The log entry of this change exceeds 1,400 bytes.
     spec = make_spec(racks={"allowed_racks": [1, *range(2**31, 2**31 + 1023)]})
     watched.fleet.connect_api(watched.leader).start_call("CreateAllocation", spec=spec)
@@ -65,7 +73,6 @@ def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice():
     watched.check_notice_after_kill("s1")
 
 
-@known_bug("B744", is_deterministic=False)
 def test_leader_without_tcp_to_the_switches_does_not_delay_the_notice():
     watched = WatchedAllocation()
     watched.drop_leader_packets(watched.fleet.switches, "ip protocol tcp")
@@ -74,7 +81,30 @@ def test_leader_without_tcp_to_the_switches_does_not_delay_the_notice():
     watched.check_notice_after_kill("s1")
 
 
-@known_bug("B691", is_deterministic=False)
+def test_leader_that_is_cut_off_from_the_store_does_not_delay_the_notice():
+    watched = WatchedAllocation()
+    ports = f"{ETCD_CLIENT_PORT}-{ETCD_PEER_PORT}"
+    watched.drop_leader_packets(
+        watched.followers, f"meta l4proto tcp ct original proto-dst {ports}"
+    )
+
+    watched.check_notice_after_kill("s1")
+
+
+def test_leader_with_a_slow_disk_does_not_delay_the_notice():
+    watched = WatchedAllocation()
+    fleet = watched.fleet
+    etcd_pid = list_process_tree(fleet.processes[watched.leader].pid)[1]
+    options = "-f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=150000"
+    start_process("strace", *options.split(), "-p", etcd_pid)
+
+    def has_replaced_both_leaders():
+        return watched.leader not in (fleet.wait_for_leader(), wait_for_etcd_leader(fleet))
+
+    check_promise(poll_until(has_replaced_both_leaders, 10), f"{watched.leader} still leads")
+    watched.check_notice_after_kill("s1")
+
+
 def test_leader_crash_after_the_restart_of_a_follower_does_not_delay_the_notice():
     watched = WatchedAllocation()
     fleet, follower = watched.fleet, watched.followers[0]
@@ -90,3 +120,19 @@ def test_leader_crash_after_the_restart_of_a_follower_does_not_delay_the_notice(
     time.sleep(0.05)
 
     watched.check_notice_after_kill(watched.leader, "s1")
+
+
+def test_member_that_votes_but_serves_no_client_does_not_delay_the_notice():
+    watched = WatchedAllocation()
+    fleet, (restarted, survivor) = watched.fleet, watched.followers
+    fleet.kill(restarted)
+    # Like a member whose first proposal was lost, which the previous test causes only sometimes.
+    add_filter_rules(f"ip daddr {fleet.get_ip(restarted)} tcp dport {ETCD_CLIENT_PORT} drop")
+    fleet.start(restarted)
+    wait_until(lambda: run_etcdctl(fleet, restarted, "get", "x"), 60)
+
+    fleet.kill(watched.leader)
+
+    result = fleet.connect_api(survivor).try_call("GetTenant", timeout_s=10, name="acme")
+    check_promise(result.ok, f"the call returned {result}")
+    watched.check_notice_after_kill("s1")

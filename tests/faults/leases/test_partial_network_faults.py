@@ -4,16 +4,18 @@ import os
 import time
 
 import pytest
+from google.protobuf.wrappers_pb2 import UInt64Value
 from harness import (
     add_filter_rules,
     check_promise,
     known_bug,
+    make_spec,
     start_fleet,
     start_python,
     wait_until,
 )
 from harness.network import add_nft_rules, clear_filter_rules
-from harness.store import wait_for_etcd_leader
+from harness.store import call_member, run_etcdctl, wait_for_etcd_leader
 
 import capsule
 
@@ -62,7 +64,6 @@ def test_stopped_proxy_and_rejecting_firewall_cost_no_state(first_fault):
     check_promise(epochs == [1] * 12, f"the epochs are {epochs}")
 
 
-@known_bug("B276", is_deterministic=False)
 def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
     fleet = start_fleet(3)
     fleet.create_tenant("acme")
@@ -73,6 +74,24 @@ def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
 
     result = fleet.connect_api(follower).try_call("GetTenant", timeout_s=4, name="acme")
     check_promise(result.ok, f"the call returned {result}")
+
+
+def test_every_allocator_serves_while_the_leader_is_cut_off_from_the_etcd_leader():
+    fleet = start_fleet(3)
+    profile = fleet.create_tenant("acme")
+    leader = fleet.wait_for_leader()
+    follower = next(node for node in fleet.allocators if node != leader)
+    member_id = run_etcdctl(fleet, follower, "endpoint", "status")[0]["Status"]["header"][
+        "member_id"
+    ]
+    request = UInt64Value(value=member_id).SerializeToString()
+    call_member(fleet, leader, "Maintenance/MoveLeader", request)
+    fleet.partition([follower], [leader])
+
+    for node in fleet.allocators:
+        api = fleet.connect_api(node, profile)
+        result = api.try_call("CreateAllocation", timeout_s=10, spec=make_spec())
+        check_promise(result.ok, f"the call to {node} returned {result}")
 
 
 @known_bug("B275", is_deterministic=False)

@@ -124,6 +124,26 @@ def test_damaged_tenant_record_is_not_served(is_listed):
     check_promise(not poll_until(is_tenant_missing, 5), "an existing tenant is reported missing")
 
 
+def test_member_that_serves_no_client_confirms_no_damaged_record():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    # Its supervisor then finds that it does not serve, and only its hash can confirm a read.
+    fleet.kill("a2")
+    add_filter_rules(f"ip daddr {fleet.get_ip('a2')} tcp dport {ETCD_CLIENT_PORT} drop")
+    fleet.start("a2")
+    read_key(fleet, "a2", TENANT_KEY)
+    fleet.kill("a3")
+    api = fleet.connect_api("a1")
+    wait_until(lambda: api.try_call("ListTenants", timeout_s=5).ok)
+    damage_mapped_key(fleet, "a1", TENANT_KEY)
+
+    def is_tenant_missing():
+        result = api.try_call("ListTenants", timeout_s=2)
+        return result.ok and "acme" not in [tenant.name for tenant in result.value.tenants]
+
+    check_promise(not poll_until(is_tenant_missing, 4), "an existing tenant is reported missing")
+
+
 @pytest.mark.parametrize("has_checksum", [False, True], ids=["recent_record", "after_pass"])
 def test_new_member_does_not_copy_a_damaged_database(has_checksum):
     fleet = start_fleet()

@@ -1,0 +1,26 @@
+// What an allocator has observed of its own etcd member.
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "base/timing.h"
+
+namespace capsule::store {
+
+struct MemberHealth {
+  // The member serves, answers and has a Raft leader. Otherwise only `unreachable_ids` is set.
+  bool has_leader = false;
+  bool is_leader = false;
+  // Its commit index has just risen.
+  bool is_current = false;
+  // Its leader is another member, which sends heartbeats and commits nothing.
+  bool is_leader_stalled = false;
+  // The lower and the higher mean time of its disk syncs in the last two measurements. 0: unknown.
+  Duration min_sync_time{};
+  Duration max_sync_time{};
+  // While the member has had no leader for long: the allocators whose members do not answer.
+  std::set<uint32_t> unreachable_ids;
+};
+
+}  // namespace capsule::store
