@@ -15,10 +15,13 @@ If that switch stays down, the first empty switch that gets one of its allocatio
 of those of other failed switches. Only the leader's memory has that choice. A switch that is not empty replaces it too, if it has room for all of
 them and they filled over half of theirs. Smaller sets are still spread, which shares their packet rate.
 
-## Remaining
+If no switch has room for all, `CorrectAssignment` checks each choice: if the largest 15 other lost allocations then have no assignment, and there is one for all 16,
+the choice follows that. It stores nothing, so a new leader continues. Drains use it too.
 
-The placement is still greedy if no switch has room for all, after a failover in the middle of a replacement, and for a lost affinity
-group. No planner covers every case: the new epochs of one failure serve before the next failure is known, and two of them cannot
+## Limits
+
+This is bin packing, and the search is bounded: it tries about 70 placements on the 64 emptiest switches, is left out while over 64 allocations are lost, and
+ignores the members of rack groups. No planner covers every case: the new epochs of one failure serve before the next failure is known, and two of them cannot
 exchange switches without room for a second copy of one. Delaying new epochs in case more switches fail would slow every recovery.
 
 ## Test
@@ -28,7 +31,7 @@ the fix. `RelocationTest.ANewLeaderReturnsLostAllocationsToTheirFormerSwitch` fa
 
 `RelocationTest.EmptySwitchesThatArriveInTurnTakeAllAllocationsOfAsManyFailedOnes` fails without the replacement. So does
 `test_allocations_of_two_crashed_switches_return_on_two_other_switches` in `tests/faults/test_request_known_issues.py`, with empty and with
-occupied switches. `LostReservationTest.LostAllocationsFindTheOnlyAssignmentThatFits` is the expected failure. A lost affinity group returned whole in each of three trials.
+occupied switches. `LostReservationTest.LostAllocationsFindTheOnlyAssignmentThatFits` failed without the check of the choice. A lost affinity group returned whole in each of three trials.
 
 ## Cost
 

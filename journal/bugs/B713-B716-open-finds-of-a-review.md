@@ -1,6 +1,7 @@
 # B713 to B716: open finds of a review
 
-All four come from reading commit dd087699. None was reproduced, and none can lose data or give a wrong answer.
+All four come from reading commit dd087699. None can lose data or give a wrong answer. The fixes of
+[B713](B713-request-overtakes-lost-allocation.md) and [B716](B845-B951-separate-planners.md) have their own files.
 
 | ID | Where | What can happen |
 |---|---|---|

@@ -208,7 +208,6 @@ TEST(LostReservationTest, NoCreateDisplacesAMemberWhoseSwitchIsDown) {
   }
 }
 
-// The expected failure of the known issue B239.
 TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentThatFits) {
   ReservationFleet fleet({.switches_per_cell = 3});
   for (const uint32_t percent : {30, 20, 20, 20}) fleet.CreateMember(1, percent, {});
@@ -217,7 +216,7 @@ TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentThatFits) {
 
   fleet.CrashSwitches({1});
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), 0), "CountLost");
+  EXPECT_EQ(fleet.CountLost(), 0);
 }
 
 // The expected failure of the known issue B368.

@@ -16,6 +16,7 @@
 #include "ledger/ledger_format.h"
 #include "ledger/policy_table.h"
 #include "ledger/publisher.h"
+#include "ledger/switch_failures.h"
 #include "ledger/traffic.h"
 #include "placement/fleet_memory.h"
 
@@ -94,6 +95,8 @@ class LedgerState {
   const AllocationIndex& allocations() const { return allocations_; }
   const placement::FleetMemory& memory() const { return memory_; }
   FailedMoves& failed_moves() { return failed_moves_; }
+  SwitchFailures& switch_failures() { return switch_failures_; }
+  absl::btree_set<SwitchId> TakeGainedSwitchIds() { return memory_.TakeGainedSwitchIds(); }
 
   // The switch still has the contents of `residency`.
   bool IsLive(const proto::Residency& residency) const;
@@ -228,6 +231,7 @@ class LedgerState {
   // The blocks of exactly the live residencies.
   placement::FleetMemory memory_;
   FailedMoves failed_moves_{memory_};
+  SwitchFailures switch_failures_{memory_};
   // One element for each uncommitted mutation.
   std::multiset<SwitchId> uncommitted_switch_ids_;
   // By generation: the loss notices that wait for the commit of its replacement.

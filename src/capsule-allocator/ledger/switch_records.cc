@@ -55,7 +55,14 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
   Mutation::Write& write = mutation.writes.emplace_back();
   write.key = GetSwitchKey(switch_id);
   if (record) write.value = record->SerializeAsString();
+  const bool was_unstable = memory_.IsUnstable(switch_id);
   IndexSwitch(switch_id, record ? &*record : nullptr);
+  if (!was_unstable && memory_.IsUnstable(switch_id)) {
+    context_.RecordEvent(
+        "switch_unstable",
+        "switch {} has failed {} times in {} minutes, and gets only what fits nowhere else",
+        switch_id, SwitchFailures::kUnstableFailureCount, SwitchFailures::kWindow.count());
+  }
   uncommitted_switch_ids_.insert(switch_id);
   mutation.commit_callbacks.emplace_back([this, switch_id, record = std::move(record)] {
     uncommitted_switch_ids_.erase(uncommitted_switch_ids_.find(switch_id));
@@ -68,6 +75,11 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
 void LedgerState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
   ++switch_change_count_;
   if (const proto::SwitchRecord* previous = FindSwitch(switch_id)) {
+    // The restart of a drained switch is planned.
+    if (record != nullptr && record->generation() != previous->generation() &&
+        previous->state() == proto::SWITCH_STATE_UP && !previous->draining()) {
+      switch_failures_.RecordFailure(switch_id, context_.now);
+    }
     const proto::SwitchSpec& spec = previous->spec();
     if (--switch_counts_by_cell_[spec.cell()] == 0) switch_counts_by_cell_.erase(spec.cell());
     switch_addresses_.extract(spec.data_address());
@@ -83,6 +95,7 @@ void LedgerState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* rec
     switches_.Erase(switch_id);
     draining_switch_ids_.erase(switch_id);
     healthy_switch_ids_.erase(switch_id);
+    switch_failures_.Forget(switch_id);
   }
 }
 

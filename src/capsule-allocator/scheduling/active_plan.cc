@@ -217,10 +217,7 @@ std::optional<Room> ActivePlan::FindRoom(const placement::Step& step) const {
                              step.stage_counts)) {
     return std::nullopt;
   }
-  Room room{step.switch_id, host.free_blocks};
-  room.free_blocks.SetReservedCounts(
-      placement::SubtractCounts(ungranted_counts, step.stage_counts));
-  return room;
+  return Room{step.switch_id, host.free_blocks.Restrict(step.stage_counts)};
 }
 
 PlanProgress ActivePlan::FreeBlocksFor(const placement::Step& step) {

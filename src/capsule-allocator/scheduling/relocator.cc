@@ -1,27 +1,19 @@
 #include "scheduling/relocator.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "ledger/elastic_tables.h"
-#include "placement/stage_fit.h"
+#include "placement/assignment.h"
 #include "scheduling/elastic_shrinks.h"
 #include "scheduling/group_moves.h"
 #include "scheduling/lifecycle.h"
+#include "scheduling/relocation_choice.h"
 
 namespace capsule::allocator {
 namespace {
-
-// For lost allocations, in units of about 0.1 us. A failed attempt costs one for each switch.
-constexpr size_t kLookupCost = 8;
-constexpr size_t kPlacementCost = 512;
-constexpr size_t kMaxPlacementCostPerTick = 256 * kPlacementCost;
-// The largest allocations are placed within this time. For the others, requests wait only if
-// less than a switch of memory would be left.
-constexpr Duration kMinBulkPlacementHold = std::chrono::milliseconds(400);
 
 bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
@@ -37,17 +29,6 @@ bool IsFormerSwitchUnheard(const LedgerState& state, const Record& record) {
 bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
   return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
          std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
-}
-
-// Whether the lost allocations of `former_id` should stay together on `switch_id`: it is empty, or
-// it has room for all of them and they fill most of a switch. Spreading those would leave every
-// other switch too little for the allocations of a further failure.
-bool CanReplace(const placement::FleetMemory& memory, SwitchId former_id, SwitchId switch_id) {
-  const placement::SwitchMemory& host = memory.switches().at(switch_id);
-  const placement::StageCounts lost_counts = memory.GetLostCounts(former_id);
-  return host.residents.empty() ||
-         (std::reduce(lost_counts.begin(), lost_counts.end()) > kBlocksPerSwitch / 2 &&
-          std::ranges::equal(lost_counts, host.free_blocks.stage_counts(), std::less_equal()));
 }
 
 // `refusal` is that of a move of `record` alone. `error` is OK if every other step has failed for
@@ -85,6 +66,7 @@ void Relocator::Tick() {
   EraseEndedSearches();
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
+  state_.switch_failures().ForgetExpired(context_.now);
   blocked_affinity_groups_.clear();
   if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
 }
@@ -96,88 +78,6 @@ void Relocator::EraseEndedSearches() {
     search = record && NeedsRelocation(*record) ? std::next(search) : searches_.erase(search);
   }
   search_cursor_ = search == searches_.end() ? 0 : search->first;
-}
-
-void Relocator::PlaceLostAllocations() {
-  if (state_.fleet().recovering()) return bulk_start_time_.reset();
-  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
-  AllocationId cursor = lost_cursor_;
-  size_t failure_count = 0;
-  for (size_t count = unplaced_ids.size(); (count > 0 || !priority_ids_.empty()) &&
-                                           !unplaced_ids.empty() &&
-                                           failure_count < kMaxPlacementsPerTick;) {
-    if (tick_work_.cost >= kMaxPlacementCostPerTick || (bulk_start_time_ && IsLedgerBehind())) {
-      tick_work_.is_interrupted = true;
-      break;
-    }
-    tick_work_.cost += kLookupCost;
-    if (priority_ids_.empty()) --count;
-    const AllocationId id = TakeLostId(cursor);
-    const RecordPointer record = state_.allocations().Find(id);
-    const uint64_t max_free_words = uint64_t{state_.memory().FindMaxFreeCount()} * kBlockWords;
-    if (!record || CountGrantedWords(record->spec().tables()) > max_free_words) continue;
-    // No request can take its room, so it waits for its turn in a tick.
-    const auto search = searches_.find(id);
-    if (FindReservedRack(state_.memory(), *record) &&
-        (search == searches_.end() || !search->second.awaits_move_of_member)) {
-      continue;
-    }
-    Relocate(id);
-    if (unplaced_ids.contains(id)) {
-      ++failure_count;
-      tick_work_.cost += state_.switches().size();
-    } else {
-      ++tick_work_.placed_count;
-      tick_work_.cost += kPlacementCost;
-    }
-  }
-  const bool has_placed_many = tick_work_.placed_count >= kMaxPlacementsPerTick;
-  if (tick_work_.is_interrupted && (has_placed_many || (bulk_start_time_ && IsLedgerBehind()))) {
-    bulk_start_time_ = bulk_start_time_.value_or(context_.now);
-  } else {
-    bulk_start_time_.reset();
-  }
-  if (std::exchange(seen_admission_count_, state_.admission_count()) == state_.admission_count())
-    return;
-  // The serving member of an affinity group has no reservation in the rack that its lost members
-  // wait for, so it moves before a request can take the room of a returning switch.
-  blocked_affinity_groups_.clear();
-  MoveGroupsToReservedRacks(state_);
-}
-
-bool Relocator::IsPlacingInBulk() const {
-  if (!bulk_start_time_ || state_.HasUnrecordedLosses()) return false;
-  if (context_.now - *bulk_start_time_ < kMinBulkPlacementHold) return true;
-  uint64_t free_count = 0;
-  for (const auto& [used_count, switch_id] : state_.memory().accepting_switches())
-    free_count += kBlocksPerSwitch - used_count;
-  return free_count < state_.allocations().unplaced_word_count() / kBlockWords + kBlocksPerSwitch;
-}
-
-bool Relocator::IsLedgerBehind() const {
-  return state_.allocations().unplaced_ids().size() > kMaxPlacementsPerTick &&
-         state_.CountUncommittedAllocations() >= kMaxTransactionKeys / 2;
-}
-
-void Relocator::DetectMassLoss() {
-  const size_t count = state_.allocations().unplaced_ids().size();
-  min_unplaced_count_ = std::min(min_unplaced_count_, count);
-  // The number must double, so that those which fit nowhere are not tried again for each loss.
-  if (count < 2 * min_unplaced_count_ + kMaxPlacementsPerTick) return;
-  min_unplaced_count_ = count;
-  size_cursor_ = {UINT64_MAX, 0};
-}
-
-AllocationId Relocator::TakeLostId(AllocationId& cursor) {
-  DetectMassLoss();
-  if (!priority_ids_.empty()) return priority_ids_.extract(priority_ids_.begin()).value();
-  const auto& sizes = state_.allocations().unplaced_sizes();
-  if (const auto tried = sizes.lower_bound(size_cursor_); tried != sizes.begin()) {
-    size_cursor_ = *std::prev(tried);
-    return size_cursor_.second;
-  }
-  size_cursor_ = {};
-  return TakeNextIds(state_.allocations().unplaced_ids(), cursor, 1).front();
 }
 
 void Relocator::Resume(AllocationId id) {
@@ -230,7 +130,7 @@ void Relocator::DrainSwitch(SwitchId switch_id) {
   const AllocationIndex& index = state_.allocations();
   for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
                                            drains_[switch_id].cursor, kMaxConcurrentDrainMoves)) {
-    if (!CanStartDrainMove(switch_id)) return;
+    if (!CanStartDrainMove(switch_id) || slice_.IsOver()) return;
     const RecordPointer record = index.Find(id);
     if (record && IsChangingInPlace(*record)) skipped_switch_ids_[id] = switch_id;
     Relocate(id);
@@ -292,12 +192,16 @@ absl::Status Relocator::RelocateToFreeMemory(const Record& record,
         const placement::Move move,
         placement::PlanMove(state_.memory(), record.primary().host().switch_id(), record.id(),
                             demand.racks, std::nullopt));
-    TakeSwitch(record, {move.destination, move.layout});
+    TakeSwitch(record,
+               ReviseChoice(context_, state_, record, demand, {move.destination, move.layout}));
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
-  TakeSwitch(record, plan);
+  const bool has_time =
+      state_.allocations().unplaced_ids().size() <= placement::kMaxAssignedCount ||
+      !slice_.IsOver();
+  TakeSwitch(record, has_time ? ReviseChoice(context_, state_, record, demand, plan) : plan);
   return absl::OkStatus();
 }
 
@@ -318,38 +222,6 @@ void Relocator::TakeSwitch(const Record& record, const placement::Plan& plan) {
         record.id(), plan.switch_id);
   }
   StartMove(state_, record, plan.switch_id, record.spec().tables(), plan.layout);
-}
-
-absl::StatusOr<placement::Plan> Relocator::PlanNewEpoch(const Record& record,
-                                                        const placement::Demand& demand) const {
-  std::vector<SwitchId> preferred_ids = {record.former_switch_id()};
-  if (const auto replacement = replacement_switch_ids_.find(record.former_switch_id());
-      replacement != replacement_switch_ids_.end()) {
-    preferred_ids.push_back(replacement->second);
-  }
-  placement::Demand preferred = demand;
-  for (const SwitchId switch_id : preferred_ids) {
-    if (!AcceptsPlacements(state_, switch_id)) continue;
-    const placement::SwitchMemory& host = state_.memory().switches().at(switch_id);
-    if (const auto former = FindFormerBlocks(record); former && host.Accepts(demand.racks)) {
-      if (auto layout = placement::FitSameStages(host.free_blocks, *former))
-        return placement::Plan{switch_id, *std::move(layout)};
-    }
-    preferred.switch_id = switch_id;
-    if (auto plan = placement::PlanCreate(state_.memory(), preferred); plan.ok()) return plan;
-  }
-  return placement::PlanCreate(state_.memory(), demand);
-}
-
-void Relocator::RecordReplacement(const Record& record, SwitchId switch_id) {
-  const SwitchId former_id = record.former_switch_id();
-  if (former_id == 0 || !CanReplace(state_.memory(), former_id, switch_id) ||
-      !replacement_switch_ids_.try_emplace(former_id, switch_id).second) {
-    return;
-  }
-  const AllocationIdSet& ids = state_.allocations().GetSwitchUsage(former_id).unplaced_ids;
-  priority_ids_.insert(ids.begin(), ids.end());
-  priority_ids_.erase(record.id());
 }
 
 void Relocator::FinishCreate(Record record, const absl::Status& refusal) {

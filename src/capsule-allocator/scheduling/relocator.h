@@ -69,6 +69,15 @@ class Relocator {
     // Set once a move has had no destination but one that an earlier move has failed to reach.
     std::string blocked_reason;
   };
+  // Of PlaceLostAllocations over all lost allocations, which may take several ticks.
+  struct Pass {
+    AllocationId cursor = 0;
+    size_t remaining_count = 0;
+    // It has met one that has failed before, and has no reserved room. Requests then wait for it.
+    bool has_failed_allocation = false;
+    // Those that have gained room. An allocation that has failed before can fit no other.
+    absl::btree_set<SwitchId> switch_ids = {};
+  };
   // Of PlaceLostAllocations, since the last tick.
   struct PlacementWork {
     size_t cost = 0;
@@ -79,6 +88,8 @@ class Relocator {
   bool NeedsRelocation(const Record& record) const;
   bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
+  // In the pass, which skips the lost allocations that cannot use the freed memory.
+  bool IsWorthTrying(AllocationId id);
   void DetectMassLoss();
   // Many placements wait, and more would delay the commits of other changes.
   bool IsLedgerBehind() const;
@@ -113,6 +124,10 @@ class Relocator {
   RequestLog& requests_;
   GroupMover group_mover_;
   AllocationId lost_cursor_ = 0;
+  std::optional<Pass> pass_;
+  // When a pass was last interrupted. Requests wait for a run of them only until the deadline.
+  TimePoint long_pass_time_;
+  TimePoint pass_hold_deadline_;
   PlacementWork tick_work_;
   // Since then each PlaceLostAllocations has left allocations untried that are likely to fit.
   std::optional<TimePoint> bulk_start_time_;

@@ -91,6 +91,12 @@ void FreeBlocks::SetReservedCounts(const StageCounts& counts) {
   }
 }
 
+FreeBlocks FreeBlocks::Restrict(const StageCounts& counts) const {
+  FreeBlocks copy = *this;
+  copy.SetReservedCounts(SubtractCounts(CountUngrantedBlocks(), counts));
+  return copy;
+}
+
 BlockId FreeBlocks::GrantFromStage(uint32_t stage, uint32_t array_count) {
   constexpr uint32_t kMasksPerStage = kBlocksPerStage / kMaskBits;
   // Wide tables fill the indexes from the bottom and narrow ones from the top, so that the narrow

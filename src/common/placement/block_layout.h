@@ -106,6 +106,9 @@ class FreeBlocks {
   // Leaves up to `counts` free blocks of each stage out of stage_counts() and total_count(), so
   // that no plan uses them. Replaces the previous call. Grant() requires a stage count above 0.
   void SetReservedCounts(const StageCounts& counts);
+  // A copy in which only `counts` blocks of each stage are available, reserved or not.
+  FreeBlocks Restrict(const StageCounts& counts) const;
+
   // With the reserved blocks.
   StageCounts CountUngrantedBlocks() const { return AddCounts(stage_counts_, reserved_counts_); }
 

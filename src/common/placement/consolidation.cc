@@ -40,7 +40,7 @@ std::optional<Move> PlanMoveToFullerSwitch(const FleetMemory& memory, SwitchFull
       if (entry <= source || remaining_count-- == 0) break;
       const SwitchMemory& destination = memory.switches().at(entry.second);
       if (HasLoadHeadroom(destination, resident, policy) &&
-          !memory.HasMoveFailed(source.second, entry.second) &&
+          !memory.HasMoveFailed(source.second, entry.second) && !memory.IsAvoided(entry.second) &&
           CanReceive(entry.second, destination, demand)) {
         return Move{id, source.second, entry.second,
                     FitLayout(destination.free_blocks, demand.block_counts, {}).value()};

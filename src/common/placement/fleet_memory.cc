@@ -97,6 +97,8 @@ void FleetMemory::UpdateIndex(SwitchId switch_id, SwitchMemory& memory) {
   if (used_count == memory.indexed_used_count) return;
   if (memory.indexed_used_count) accepting_switches_.erase({*memory.indexed_used_count, switch_id});
   if (used_count) accepting_switches_.emplace(*used_count, switch_id);
+  if (used_count && *used_count < memory.indexed_used_count.value_or(UINT32_MAX))
+    gained_ids_.insert(switch_id);
   memory.indexed_used_count = used_count;
 }
 
@@ -180,6 +182,14 @@ void FleetMemory::SetMoveFailed(SwitchId source, SwitchId destination, bool has_
   }
 }
 
+void FleetMemory::SetUnstable(SwitchId switch_id, bool is_unstable) {
+  if (is_unstable) {
+    unstable_ids_.insert(switch_id);
+  } else {
+    unstable_ids_.erase(switch_id);
+  }
+}
+
 std::vector<SwitchId> FleetMemory::ListFailedDestinations(SwitchId source) const {
   std::vector<SwitchId> ids;
   for (auto pair = failed_moves_.lower_bound({source, 0});
@@ -206,6 +216,7 @@ FleetMemory FleetMemory::CopyWithoutResidents() const {
   FleetMemory copy;
   copy.lost_totals_ = lost_totals_;
   copy.accepting_switches_ = accepting_switches_;
+  copy.unstable_ids_ = unstable_ids_;
   copy.spare_count_ = spare_count_;
   copy.total_load_ = total_load_;
   for (const auto& [id, memory] : switches_) {

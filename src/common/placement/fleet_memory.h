@@ -11,6 +11,7 @@
 #include <iterator>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "placement/block_layout.h"
@@ -188,6 +189,17 @@ class FleetMemory {
     return failed_moves_.contains({source, destination});
   }
   std::vector<SwitchId> ListFailedDestinations(SwitchId source) const;
+  // The same for any move to or placement on an unstable switch, while at most half are unstable.
+  void SetUnstable(SwitchId switch_id, bool is_unstable);
+  bool IsUnstable(SwitchId switch_id) const { return unstable_ids_.contains(switch_id); }
+  bool HasAvoidedSwitches() const {
+    return !unstable_ids_.empty() && 2 * unstable_ids_.size() <= switches_.size();
+  }
+  bool IsAvoided(SwitchId switch_id) const { return HasAvoidedSwitches() && IsUnstable(switch_id); }
+
+  // The switches that may have gained free blocks, or begun to accept placements, since the last
+  // call.
+  absl::btree_set<SwitchId> TakeGainedSwitchIds() { return std::exchange(gained_ids_, {}); }
 
   // An allocation whose change in progress frees blocks of the switch when it ends.
   std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
@@ -253,6 +265,8 @@ class FleetMemory {
   absl::btree_multiset<AllocationId> requester_ids_;
   // Pairs of source and destination.
   absl::btree_set<std::pair<SwitchId, SwitchId>> failed_moves_;
+  absl::btree_set<SwitchId> unstable_ids_;
+  absl::btree_set<SwitchId> gained_ids_;
   // Those of ReserveLostBlocks, and their sums. A copy for planning has only the sums.
   absl::flat_hash_map<AllocationId, Reservation> lost_reservations_;
   absl::flat_hash_map<SwitchId, LostTotals> lost_totals_;

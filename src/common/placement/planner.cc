@@ -133,6 +133,7 @@ std::optional<Move> PlanRebalance(const FleetMemory& memory, SwitchId source, do
     const Demand demand = GetCurrentDemand(resident);
     for (const auto& [destination, candidate] : memory.switches()) {
       if (metric == LoadMetric::kCoreShare && candidate.has_delays) continue;
+      if (memory.IsAvoided(destination) || memory.HasMoveFailed(source, destination)) continue;
       const double new_peak = std::max(peak - load, GetLoad(candidate, metric) + load);
       const bool is_better =
           new_peak < best_peak || (best && new_peak == best_peak && id < best->allocation_id);

@@ -22,6 +22,8 @@ struct Demand {
   // The switches planned for the other shards of a new set.
   std::vector<SwitchId> excluded_switch_ids = {};
   double packets_per_s = 0;
+  // ChooseSwitch sets it for its first try.
+  bool avoids_unstable_switches = false;
   // Requests are spread over the switches that keep this many blocks free. When none would, they
   // are packed tightly, which keeps large gaps for large requests. Only the comparison in
   // bench/placement sets another value; see journal/placement.md.

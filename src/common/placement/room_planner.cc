@@ -73,7 +73,7 @@ class Search {
     return std::nullopt;
   }
 
-  bool has_avoided_move() const { return trial_.has_avoided_move(); }
+  bool has_avoided_risk() const { return trial_.has_avoided_risk(); }
 
  private:
   static std::pair<bool, uint32_t> GetRank(const Option& option) {
@@ -229,8 +229,8 @@ class Decider {
 
   RoomDecision Decide() {
     RoomDecision decision = ComparePlans();
-    if (!decision.plan && !decision.blocker_id && has_avoided_move_) {
-      avoids_failed_moves_ = false;
+    if (!decision.plan && !decision.blocker_id && has_avoided_risk_) {
+      avoids_risks_ = false;
       decision = ComparePlans();
     }
     decision.awaits_reservations = !decision.plan && !decision.blocker_id &&
@@ -270,12 +270,12 @@ class Decider {
   // With the first of `move_counts` that has one, as its limit.
   std::optional<RoomPlan> FindPlan(Outlook outlook, bool may_shrink,
                                    std::initializer_list<uint32_t> move_counts) {
-    Search search(memory_, goal_, {outlook, may_shrink, avoids_failed_moves_}, work_);
+    Search search(memory_, goal_, {outlook, may_shrink, avoids_risks_}, work_);
     for (const uint32_t move_count : move_counts) {
       if (move_count > goal_.max_move_count) break;
       if (auto plan = search.FindPlan(move_count)) return plan;
     }
-    has_avoided_move_ |= search.has_avoided_move();
+    has_avoided_risk_ |= search.has_avoided_risk();
     return std::nullopt;
   }
 
@@ -283,8 +283,8 @@ class Decider {
   const Goal& goal_;
   const bool may_shrink_;
   SearchWork work_;
-  bool avoids_failed_moves_ = true;
-  bool has_avoided_move_ = false;
+  bool avoids_risks_ = true;
+  bool has_avoided_risk_ = false;
 };
 
 }  // namespace

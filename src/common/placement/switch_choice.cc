@@ -29,6 +29,7 @@ std::optional<SwitchId> FindCheapestSwitch(const FleetMemory& memory, const Dema
       break;
     const SwitchMemory& candidate = memory.switches().at(id);
     const std::pair rank(get_cost(free_count, candidate.packets_per_s), id);
+    if (demand.avoids_unstable_switches && memory.IsUnstable(id)) continue;
     if (id != excluded && (!best || rank < *best) && CanReceive(id, candidate, demand)) best = rank;
   }
   return best ? std::optional(best->second) : std::nullopt;
@@ -103,8 +104,9 @@ std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& de
                                      std::optional<SwitchId> excluded) {
   const std::vector<SwitchId> avoided_ids =
       excluded ? memory.ListFailedDestinations(*excluded) : std::vector<SwitchId>();
-  if (!avoided_ids.empty()) {
+  if (!avoided_ids.empty() || memory.HasAvoidedSwitches()) {
     Demand preferred = demand;
+    preferred.avoids_unstable_switches = memory.HasAvoidedSwitches();
     std::ranges::copy(avoided_ids, std::back_inserter(preferred.excluded_switch_ids));
     if (const auto id = ChooseEligibleSwitch(memory, preferred, excluded)) return id;
   }

@@ -26,7 +26,7 @@ double GetLoad(const auto& subject, LoadMetric metric) {
 double ComputeMeanLoad(const FleetMemory& memory, LoadMetric metric);
 
 // The best switch, other than `excluded`, that has room for the whole of `demand`. One that a move
-// from `excluded` has failed to reach is the last choice.
+// from `excluded` has failed to reach, or an unstable one, is the last choice.
 std::optional<SwitchId> ChooseSwitch(const FleetMemory& memory, const Demand& demand,
                                      std::optional<SwitchId> excluded);
 

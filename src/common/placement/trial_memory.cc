@@ -18,9 +18,10 @@ constexpr uint64_t kFitWork = 3;
 
 TrialSwitch::TrialSwitch(const FleetMemory& memory, SwitchId id, const TrialOptions& options)
     : id_(id), memory_(&memory.switches().at(id)), may_shrink_(options.may_shrink) {
-  Release(AddCounts(memory_->free_blocks.CountUngrantedBlocks(), memory_->shrinking_counts));
+  Release(memory_->free_blocks.CountUngrantedBlocks());
+  if (options.outlook >= Outlook::kCurrent) Release(memory_->shrinking_counts);
   Take(memory.GetLostCounts(id));
-  if (options.outlook != Outlook::kCurrent) Release(memory_->releasing_counts);
+  if (options.outlook >= Outlook::kSettled) Release(memory_->releasing_counts);
   if (options.outlook != Outlook::kUnreserved) Take(memory_->reserved_counts);
   if (may_shrink_) surplus_counts_ = memory_->surplus_counts;
   initial_room_count_ = SumCounts(GetRoom());
@@ -86,9 +87,14 @@ void TrialSwitch::LimitFreeBlocks(const TrialSwitch& other) {
 
 TrialMemory::TrialMemory(const FleetMemory& memory, const TrialOptions& options, SearchWork& work)
     : memory_(memory), options_(options), work_(work) {
-  switches_.reserve(memory.accepting_switches().size());
-  for (const auto& [id, host] : memory.switches()) {
-    if (!host.accepts_placements) continue;
+  std::vector<SwitchId> ids;
+  for (const auto& [used_count, id] : memory.accepting_switches()) {
+    if (ids.size() == options.max_switch_count) break;
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  switches_.reserve(ids.size());
+  for (const SwitchId id : ids) {
     order_.push_back(&switches_.emplace_back(memory, id, options));
     total_room_count_ += switches_.back().initial_room_count();
   }
@@ -104,7 +110,8 @@ uint32_t TrialMemory::FindMaxRoomCount(SwitchId excluded) const {
 }
 
 TrialSwitch* TrialMemory::FindSwitch(SwitchId id) {
-  return &*std::ranges::lower_bound(switches_, id, {}, &TrialSwitch::id);
+  const auto found = std::ranges::lower_bound(switches_, id, {}, &TrialSwitch::id);
+  return found != switches_.end() && found->id() == id ? &*found : nullptr;
 }
 
 TrialSwitch* TrialMemory::ChooseFirstDestination(const Mover& mover,
@@ -129,8 +136,9 @@ bool TrialMemory::CanReceive(const TrialSwitch& host, const Mover& mover,
     }
   }
   const bool is_avoided =
-      options_.avoids_failed_moves && memory_.HasMoveFailed(mover.source, host.id());
-  has_avoided_move_ |= is_avoided;
+      options_.avoids_risks &&
+      (memory_.HasMoveFailed(mover.source, host.id()) || memory_.IsAvoided(host.id()));
+  has_avoided_risk_ |= is_avoided;
   return !is_avoided;
 }
 

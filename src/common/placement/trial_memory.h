@@ -18,6 +18,8 @@ struct SearchWork {
 };
 
 enum class Outlook : uint8_t {
+  // Only the blocks that are free now.
+  kImmediate,
   // The shrinks of elastic allocations that are in progress have ended.
   kCurrent,
   // So has every other change.
@@ -29,7 +31,10 @@ enum class Outlook : uint8_t {
 struct TrialOptions {
   Outlook outlook = Outlook::kCurrent;
   bool may_shrink = false;
-  bool avoids_failed_moves = true;
+  // Excludes the failed pairs of switches, and moves to unstable switches.
+  bool avoids_risks = true;
+  // The trial has so many of the emptiest switches.
+  size_t max_switch_count = SIZE_MAX;
 };
 
 // An allocation that needs another switch.
@@ -92,11 +97,13 @@ class TrialMemory {
   SearchWork& work() { return work_; }
   // Those that accept placements, with the most room first.
   const std::vector<TrialSwitch*>& switches() const { return order_; }
+  // Null unless it is one of those.
+  TrialSwitch* FindSwitch(SwitchId id);
   // The most room on one of those, other than `excluded`.
   uint32_t FindMaxRoomCount(SwitchId excluded) const;
   uint64_t total_room_count() const { return total_room_count_; }
-  // A destination had room, but `avoids_failed_moves` excluded it.
-  bool has_avoided_move() const { return has_avoided_move_; }
+  // A destination had room, but `avoids_risks` excluded it.
+  bool has_avoided_risk() const { return has_avoided_risk_; }
 
   // Appends a step for `mover` at its smallest to `moves`, and takes its room. `cursor` counts the
   // destinations that have been tried. Returns false if no further one has room.
@@ -108,7 +115,6 @@ class TrialMemory {
   std::optional<std::vector<Step>> AssignMovers(std::span<const Mover> movers, bool backtracks);
 
  private:
-  TrialSwitch* FindSwitch(SwitchId id);
   // Of a mover that follows `moves`. May be null.
   TrialSwitch* ChooseFirstDestination(const Mover& mover, const std::vector<Step>& moves);
   bool CanReceive(const TrialSwitch& host, const Mover& mover, const std::vector<Step>& moves);
@@ -122,7 +128,7 @@ class TrialMemory {
   uint64_t total_room_count_ = 0;
   // The RackFilter::shard_set_id for each of the `moves` that AppendMove has built.
   std::vector<AllocationId> moved_shard_set_ids_;
-  bool has_avoided_move_ = false;
+  bool has_avoided_risk_ = false;
 };
 
 }  // namespace capsule::placement

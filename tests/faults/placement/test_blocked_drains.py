@@ -1,6 +1,6 @@
 """A drain ends if a destination has room, and otherwise names what blocks it."""
 
-from harness import STAGE_WORDS, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import STAGE_WORDS, check_promise, poll_until, start_fleet, wait_until
 from placement_setup import create_allocation, get_switch_status, resize_allocation
 
 
@@ -8,7 +8,6 @@ def start_drain(api, switch_id):
     api.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": switch_id})
 
 
-@known_bug("B826")
 def test_drain_to_an_empty_switch_ends():
     fleet = start_fleet(2, allocator_count=1)
     api = fleet.connect_api()

@@ -6,7 +6,6 @@ from harness import (
     STAGE_COUNT,
     STAGE_WORDS,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -94,7 +93,6 @@ def test_lost_shard_serves_once_every_switch_has_returned():
         check_placement(api, allocation)
 
 
-@known_bug("B713", is_deterministic=False)
 def test_freed_memory_goes_to_lost_allocations_before_queued_creates():
     region_count, row_count = 5, 1024
     fleet = start_fleet(3, allocator_count=1)
@@ -125,7 +123,6 @@ def test_freed_memory_goes_to_lost_allocations_before_queued_creates():
         check_placement(api, allocation)
 
 
-@known_bug("B863", is_deterministic=False)
 def test_switch_that_keeps_crashing_gets_no_new_allocations():
     fleet = start_fleet(3, allocator_count=1)
     api = fleet.connect_api()

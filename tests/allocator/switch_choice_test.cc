@@ -1,0 +1,115 @@
+// Which switch a lost, draining or new allocation gets while others need one too, or switches fail.
+#include "allocator/fleet_fixture.h"
+#include "ledger/switch_failures.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Change = proto::ChangeSwitchRequest;
+
+constexpr uint32_t kPercentRows = kBlocksPerStage / 100 * kBlockWords;
+
+bool DrainsFirstSwitch(RunningFleet& fleet) {
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  fleet.RunFor(seconds(2));
+  return fleet.GetCellStatus().switches(0).allocation_count() == 0;
+}
+
+void RestartSwitchRepeatedly(RunningFleet& fleet, SwitchId switch_id, size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    fleet.KillSupervisedSwitch(switch_id);
+    fleet.RestartSwitch(switch_id);
+    fleet.RunFor(seconds(1));
+  }
+}
+
+TEST(SwitchChoiceTest, AllocationsThatFilledASwitchDrainToAnEmptyOne) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    RunningFleet fleet({.switches_per_cell = 2});
+    fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 2));
+    std::mt19937 random(seed);
+    std::vector<proto::Allocation> allocations(seed % 2 == 0 ? 6 : 70);
+    for (proto::Allocation& allocation : allocations)
+      allocation = fleet.Create(100, 1 + random() % kStageCount);
+    // Growths give layouts that moves in ID order would not.
+    for (int index = 0; index < 200; ++index) {
+      proto::Allocation& allocation = allocations[random() % 6];
+      const uint32_t row_count = allocation.spec().tables(0).row_count() + random() % 8000;
+      const proto::LedgerResponse response = fleet.Run(MakeResize(allocation, {row_count}));
+      if (response.has_change()) allocation = response.change().allocation();
+    }
+    proto::LedgerRequest addition = MakeSwitchChange(Change::ACTION_ADD, 2);
+    addition.mutable_change_switch()->set_skip_fill(true);
+    fleet.Run(addition);
+
+    EXPECT_TRUE(DrainsFirstSwitch(fleet)) << "seed " << seed;
+  }
+}
+
+TEST(SwitchChoiceTest, ADrainFindsTheOnlyAssignmentThatFits) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  for (const uint32_t percent : {30, 20, 20, 20})
+    fleet.CreateOn(1, percent * kPercentRows, kStageCount);
+  fleet.CreateInRack(1, 61 * kPercentRows, kStageCount);
+  fleet.CreateInRack(2, 51 * kPercentRows, kStageCount);
+  EXPECT_TRUE(DrainsFirstSwitch(fleet));
+}
+
+TEST(SwitchChoiceTest, LostAllocationsThatFitNowhereLetNoRequestOvertakeAnother) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  fleet.CreateInRack(1, kStageWords, kStageCount);
+  fleet.CreateInRack(0, kStageWords - 5 * kPercentRows, kStageCount);
+  std::vector<proto::Allocation> regions(5);
+  for (proto::Allocation& region : regions)
+    region = fleet.CreateInRack(0, kPercentRows, kStageCount);
+  for (int index = 0; index < 1000; ++index) fleet.CreateInRack(2, 1);
+  std::vector<proto::Allocation> lost(regions.size());
+  for (proto::Allocation& allocation : lost) allocation = fleet.Create(kPercentRows, kStageCount);
+  fleet.KillSupervisedSwitch(3);
+  fleet.RunFor(seconds(1));
+  proto::LedgerRequest create = MakeCreate(kPercentRows, kStageCount, 2);
+  create.mutable_create()->set_queue_timeout_ms(5000);
+  const auto call = fleet.Submit(create);
+
+  for (const proto::Allocation& region : regions) {
+    fleet.RunChange(MakeDelete(region));
+    fleet.RunFor(milliseconds(230));
+  }
+
+  EXPECT_FALSE(call->response);
+  for (const proto::Allocation& allocation : lost) EXPECT_EQ(fleet.Get(allocation).switch_id(), 1);
+}
+
+TEST(SwitchChoiceTest, ASwitchThatKeepsFailingGetsOnlyWhatFitsNowhereElse) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = fleet.CreateOn(3, 100);
+  for (const SwitchId switch_id : {1, 2})
+    fleet.CreateInRack(switch_id - 1, kStageWords / 2, kStageCount);
+  RestartSwitchRepeatedly(fleet, 3, SwitchFailures::kUnstableFailureCount - 1);
+  EXPECT_EQ(fleet.Get(allocation).switch_id(), 3);
+
+  RestartSwitchRepeatedly(fleet, 3, 1);
+
+  EXPECT_EQ(fleet.event_counts["switch_unstable"], 1);
+  EXPECT_NE(fleet.Get(allocation).switch_id(), 3);
+  fleet.KillReplica(fleet.FindLeader().value());
+  EXPECT_NE(fleet.Create(100).switch_id(), 3);
+  EXPECT_EQ(fleet.Create(kStageWords, kStageCount).switch_id(), 3);
+}
+
+TEST(SwitchChoiceTest, ASwitchIsStableAgainAfterAWindowWithoutAFailure) {
+  placement::FleetMemory memory;
+  SwitchFailures failures(memory);
+  for (const int minute : {0, 5, 11})
+    failures.RecordFailure(1, kStartTime + std::chrono::minutes(minute));
+  EXPECT_FALSE(memory.IsUnstable(1));
+  const TimePoint last_time = kStartTime + std::chrono::minutes(12);
+  failures.RecordFailure(1, last_time);
+  failures.ForgetExpired(last_time + SwitchFailures::kWindow - seconds(1));
+  EXPECT_TRUE(memory.IsUnstable(1));
+  failures.ForgetExpired(last_time + SwitchFailures::kWindow);
+  EXPECT_FALSE(memory.IsUnstable(1));
+}
+
+}  // namespace
+}  // namespace capsule::allocator
