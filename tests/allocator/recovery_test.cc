@@ -173,6 +173,63 @@ TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfACrashLoop) {
   EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), allocation.epoch());
 }
 
+proto::Allocation ClearManaged(RunningFleet& fleet, const proto::Allocation& allocation) {
+  proto::LedgerRequest clear = MakeUpdate(allocation);
+  clear.mutable_update()->set_cleared_epoch(allocation.epoch());
+  return fleet.RunChange(clear).allocation();
+}
+
+proto::Allocation CreateManaged(RunningFleet& fleet) {
+  proto::LedgerRequest create = MakeCreate(100);
+  create.mutable_create()->mutable_spec()->set_is_managed(true);
+  return fleet.RunChange(create).allocation();
+}
+
+TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfAClear) {
+  RunningFleet fleet;
+  proto::Allocation allocation = CreateManaged(fleet);
+  const MemoryStore backup = fleet.store;
+  RestoreAndRecover(fleet, backup);
+  allocation = fleet.WaitUntilServing(allocation, 2);
+  for (int clear_count = 0; clear_count < 10; ++clear_count) {
+    allocation = ClearManaged(fleet, allocation);
+    ASSERT_LE(allocation.epoch(), fleet.GetUnixTimeMs() / 1000);
+  }
+  RestoreAndRecover(fleet, backup);
+  EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), allocation.epoch());
+}
+
+TEST(RecoveryTest, NeitherAGrowthNorAGroupPlacesAnEpochAheadOfTheClock) {
+  for (const bool grows : {true, false}) {
+    SCOPED_TRACE(grows);
+    RunningFleet fleet;
+    proto::LedgerRequest create = MakeCreate(100);
+    create.mutable_create()->mutable_spec()->set_is_managed(true);
+    proto::Allocation allocation;
+    if (grows) {
+      allocation = fleet.RunChange(create).allocation();
+    } else {
+      create.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+      allocation = fleet.RunChange(create).allocation();
+      create.mutable_create()->set_request_id(MakeCreate(1).create().request_id());
+      fleet.RunChange(create);
+    }
+    RestoreAndRecover(fleet, MemoryStore(fleet.store));
+    fleet.RunFor(seconds(5));
+    allocation = fleet.WaitUntilServing(allocation, 2);
+    while (allocation.epoch() < fleet.GetUnixTimeMs() / 1000)
+      allocation = ClearManaged(fleet, allocation);
+    allocation = ClearManaged(fleet, allocation);
+
+    fleet.KillSupervisedSwitch(allocation.switch_id());
+    fleet.RunFor(milliseconds(100));
+    if (grows) fleet.RunChange(MakeResize(allocation, {200}));
+
+    const uint32_t epoch = fleet.WaitUntilServing(allocation, allocation.epoch() + 1).epoch();
+    EXPECT_LE(epoch, fleet.GetUnixTimeMs() / 1000);
+  }
+}
+
 TEST(RecoveryTest, ASlowWallClockReusesNoEpochOrId) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);

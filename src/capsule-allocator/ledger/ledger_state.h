@@ -70,6 +70,10 @@ class LedgerState {
   // Why the contents of `residency`, which is not live, are gone.
   std::string DescribeFailure(const proto::Residency& residency) const;
 
+  // A recovery takes its epochs from the clock in seconds, so no epoch may start ahead of that
+  // clock. Check it before `record` gets a switch for `epoch`, or is cleared into it.
+  bool IsEpochTooEarly(const Record& record, uint32_t epoch) const;
+
   // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
   // before their commit: the number must not go to different contents if that commit never happens.
   static uint64_t GetNextRevision(const Record& record) { return (record.revision() | 1) + 1; }

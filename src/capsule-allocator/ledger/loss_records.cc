@@ -1,4 +1,6 @@
 // The part of LedgerState that derives the loss of an allocation from the record of its switch.
+#include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "ledger/ledger_state.h"
@@ -16,6 +18,15 @@ void MarkLost(Record& record, std::string reason, int64_t unix_time_ms) {
   record.set_loss_reason(std::move(reason));
   record.set_loss_unix_ms(unix_time_ms);
   record.set_revision(LedgerState::GetNextRevision(record));
+}
+
+bool LedgerState::IsEpochTooEarly(const Record& record, uint32_t epoch) const {
+  // A larger lead means that the clock has been set back.
+  constexpr int64_t kMaxLeadS = 2;
+  const int64_t unix_time_ms = context_.options.get_unix_time_ms();
+  const int64_t lead_s = epoch - std::max(unix_time_ms, context_.GetSteadyTimeMs()) / 1000;
+  return lead_s > 0 &&
+         (lead_s <= kMaxLeadS || std::abs(unix_time_ms - record.loss_unix_ms()) < 1000);
 }
 
 bool LedgerState::HasUnrecordedLoss(const Record& record) const {

@@ -33,6 +33,14 @@ Tables ListQuotaTables(const proto::AllocationSpec& spec) {
   return tables;
 }
 
+// For a change that would start an epoch of `record` too early.
+AttemptResult WaitForClock(const Context& context, const Record& record) {
+  constexpr Duration kClockCheckInterval = std::chrono::milliseconds(50);
+  AttemptResult result = WaitFor(record.id());
+  result.retry_time = context.now + kClockCheckInterval;
+  return result;
+}
+
 }  // namespace
 
 AttemptResult ChangeHandler::Attempt(PendingChange& change) {
@@ -155,6 +163,8 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   if (record.has_primary()) return ResizeOnSwitch(change, std::move(record), tables);
   const bool grows = HasMoreRows(tables, current);
   if (grows && !AwaitsPlacement(record)) return WaitFor(record.id());
+  if (grows && state_.IsEpochTooEarly(record, record.epoch()))
+    return WaitForClock(context_, record);
   *record.mutable_spec()->mutable_tables() = std::move(tables);
   return grows ? Place(change, std::move(record)) : FinishInLedger(std::move(record));
 }
@@ -260,7 +270,10 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
+  const bool is_next_epoch_too_early = state_.IsEpochTooEarly(record, record.epoch() + 1);
   CAPSULE_RETURN_IF_ERROR(ApplyManagedUpdate(context_, update, record));
+  if (is_next_epoch_too_early && record.operation().has_cleared_epoch())
+    return WaitForClock(context_, record);
   CAPSULE_RETURN_IF_ERROR(ApplyElasticUpdate(update, spec));
   const bool restricts_forwards = RestrictsForwards(update, spec);
   if (update.has_metadata() ||

@@ -168,7 +168,8 @@ void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t
   for (const auto& [record, demand, plan] : members) {
     if (plan && record->has_primary()) {
       StartMove(state, *record, plan->switch_id, record->spec().tables(), plan->layout);
-    } else if (plan && !changes_rack && AwaitsPlacement(*record)) {
+    } else if (plan && !changes_rack && AwaitsPlacement(*record) &&
+               !state.IsEpochTooEarly(*record, record->epoch())) {
       Record next = *record;
       AssignPrimary(state, next, *plan);
       state.StoreAllocation(std::move(next));

@@ -39,7 +39,8 @@ absl::Status CheckQuota(const LedgerState& state, const proto::Tenant& tenant,
 // As after the operator has lowered it.
 bool ExceedsQuota(const LedgerState& state, const proto::Tenant& tenant);
 
-// Gives a record without a switch the primary that `plan` names.
+// Gives a record without a switch the primary that `plan` names. Unless the record is new, the
+// caller has checked LedgerState::IsEpochTooEarly.
 void AssignPrimary(const LedgerState& state, Record& record, const placement::Plan& plan);
 
 // Starts a move of an idle record to `blocks` on `destination`, where it will hold `tables`.

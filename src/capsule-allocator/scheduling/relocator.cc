@@ -25,12 +25,6 @@ bool IsFormerSwitchUnheard(const LedgerState& state, const Record& record) {
          !state.IsHealthy(record.former_switch_id());
 }
 
-// A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
-bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
-  return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
-         std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
-}
-
 // `refusal` is that of a move of `record` alone. `error` is OK if every other step has failed for
 // lack of room.
 std::string DescribeBlockage(const Record& record, const absl::Status& refusal,
@@ -146,7 +140,7 @@ void Relocator::Relocate(AllocationId id) {
                              : !AwaitsPlacement(*record) || state_.fleet().recovering())) {
     return;
   }
-  if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
+  if (!record->has_primary() && state_.IsEpochTooEarly(*record, record->epoch())) return;
   if (context_.now < heartbeat_deadline_ && IsFormerSwitchUnheard(state_, *record)) return;
   const auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;

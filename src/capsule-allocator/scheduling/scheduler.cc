@@ -172,7 +172,9 @@ void Scheduler::ServeQueue() {
 
 void Scheduler::Tick() {
   attempts_since_tick_ = 0;
-  while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now && !slice_.IsOver()) {
+  // A change must not start between the slices of a recovery.
+  while (!state_.IsHalted() && !retry_times_.empty() &&
+         retry_times_.begin()->first <= context_.now && !slice_.IsOver()) {
     const std::string key = retry_times_.extract(retry_times_.begin()).value().second;
     const auto entry = entries_.find(key);
     if (entry != entries_.end() && entry->second.has_retry_time) Attempt(key);
