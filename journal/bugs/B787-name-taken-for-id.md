@@ -13,5 +13,4 @@ Preferring the name would let an ID open another allocation.
 
 **Test.** `test_name_that_could_be_an_id` in `python/test_client.py`.
 
-**Cost.** A lookup by an ID in text also lists the tenant's allocations, and so needs every cell. The operator's lookup in a tenant other than
-`default` does not.
+**Cost.** A lookup by an ID in text also lists the tenant's allocations.

@@ -41,7 +41,6 @@ absl::StatusOr<std::vector<AllocationInfo>> ListIdOrNameMatches(Client& client, 
   const bool has_id = info.ok() && (options.tenant.empty() || info->tenant == options.tenant);
   // Any tenant can use an ID as a name, so the operator heeds only the names that it gives itself.
   const bool spans_tenants = options.tenant.empty() && client.HasOperatorCredential();
-  if (spans_tenants && has_id && info->tenant != kDefaultTenantName) return std::vector{*info};
   auto matches =
       ListNamedAllocations(client, reference, spans_tenants ? kDefaultTenantName : options.tenant);
   if (spans_tenants && absl::IsNotFound(matches.status())) matches = std::vector<AllocationInfo>();

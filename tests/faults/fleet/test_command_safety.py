@@ -203,6 +203,18 @@ def test_renewal_creates_no_second_credential_key():
     fleet.write_fleet_file()
 
 
+def test_operators_name_that_is_the_id_of_another_tenants_allocation_is_refused():
+    fleet = start_fleet(1, allocator_count=1)
+    profile = fleet.create_tenant("acme")
+    other_id = fleet.run_cli("alloc", "create", "orders", profile=profile)["id"]
+    fleet.run_cli("alloc", "create", other_id)
+
+    error = str(fleet.try_cli("alloc", "delete", other_id).get("error"))
+
+    check_promise("and the name of another" in error, f"the error is {error}")
+    assert fleet.run_cli("alloc", "show", f"0x{other_id}")["name"] == "orders"
+
+
 def test_allocation_id_names_no_allocation_of_another_tenant():
     fleet = start_fleet(1)
     owner, other = (fleet.connect_api("a1", fleet.create_tenant(n)) for n in ("owner", "other"))
