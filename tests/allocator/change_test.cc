@@ -209,6 +209,28 @@ TEST(ChangeTest, ConcurrentRequestsOnOneAllocationRunInArrivalOrder) {
   fleet.ExpectConsistent();
 }
 
+TEST(ChangeTest, AnOverloadedReplicaGetsOnlyTheChangesThatTheLeaderKnows) {
+  RunningFleet fleet;
+  const proto::LedgerRequest create = MakeCreate(100);
+  proto::LedgerRequest shed_create = create;
+  shed_create.set_overload_refusal("overloaded");
+  const proto::LedgerResponse refusal = fleet.Run(shed_create);
+  EXPECT_THAT(refusal, FailsWith(StatusCode::kResourceExhausted, "overloaded"));
+  EXPECT_TRUE(refusal.is_discarded());
+
+  const AllocationId id = fleet.RunChange(create).allocation().id();
+  EXPECT_EQ(fleet.RunChange(shed_create).allocation().id(), id);
+}
+
+TEST(ChangeTest, AFinishedDrainRecordsOneEvent) {
+  RunningFleet fleet;
+  const SwitchId switch_id = fleet.Create(100).switch_id();
+  ASSERT_OK(
+      GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
+  fleet.RunFor(seconds(3));
+  EXPECT_EQ(fleet.event_counts["switch_drained"], 1);
+}
+
 TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
   RunningFleet fleet;
   const proto::LedgerRequest create = MakeCreate(100);

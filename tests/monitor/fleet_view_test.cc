@@ -136,6 +136,15 @@ TEST_F(FleetViewTest, ALossIsAFaultAndThenAWarningThatEnds) {
   EXPECT_THAT(ListAlarms(), IsEmpty());
 }
 
+TEST_F(FleetViewTest, NamesTheVictimsOfTheLatestLossFirst) {
+  for (int index = 0; index < 20; ++index) {
+    AddAllocation(fmt::format("t{}", index / 2))
+        .set_loss_unix_ms(observation_.unix_time_ms - 60'000);
+  }
+  AddAllocation("victim").set_loss_unix_ms(observation_.unix_time_ms);
+  EXPECT_THAT(ListAlarms(), ElementsAre(HasSubstr("tenants 'victim' (1), 't0' (2)")));
+}
+
 TEST_F(FleetViewTest, NamesTheMostThrottledTenants) {
   AddAllocation("rarely", 1000).set_throttled_per_s(5);
   for (int percent = 91; percent <= 97; ++percent) {
@@ -210,10 +219,35 @@ TEST_F(TenantHistoryTest, CountsNoCapsuleTwiceAcrossFailoversAndMoves) {
   EXPECT_EQ(ObserveExecuted(1000), 0);
   EXPECT_EQ(ObserveExecuted(1100), 100);
   EXPECT_EQ(ObserveExecuted(std::nullopt), 0);
-  EXPECT_EQ(ObserveExecuted(1150), 50);
+  EXPECT_EQ(ObserveExecuted(1150), 25);
   EXPECT_EQ(ObserveExecuted(20), 20);
   AddAllocation("alpha").mutable_counters()->set_executed(7);
   EXPECT_EQ(ObserveExecuted(21), 8);
+}
+
+TEST_F(TenantHistoryTest, SpreadsTheCapsulesOfAnOutageOverItsIntervals) {
+  auto& counts = *cell_.mutable_switches(0)->mutable_residence_counts();
+  counts.Resize(80, 0);
+  allocation_.mutable_counters();
+  Observe();
+  ObserveExecuted(8000);
+  observation_.is_list_current = false;
+  Observe(seconds(50));
+  observation_.is_list_current = true;
+  counts.Clear();
+  ObserveExecuted(std::nullopt);
+  const FleetView earlier_view = view_;
+  counts.Resize(80, 0);
+  counts[3] = 1;
+  allocation_.mutable_counters()->set_executed(8000 + 56'001);
+
+  const nlohmann::json intervals = Observe()["intervals"];
+  ASSERT_EQ(intervals.size(), 3);
+  EXPECT_EQ(intervals[0]["executed"], 8000);
+  EXPECT_EQ(intervals[1]["executed"], 48'001);
+  EXPECT_EQ(intervals[2]["executed"], 8000);
+  EXPECT_EQ(intervals[1]["switch_delay_us"], 4);
+  EXPECT_THAT(earlier_view.history.intervals().back()->tenants, IsEmpty());
 }
 
 TEST_F(TenantHistoryTest, ShowsTheDelayOfTheIntervalAlone) {

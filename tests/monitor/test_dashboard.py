@@ -126,3 +126,23 @@ def test_tenant_panel_answers_a_complaint(own_cluster, browser):
 
     browser.get(f"http://{get_http_address(own_cluster)}/?tenant=beta")
     wait_for_text(browser, "#tenant-title", "Tenant beta is unknown")
+
+
+def test_tenant_panel_shows_a_suspension_and_a_dead_allocator(own_cluster, browser):
+    long_name = "n" * 63
+    for name in ("alpha", long_name):
+        own_cluster.run(f"tenant create {name}")
+    own_cluster.run("alloc create --tenant alpha")
+    browser.get(f"http://{get_http_address(own_cluster)}/?tenant=alpha")
+    wait_for_text(browser, "#tenant-executed", "Executed: 0")
+    own_cluster.run("tenant suspend alpha")
+    wait_for_text(browser, "#tenant-suspension", "Suspended between")
+    wait_for_text(browser, "#tenants tbody", long_name)
+
+    own_cluster.run("fault pause allocator:1")
+    browser.find_element("link text", long_name).click()
+    assert long_name in get_text(browser, "#tenant-title")
+    assert not browser.find_element("id", "tenant-details").is_displayed()
+
+    own_cluster.run("fault kill allocator:1")
+    wait_for_text(browser, "#tenant-title", "cannot be read from this allocator")

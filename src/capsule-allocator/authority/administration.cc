@@ -132,8 +132,23 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
 
 void Administration::Tick() {
   ApplyPendingAdditions();
+  RecordFinishedDrains();
   // Until the raised head is committed, the switches are ahead of it.
   if (state_.fleet().recovering() && ledger_.is_confirmed()) AdvanceRecovery();
+}
+
+void Administration::RecordFinishedDrains() {
+  const auto is_empty = [this](SwitchId switch_id) {
+    return state_.memory().switches().at(switch_id).residents.empty();
+  };
+  for (const SwitchId switch_id : std::exchange(unfinished_drain_ids_, {})) {
+    if (state_.draining_switch_ids().contains(switch_id) && is_empty(switch_id)) {
+      context_.RecordEvent("switch_drained", "switch {} was drained", switch_id);
+    }
+  }
+  for (const SwitchId switch_id : state_.draining_switch_ids()) {
+    if (!is_empty(switch_id)) unfinished_drain_ids_.push_back(switch_id);
+  }
 }
 
 void Administration::AdvanceRecovery() {

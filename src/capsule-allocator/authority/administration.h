@@ -63,6 +63,7 @@ class Administration {
 
   void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);
   void ApplyPendingAdditions();
+  void RecordFinishedDrains();
   void AdvanceRecovery();
   // Those that may still hold something from before the recovery.
   std::vector<SwitchId> ListUnclearedSwitches() const;
@@ -78,6 +79,8 @@ class Administration {
   RollbackDetector& detector_;
   VoterSet& voters_;
   std::vector<PendingAddition> pending_additions_;
+  // The draining switches that held an allocation at the last tick.
+  std::vector<SwitchId> unfinished_drain_ids_;
   RecoveryProgress recovery_{context_.now};
   RetiredSwitches retired_{context_, ledger_, state_};
   RecoveryJob recovery_job_;

@@ -144,6 +144,11 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Abandon(identity.key, MakeHaltResponse(state_));
+  } else if (!request.overload_refusal().empty()) {
+    proto::LedgerResponse refusal =
+        MakeResponse(absl::ResourceExhaustedError(request.overload_refusal()));
+    refusal.set_is_discarded(true);
+    requests_.Abandon(identity.key, refusal);
   } else if (state_.fleet().recovering() && identity.allocation_id != 0) {
     requests_.Fail(identity.key, DescribeRecovery(request));
   } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
@@ -203,6 +208,8 @@ proto::LedgerResponse Leader::DescribeFleet() {
   status.set_leader_id(context_.options.replica_id);
   status.set_term(ledger_.head().term());
   status.set_sequence(ledger_.head().sequence());
+  status.set_recovery_term(state_.fleet().recovery_term());
+  status.set_recovery_sequence(state_.fleet().recovery_sequence());
   status.set_queued_request_count(scheduler_.queued_count());
   status.mutable_recent_moves()->Assign(moves_.recent_moves().begin(), moves_.recent_moves().end());
   status.set_halt_reason(state_.fleet().halt_reason());

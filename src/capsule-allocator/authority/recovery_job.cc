@@ -136,7 +136,8 @@ void RecoveryJob::RecoverAllocation(Record record, uint64_t unix_us) {
 
 void RecoveryJob::Finish(const Progress& progress) {
   const uint64_t unix_s = progress.unix_us / 1'000'000;
-  detector_.Recover({.term = unix_s, .sequence = progress.unix_us, .renewal = progress.unix_us});
+  const LedgerPosition position = detector_.Recover(
+      {.term = unix_s, .sequence = progress.unix_us, .renewal = progress.unix_us});
   context_.RecordEvent("recovery_started", "every allocation has a new epoch");
   on_finish_();
   proto::FleetRecord fleet = state_.fleet();
@@ -145,7 +146,8 @@ void RecoveryJob::Finish(const Progress& progress) {
   fleet.clear_halt_reason();
   fleet.clear_pending_recovery();
   fleet.set_recovering(true);
-  fleet.set_recovery_sequence(ledger_.head().sequence() + 1);
+  fleet.set_recovery_term(position.term);
+  fleet.set_recovery_sequence(position.sequence);
   Mutation mutation;
   requests_.RecordLostResults(mutation);
   requests_.Finish(progress.key, {}, mutation);

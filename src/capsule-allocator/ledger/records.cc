@@ -281,6 +281,7 @@ proto::Allocation DescribeAllocation(const Record& record) {
   proto::Allocation allocation;
   allocation.set_id(record.id());
   allocation.set_tenant(record.tenant().name());
+  allocation.set_is_tenant_suspended(record.tenant().suspended());
   allocation.set_tenant_id(record.tenant().id());
   *allocation.mutable_spec() = record.spec();
   if (record.operation().marks_managed()) allocation.mutable_spec()->clear_is_managed();

@@ -81,14 +81,16 @@ std::string RollbackDetector::DescribeWait() const {
       fmt::join(GetVoterConfig(state_).ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
 }
 
-void RollbackDetector::Recover(LedgerPosition minimum) {
+LedgerPosition RollbackDetector::Recover(LedgerPosition minimum) {
   const Head& head = ledger_.head();
   const auto [term, sequence, renewal] =
       TakeMaxima(TakeMaxima(minimum, max_seen_), {head.term(), head.sequence(), head.renewal()});
   recovery_term_ = term + 1;
-  ledger_.RaiseHead({recovery_term_, sequence + 1, renewal + 1});
+  const LedgerPosition position{recovery_term_, sequence + 1, renewal + 1};
+  ledger_.RaiseHead(position);
   for (const auto& [switch_id, record] : state_.switches()) ClearColdStartSequence(record);
   EndWait();
+  return position;
 }
 
 std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {

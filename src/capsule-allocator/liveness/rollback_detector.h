@@ -51,8 +51,8 @@ class RollbackDetector {
   std::string DescribeWait() const;
 
   // Ends the wait, and moves the head past `minimum` and past everything that a switch has
-  // reported.
-  void Recover(LedgerPosition minimum);
+  // reported. Returns the position of the next transaction.
+  LedgerPosition Recover(LedgerPosition minimum);
 
   const LedgerPosition& max_seen() const { return max_seen_; }
 

@@ -6,7 +6,7 @@ configure_file(dashboard_files.h.in generated/monitor/dashboard_files.h @ONLY)
 
 capsule_add_library(capsule_monitor
   SOURCES alarms.cc dashboard_api.cc fleet_view.cc http_listener.cc metrics.cc monitor_server.cc
-          tenant_document.cc tenant_history.cc
+          redaction.cc tenant_document.cc tenant_history.cc
   DEPENDS capsule_proto capsule_security prometheus-cpp::core PkgConfig::httplib OpenSSL::SSL
           PkgConfig::libre2 absl::flat_hash_map absl::time spdlog::spdlog nlohmann_json::nlohmann_json)
 target_include_directories(capsule_monitor SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

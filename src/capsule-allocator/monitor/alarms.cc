@@ -156,17 +156,21 @@ void CheckSwitchReleases(const FleetView& view, Alarms& alarms) {
                        kUpgradeDocument));
 }
 
-// Raises an alarm if `count` is not 0, and names the most affected tenants.
+// Raises an alarm if `count` is not 0, and names the most affected tenants. For past losses, those
+// of the latest go first.
 void CheckAllocations(const FleetView& view, Alarms& alarms, Severity severity, const char* kind,
                       uint32_t AllocationTotals::* count, std::string_view condition) {
-  std::multimap<uint32_t, std::string_view, std::greater<>> tenants_by_count;
+  const bool is_past_loss = count == &AllocationTotals::recently_lost_count;
+  std::multimap<std::pair<int64_t, uint32_t>, std::string_view, std::greater<>> tenants_by_count;
   for (const auto& [name, totals] : view.tenant_totals) {
-    if (totals.*count > 0) tenants_by_count.emplace(totals.*count, name);
+    const int64_t loss_unix_s = is_past_loss ? totals.recent_loss_unix_ms / 1000 : 0;
+    if (totals.*count > 0) tenants_by_count.emplace(std::pair(loss_unix_s, totals.*count), name);
   }
   if (tenants_by_count.empty()) return;
   Names names;
   uint32_t total_count = 0;
-  for (const auto& [tenant_count, name] : tenants_by_count) {
+  for (const auto& [rank, name] : tenants_by_count) {
+    const uint32_t tenant_count = rank.second;
     total_count += tenant_count;
     names.push_back(fmt::format("'{}' ({})", name, tenant_count));
   }

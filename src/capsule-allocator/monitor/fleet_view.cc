@@ -74,6 +74,7 @@ AllocationTotals MeasureAllocation(const proto::Allocation& allocation, bool is_
     totals.throttled_per_s = allocation.throttled_per_s();
     totals.recently_lost_count =
         std::chrono::milliseconds(unix_time_ms - allocation.loss_unix_ms()) < kLossWarningPeriod;
+    if (totals.recently_lost_count > 0) totals.recent_loss_unix_ms = allocation.loss_unix_ms();
   }
   return totals;
 }
@@ -125,6 +126,7 @@ AllocationTotals& AllocationTotals::operator+=(const AllocationTotals& other) {
   lost_count += other.lost_count;
   unreachable_count += other.unreachable_count;
   recently_lost_count += other.recently_lost_count;
+  recent_loss_unix_ms = std::max(recent_loss_unix_ms, other.recent_loss_unix_ms);
   loss_count += other.loss_count;
   return *this;
 }

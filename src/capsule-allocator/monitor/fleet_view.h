@@ -54,6 +54,8 @@ struct AllocationTotals {
   uint32_t unreachable_count = 0;
   // Allocations that serve again after a loss within kLossWarningPeriod.
   uint32_t recently_lost_count = 0;
+  // The latest loss among those.
+  int64_t recent_loss_unix_ms = 0;
   // Losses since the allocations were created.
   uint64_t loss_count = 0;
 

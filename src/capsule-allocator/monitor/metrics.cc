@@ -139,8 +139,13 @@ void AddCell(Exposition& exposition, const proto::CellStatus& cell) {
   if (!cell.has_leader_id()) return;
   exposition.Add("cell_halted", "1 while the leader grants nothing.", labels,
                  !cell.halt_reason().empty());
-  exposition.Add("cell_terms_total", "Leader elections.", labels, cell.term());
-  exposition.Add("cell_commits_total", "Ledger commits.", labels, cell.sequence());
+  // A halted store may have gone back, and rate() would count all of a lower value as new.
+  if (cell.halt_reason().empty()) {
+    exposition.Add("cell_terms_total", "Leader elections since the last recovery.", labels,
+                   cell.term() - std::min(cell.term(), cell.recovery_term()));
+    exposition.Add("cell_commits_total", "Ledger commits since the last recovery.", labels,
+                   cell.sequence() - std::min(cell.sequence(), cell.recovery_sequence()));
+  }
   exposition.Add("cell_queued_requests", "Requests that wait for memory.", labels,
                  cell.queued_request_count());
   for (const proto::SwitchStatus& status : cell.switches()) AddSwitch(exposition, status);

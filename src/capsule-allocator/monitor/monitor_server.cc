@@ -14,6 +14,7 @@
 #include "monitor/dashboard_files.h"
 #include "monitor/http_listener.h"
 #include "monitor/metrics.h"
+#include "monitor/redaction.h"
 #include "monitor/tenant_document.h"
 #include "security/crypto.h"
 
@@ -171,7 +172,10 @@ class HttpMonitorServer final : public MonitorServer {
     absl::StatusOr<std::string> document =
         FormatTenant(*source_.get_view(), request.get_param_value("name"),
                      std::bind_front(&HttpMonitorServer::FetchLayout, this));
-    if (!document.ok()) return SendText(response, 404, GetMessage(document.status()));
+    if (!document.ok()) {
+      return SendText(response, absl::IsNotFound(document.status()) ? 404 : 503,
+                      GetMessage(document.status()));
+    }
     SendUncompressed(response, *std::move(document), kJson);
   }
 
@@ -207,6 +211,7 @@ class HttpMonitorServer final : public MonitorServer {
       allocation.mutable_spec()->clear_metadata();
       *list.add_allocations() = std::move(allocation);
     }
+    RedactHashSecrets(list);
     SendUncompressed(response, FormatJson(list), kJson);
   }
 

@@ -45,6 +45,7 @@ nlohmann::json ListIntervals(const FleetView& view, uint32_t tenant_id) {
                          {"executed", activity.executed},
                          {"throttled", activity.throttled},
                          {"faulted", activity.faulted},
+                         {"is_suspended", activity.is_suspended},
                          {"switch_delay_us", activity.switch_delay_us}});
   }
   return intervals;
@@ -83,7 +84,10 @@ absl::StatusOr<std::string> FormatTenant(const FleetView& view, const std::strin
                                          const LayoutFetcher& fetch_layout) {
   const auto& tenants = view.tenants->tenants();
   const auto tenant = std::ranges::find(tenants, name, &proto::Tenant::name);
-  if (tenant == tenants.end()) return absl::NotFoundError("no tenant of that name is known");
+  if (tenant == tenants.end()) {
+    return view.is_list_current ? absl::NotFoundError("no tenant of that name is known")
+                                : absl::UnavailableError("the allocator cannot read the tenants");
+  }
   nlohmann::json allocations = nlohmann::json::array();
   size_t allocation_count = 0;
   // One failure is enough to know that the others would wait too.
@@ -97,12 +101,13 @@ absl::StatusOr<std::string> FormatTenant(const FleetView& view, const std::strin
                            {"switch_id", current.ok() ? current->switch_id() : listed.switch_id()},
                            {"stages", current.ok() ? FormatStages(current->layout()) : "unknown"}});
   }
-  return nlohmann::json{{"max_packets_per_s", tenant->max_packets_per_s()},
-                        {"quota_words", tenant->quota_words()},
-                        {"allocation_count", allocation_count},
-                        {"allocations", std::move(allocations)},
-                        {"intervals", ListIntervals(view, tenant->id())},
-                        {"losses", ListLosses(view, tenant->id())}}
+  return nlohmann::json{
+      {"max_packets_per_s", tenant->max_packets_per_s()},
+      {"quota_words", std::max(tenant->quota_words(), tenant->effective_quota_words())},
+      {"allocation_count", allocation_count},
+      {"allocations", std::move(allocations)},
+      {"intervals", ListIntervals(view, tenant->id())},
+      {"losses", ListLosses(view, tenant->id())}}
       .dump();
 }
 

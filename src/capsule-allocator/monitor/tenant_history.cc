@@ -1,6 +1,7 @@
 #include "monitor/tenant_history.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "monitor/fleet_view.h"
@@ -34,6 +35,49 @@ TenantActivity SubtractCounts(const TenantActivity& end, const TenantActivity& s
 
 }  // namespace
 
+// Copies each interval before its first change, because other histories share it.
+class TenantHistory::IntervalEditor {
+ public:
+  explicit IntervalEditor(std::vector<std::shared_ptr<const ActivityInterval>>& intervals)
+      : intervals_(intervals), copies_(intervals.size()) {}
+
+  ActivityInterval& EditLatest() { return Edit(intervals_.size() - 1); }
+
+  // Spreads `activity` evenly from `start_time` to the end of the latest interval.
+  void AddActivity(uint32_t tenant_id, const TenantActivity& activity, TimePoint start_time) {
+    const TimePoint end_time = intervals_.back()->end_time;
+    // The part of `count` after `time`. A remainder goes to the earlier interval.
+    const auto count_after = [&](uint64_t count, TimePoint time) -> uint64_t {
+      if (time <= start_time) return count;
+      const std::chrono::duration<double> remaining = end_time - time;
+      return std::floor(static_cast<double>(count) * (remaining / (end_time - start_time)));
+    };
+    for (size_t index = intervals_.size(); index-- > 0;) {
+      ActivityInterval& interval = Edit(index);
+      TenantActivity& sum = interval.tenants[tenant_id];
+      for (const auto field :
+           {&TenantActivity::executed, &TenantActivity::throttled, &TenantActivity::faulted}) {
+        sum.*field += count_after(activity.*field, interval.start_time);
+        if (interval.end_time < end_time)
+          sum.*field -= count_after(activity.*field, interval.end_time);
+      }
+      sum.switch_delay_us = std::max(sum.switch_delay_us, activity.switch_delay_us);
+      if (interval.start_time <= start_time) break;
+    }
+  }
+
+ private:
+  ActivityInterval& Edit(size_t index) {
+    if (copies_[index] == nullptr) {
+      intervals_[index] = copies_[index] = std::make_shared<ActivityInterval>(*intervals_[index]);
+    }
+    return *copies_[index];
+  }
+
+  std::vector<std::shared_ptr<const ActivityInterval>>& intervals_;
+  std::vector<std::shared_ptr<ActivityInterval>> copies_;
+};
+
 AllocationLoss GetLastLoss(const proto::Allocation& allocation) {
   return {allocation.tenant_id(), allocation.id(),           allocation.spec().name(),
           allocation.epoch(),     allocation.loss_unix_ms(), allocation.loss_reason()};
@@ -44,25 +88,31 @@ TenantHistory::Baseline TenantHistory::ReadBaseline(const FleetView& view,
   Baseline baseline{view.time};
   for (const proto::Allocation& allocation : view.allocations->allocations()) {
     AllocationCounters& entry = baseline.allocations[allocation.id()];
+    entry.time = view.time;
     if (allocation.has_counters()) {
       const proto::TrafficCounters& counters = allocation.counters();
       entry.counts = {counters.executed(), counters.throttled(), counters.faulted()};
     } else if (previous != nullptr) {
       const auto earlier = previous->allocations.find(allocation.id());
-      entry.counts =
-          earlier == previous->allocations.end() ? TenantActivity() : earlier->second.counts;
+      entry = earlier == previous->allocations.end()
+                  ? AllocationCounters{TenantActivity(), 0, previous->time}
+                  : earlier->second;
     }
     entry.epoch = allocation.epoch();
   }
   for (const proto::SwitchStatus* status : ListSwitches(view)) {
-    baseline.residence_counts[status->spec().id()].assign(status->residence_counts().begin(),
-                                                          status->residence_counts().end());
+    std::vector<uint64_t>& counts = baseline.residence_counts[status->spec().id()];
+    counts.assign(status->residence_counts().begin(), status->residence_counts().end());
+    if (!counts.empty() || previous == nullptr) continue;
+    const auto earlier = previous->residence_counts.find(status->spec().id());
+    if (earlier != previous->residence_counts.end()) counts = earlier->second;
   }
   return baseline;
 }
 
 void TenantHistory::AddDifferences(const FleetView& view, const Baseline& start,
-                                   const Baseline& end, ActivityInterval& interval) {
+                                   const Baseline& end, IntervalEditor& editor) {
+  ActivityInterval& interval = editor.EditLatest();
   absl::flat_hash_map<uint32_t, uint32_t> delays_us;
   for (const auto& [switch_id, counts] : start.residence_counts) {
     if (const auto later = end.residence_counts.find(switch_id);
@@ -72,18 +122,18 @@ void TenantHistory::AddDifferences(const FleetView& view, const Baseline& start,
   }
   for (const proto::Allocation& allocation : view.allocations->allocations()) {
     const auto entry = start.allocations.find(allocation.id());
-    const AllocationCounters earlier =
-        entry == start.allocations.end() ? AllocationCounters{TenantActivity(), 1} : entry->second;
+    const AllocationCounters earlier = entry == start.allocations.end()
+                                           ? AllocationCounters{TenantActivity(), 1, start.time}
+                                           : entry->second;
     if (allocation.epoch() > earlier.epoch) interval.losses.push_back(GetLastLoss(allocation));
+    if (allocation.is_tenant_suspended())
+      interval.tenants[allocation.tenant_id()].is_suspended = true;
     const std::optional<TenantActivity>& counts = end.allocations.at(allocation.id()).counts;
     if (!earlier.counts || !counts) continue;
-    const TenantActivity difference = SubtractCounts(*counts, *earlier.counts);
+    TenantActivity difference = SubtractCounts(*counts, *earlier.counts);
     if (difference.executed + difference.throttled + difference.faulted == 0) continue;
-    TenantActivity& sum = interval.tenants[allocation.tenant_id()];
-    sum.executed += difference.executed;
-    sum.throttled += difference.throttled;
-    sum.faulted += difference.faulted;
-    sum.switch_delay_us = std::max(sum.switch_delay_us, delays_us[allocation.switch_id()]);
+    difference.switch_delay_us = delays_us[allocation.switch_id()];
+    editor.AddActivity(allocation.tenant_id(), difference, earlier.time);
   }
 }
 
@@ -98,15 +148,14 @@ TenantHistory TenantHistory::ExtendTo(const FleetView& view) const {
 
   const Duration min_duration = std::max<Duration>(
       kMinHistoryInterval, view.allocations->allocations_size() * kHistoryIntervalPerAllocation);
-  ActivityInterval interval{baseline_->time, view.time};
-  if (!history.intervals_.empty() &&
-      baseline_->time - history.intervals_.back()->start_time < min_duration) {
-    interval = *history.intervals_.back();
-    interval.end_time = view.time;
-    history.intervals_.pop_back();
+  auto& intervals = history.intervals_;
+  if (intervals.empty() || baseline_->time - intervals.back()->start_time >= min_duration) {
+    intervals.push_back(
+        std::make_shared<ActivityInterval>(ActivityInterval{baseline_->time, view.time}));
   }
-  AddDifferences(view, *baseline_, *history.baseline_, interval);
-  history.intervals_.push_back(std::make_shared<ActivityInterval>(std::move(interval)));
+  IntervalEditor editor(intervals);
+  editor.EditLatest().end_time = view.time;
+  AddDifferences(view, *baseline_, *history.baseline_, editor);
   return history;
 }
 

@@ -21,13 +21,16 @@ inline constexpr Duration kHistoryIntervalPerAllocation = std::chrono::milliseco
 
 struct FleetView;
 
-// The counts are lower bounds: a move or a loss hides those since the previous view.
+// The counts are lower bounds: a move or a loss hides those since the previous view. Capsules that
+// no view has counted in time, as during a loss of the quorum, are spread evenly over that period.
 struct TenantActivity {
   uint64_t executed = 0;
   uint64_t throttled = 0;
   uint64_t faulted = 0;
   // The highest p99 of the time in a switch that these capsules used. 0: unknown.
   uint32_t switch_delay_us = 0;
+  // In any view of the interval. No switch counts the capsules of a suspended tenant.
+  bool is_suspended = false;
 };
 
 struct AllocationLoss {
@@ -51,7 +54,7 @@ struct ActivityInterval {
   std::vector<AllocationLoss> losses{};
 };
 
-// Copies share all but the latest interval.
+// Copies share the intervals that they have not changed.
 class TenantHistory {
  public:
   // Adds what has happened since the last view that this history has seen.
@@ -67,6 +70,8 @@ class TenantHistory {
     // Absent until a leader has reported them.
     std::optional<TenantActivity> counts;
     uint32_t epoch = 0;
+    // Of the last view that had `counts`.
+    TimePoint time{};
   };
   // The cumulative counters of one view.
   struct Baseline {
@@ -75,9 +80,11 @@ class TenantHistory {
     absl::flat_hash_map<uint32_t, std::vector<uint64_t>> residence_counts{};
   };
 
+  class IntervalEditor;
+
   static Baseline ReadBaseline(const FleetView& view, const Baseline* previous);
   static void AddDifferences(const FleetView& view, const Baseline& start, const Baseline& end,
-                             ActivityInterval& interval);
+                             IntervalEditor& editor);
 
   std::shared_ptr<const Baseline> baseline_;
   std::vector<std::shared_ptr<const ActivityInterval>> intervals_;

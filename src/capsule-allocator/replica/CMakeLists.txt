@@ -18,7 +18,7 @@ capsule_add_library(capsule_replica
           fleet_observer.cc tenant_cache.cc tenant_change_log.cc tenant_directory.cc
           authorization.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
           evidence_collector.cc recovery_evidence.cc release_gate.cc tenant_log_record.cc
-          upgrade_check.cc
+          upgrade_check.cc default_networks.cc tenant_rewrite.cc
   DEPENDS capsule_hashing capsule_migration capsule_monitor capsule_store capsule_watch
           nlohmann_json::nlohmann_json)
 

@@ -11,6 +11,7 @@
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
 #include "capsule/control.pb.h"
+#include "monitor/redaction.h"
 #include "replica/audit_file.h"
 
 namespace capsule::replica {
@@ -81,6 +82,9 @@ std::shared_ptr<const google::protobuf::Message> AuditLog::CopyRequest(
   }
   std::shared_ptr<google::protobuf::Message> copy(request.New());
   if (request.ByteSizeLong() <= kMaxCopiedRequestBytes) copy->CopyFrom(request);
+  if (auto* create = dynamic_cast<proto::CreateAllocationRequest*>(copy.get())) {
+    monitor::RedactHashSecrets(*create);
+  }
   return copy;
 }
 

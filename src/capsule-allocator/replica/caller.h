@@ -20,6 +20,8 @@ struct Caller {
   std::function<bool()> has_left{};
   // Of a unary call, until its handler returns.
   CallSlot* slot = nullptr;
+  // See LedgerRequest.
+  std::string overload_refusal{};
 };
 
 // For the calls that a replica makes to its own control API.
@@ -32,6 +34,7 @@ inline proto::LedgerRequest MakeLedgerRequest(const Caller& caller) {
   proto::LedgerRequest request;
   request.set_is_operator(caller.is_operator);
   request.set_request_time_ms(caller.request_time_ms);
+  if (!caller.overload_refusal.empty()) request.set_overload_refusal(caller.overload_refusal);
   if (caller.tenant && caller.tenant->has_tenant()) {
     *request.mutable_tenant() = caller.tenant->tenant();
     request.set_tenant_revision(caller.tenant->revision());

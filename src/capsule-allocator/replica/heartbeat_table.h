@@ -49,6 +49,15 @@ class HeartbeatTable {
     return addresses;
   }
 
+  // Of the allocators that are up.
+  bool DoAllHaveDefaultNetworks(uint64_t digest) const {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::all_of(entries_, [digest](const auto& entry) {
+      return Clock::now() >= entry.second.expiry ||
+             entry.second.heartbeat.default_networks_digest() == digest;
+    });
+  }
+
   void AddStoreProblems(proto::FleetStatus& status) const {
     const std::lock_guard lock(mutex_);
     for (const auto& [allocator_id, entry] : entries_) {

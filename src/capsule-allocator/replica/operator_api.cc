@@ -29,7 +29,7 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
 using UsageTotals = absl::btree_map<uint32_t, proto::TenantUsage>;
 
 ResultTask<UsageTotals> CollectUsage(LedgerRouter& router, const Caller& caller,
-                                     Duration page_timeout) {
+                                     Duration page_timeout, uint32_t& cell_count) {
   proto::LedgerRequest request = MakeLedgerRequest(caller);
   request.mutable_usage();
   UsageTotals totals;
@@ -37,13 +37,22 @@ ResultTask<UsageTotals> CollectUsage(LedgerRouter& router, const Caller& caller,
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto page,
                                 co_await router.Call(request, Clock::now() + page_timeout));
     for (const proto::TenantUsage& usage : page.tenant_usage()) totals[usage.tenant_id()] = usage;
+    if (page.cell_count() != 0) cell_count = page.cell_count();
     request.set_first_usage_page(page.next_usage_page());
   } while (request.first_usage_page() != 0);
   co_return totals;
 }
 
-proto::Tenant DescribeTenantWithUsage(const proto::TenantRecord& record, UsageTotals& totals) {
+proto::Tenant DescribeTenant(const proto::TenantRecord& record, uint32_t cell_count) {
   proto::Tenant tenant = record.tenant();
+  if (tenant.is_quota_per_cell())
+    tenant.set_effective_quota_words(tenant.quota_words() * cell_count);
+  return tenant;
+}
+
+proto::Tenant DescribeTenantWithUsage(const proto::TenantRecord& record, uint32_t cell_count,
+                                      UsageTotals& totals) {
+  proto::Tenant tenant = DescribeTenant(record, cell_count);
   proto::TenantUsage& usage = *tenant.mutable_usage() = totals[tenant.id()];
   usage.set_gap_count(usage.gap_count() + record.recovery_count());
   return tenant;
@@ -91,7 +100,7 @@ ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, Ten
     CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
   }
   proto::TenantCredential result;
-  *result.mutable_tenant() = record.tenant();
+  *result.mutable_tenant() = DescribeTenant(record, cell_count_);
   result.set_credential(
       MakeTenantCredential(secrets_, record.tenant().name(), record.credential_nonce()));
   co_return result;
@@ -176,15 +185,17 @@ ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenant
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
                               co_await tenants_.Read(request.name(), caller.deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(
-      UsageTotals totals, co_await CollectUsage(router_, caller, caller.deadline - Clock::now()));
-  co_return DescribeTenantWithUsage(*caller.tenant, totals);
+      UsageTotals totals,
+      co_await CollectUsage(router_, caller, caller.deadline - Clock::now(), cell_count_));
+  co_return DescribeTenantWithUsage(*caller.tenant, cell_count_, totals);
 }
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
-  auto totals = co_await CollectUsage(router_, caller, kStatusTimeout);
+  auto totals = co_await CollectUsage(router_, caller, kStatusTimeout, cell_count_);
   proto::TenantList list;
   const std::function add_tenant = [&](const proto::TenantRecord& record) {
-    *list.add_tenants() = totals.ok() ? DescribeTenantWithUsage(record, *totals) : record.tenant();
+    *list.add_tenants() = totals.ok() ? DescribeTenantWithUsage(record, cell_count_, *totals)
+                                      : DescribeTenant(record, cell_count_);
   };
   CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.VisitRecords(add_tenant));
   co_return list;

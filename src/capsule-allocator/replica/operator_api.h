@@ -62,6 +62,8 @@ class OperatorApi {
   AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;
   FleetClock& clock_;
+  // The factor of the default quota, as the leader has last reported it with the usage.
+  uint32_t cell_count_ = router_.fleet().cell_count;
 };
 
 }  // namespace capsule::replica

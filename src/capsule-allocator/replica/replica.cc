@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
+#include "replica/default_networks.h"
 #include "replica/ledger_progress.h"
 #include "replica/request_times.h"
 #include "replica/standby_connections.h"
@@ -211,6 +212,8 @@ Task<void> Replica::StartLedger(std::optional<absl::StatusOr<BackupFile>> backup
   SpawnTask(io_context_, DeleteStoredRequestTimes(*store_));
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
+  SpawnTask(io_context_,
+            ApplyDefaultNetworksForever(options_.fleet, options_.id, *host_, heartbeats_, *store_));
   SpawnTask(io_context_, tenant_log_->RefillForever(*clock_));
   SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(), MaintainStandbyConnections(options_.fleet, *message_bus_));
@@ -282,6 +285,10 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
         "calls to the store fail ({}); a majority of its members must run and have space",
         GetMessage(error)));
   }
+  if (const absl::Status error = audit_log_->CheckWritable();
+      !error.ok() && heartbeat.store_problem().empty()) {
+    heartbeat.set_store_problem(GetMessage(error));
+  }
   if (std::string wait = release_gate_.DescribeWait(); !wait.empty()) {
     heartbeat.set_store_problem(std::move(wait));
   }
@@ -289,6 +296,7 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
       !refusal.reason.empty() && Clock::now() < refusal.time + kReplicaHeartbeatLifetime) {
     heartbeat.set_store_problem(refusal.reason);
   }
+  heartbeat.set_default_networks_digest(ComputeDefaultNetworksDigest(options_.fleet));
   heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   heartbeat.set_event_digest(host_->event_log().GetDigest());
   if (const auto time_ms = clock_->steady_clock()->FindTimeMs(Clock::now())) {

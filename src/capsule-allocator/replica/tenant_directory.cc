@@ -105,6 +105,7 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
     tenant.set_max_packets_per_s(kDefaultMaxPacketsPerSecond);
     tenant.mutable_allowed_networks()->Assign(fleet.default_allowed_networks.begin(),
                                               fleet.default_allowed_networks.end());
+    record.set_follows_default_networks(true);
   }
   const proto::TenantLimits& limits = change.limits;
   if (is_new) {
@@ -121,6 +122,7 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
   if (limits.has_max_packets_per_s()) tenant.set_max_packets_per_s(limits.max_packets_per_s());
   if (!limits.allowed_networks().empty()) {
     *tenant.mutable_allowed_networks() = limits.allowed_networks();
+    record.set_follows_default_networks(false);
   }
   if (change.suspended) tenant.set_suspended(*change.suspended);
   const bool has_changed =

@@ -10,15 +10,11 @@
 #include "replica/tenant_change_log.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
+#include "replica/tenant_rewrite.h"
 #include "requests/request_id.h"
 
 namespace capsule::replica {
 namespace {
-
-constexpr size_t kRewriteBatchSize = 100;
-
-// Gets a key and its record. Returns false if that needs no change.
-using RecordRewrite = std::function<bool(const std::string&, proto::TenantRecord&)>;
 
 // Returns the FleetRecord of the halt, which it reads unless `fence` has it.
 ResultTask<proto::FleetRecord> LoadFence(store::StoreClient& store, HaltFence& fence,
@@ -52,44 +48,11 @@ ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction 
   co_return false;
 }
 
-// Returns false if `range` is outdated.
-ResultTask<bool> RewriteRange(store::StoreClient& store, const store::KeyRange& range,
-                              const RecordRewrite& rewrite, HaltFence& fence, TimePoint deadline) {
-  std::vector<store::Transaction> batches;
-  size_t byte_count = 0;
-  for (const auto& [key, value] : range.entries) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::TenantRecord>(key, value));
-    if (!rewrite(key, record)) continue;
-    if (batches.empty() || batches.back().puts.size() > kRewriteBatchSize ||
-        byte_count > store::kMaxBatchBytes) {
-      batches.push_back({key, value, MakeInvalidation(std::nullopt), {}});
-      byte_count = 0;
-    } else {
-      batches.back().preconditions.push_back({key, value});
-    }
-    byte_count += 2 * value.size();
-    batches.back().puts.push_back({key, record.SerializeAsString()});
-  }
-  for (store::Transaction& batch : batches) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(
-        const bool is_committed,
-        co_await CommitDuringHalt(store, std::move(batch), fence, deadline));
-    if (!is_committed) co_return false;
-  }
-  co_return true;
-}
-
-// After a conflict `rewrite` gets every record again.
 Task<absl::Status> RewriteRecords(store::StoreClient& store, const RecordRewrite& rewrite,
                                   HaltFence& fence, TimePoint deadline) {
-  for (bool is_complete = false; !is_complete;) {
-    const absl::StatusOr<store::KeyRange> range =
-        co_await ReadPrefixThroughLog(store, kTenantKeyPrefix);
-    if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-    CAPSULE_CO_ASSIGN_OR_RETURN(is_complete,
-                                co_await RewriteRange(store, *range, rewrite, fence, deadline));
-  }
-  co_return absl::OkStatus();
+  return RewriteTenantRecords(store, rewrite, [&store, &fence, deadline](store::Transaction batch) {
+    return CommitDuringHalt(store, std::move(batch), fence, deadline);
+  });
 }
 
 // Counts one gap for each halt, however many calls try to end it.
@@ -146,6 +109,10 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
       *record.mutable_tenant() = copy.tenant();
       record.mutable_tenant()->set_id(id);
       record.set_credential_nonce(copy.credential_nonce());
+      record.clear_follows_default_networks();
+      if (copy.has_follows_default_networks()) {
+        record.set_follows_default_networks(copy.follows_default_networks());
+      }
     }
     record.set_revision(std::max(record.revision() + 1, copy.revision()));
     record.set_change_unix_us(copy.change_unix_us());

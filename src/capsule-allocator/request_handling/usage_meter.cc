@@ -263,6 +263,7 @@ void UsageMeter::TrimLog() {
 void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& request) {
   const uint32_t tenant_id = request.tenant().id();
   proto::LedgerResponse response;
+  response.set_cell_count(state_.CountCells());
   if (tenant_id != 0) {
     const Totals& totals = GetTotals(tenant_id);
     WritePage(tenant_id / kTenantsPerPage);

@@ -199,8 +199,9 @@ MemorySnapshot FromProto(const proto::AccessMemoryResult& result) {
 }
 
 TenantInfo FromProto(const proto::Tenant& tenant) {
-  TenantInfo info{tenant.name(), tenant.id(), tenant.quota_words(), tenant.max_packets_per_s(),
-                  CopyToVector(tenant.allowed_networks())};
+  TenantInfo info{tenant.name(), tenant.id(),
+                  std::max(tenant.quota_words(), tenant.effective_quota_words()),
+                  tenant.max_packets_per_s(), CopyToVector(tenant.allowed_networks())};
   info.suspended = tenant.suspended();
   if (const proto::TenantUsage& usage = tenant.usage(); tenant.has_usage()) {
     info.usage = {usage.capsule_count(), usage.word_hours(), usage.word_count(), usage.gap_count()};

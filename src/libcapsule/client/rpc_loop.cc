@@ -287,8 +287,9 @@ void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
   attempt.path = call->path;
   attempt.body = call->body;
   attempt.timeout = call->deadline - call->last_attempt_time;
-  if (const uint32_t count = call->attempt_count + (call->may_be_repeat ? 1 : 0); count > 0) {
-    attempt.metadata = {{rpc::kPreviousAttemptsKey, std::to_string(count)}};
+  // With 0, an overloaded replica looks the request ID up before it refuses the call.
+  if (call->attempt_count > 0 || call->may_be_repeat) {
+    attempt.metadata = {{rpc::kPreviousAttemptsKey, std::to_string(call->attempt_count)}};
   }
   attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
                                             const rpc::Metadata& trailers) {

@@ -1,7 +1,7 @@
 // Polls the allocator and draws the fleet. The allocator computes every figure and alarm.
 import { createElement, fillTable, formatCount, formatTime, getElement, getSeverity, setText, updateChildren } from "./elements.js";
 import { PagedTable } from "./table.js";
-import { drawTenant, getSelectedTenant } from "./tenant.js";
+import { drawTenant, getSelectedTenant, hideFormerTenant } from "./tenant.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SILENCE_TIMEOUT_MS = 4000;
@@ -146,20 +146,24 @@ function describePointedBlock() {
   setText(getElement("map-detail"), `Stage ${stage}, block ${index}: ${owner}`);
 }
 
-// Drops the answer if `getPath` has changed meanwhile, because another request has then started.
+// `onFailure` gets the HTTP status, if there is one. Drops the answer if `getPath` has changed meanwhile, because another request has then started.
 async function loadDocument(getPath, onAnswer, onFailure = () => {}) {
   const path = getPath();
-  const answer = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
-    .then((response) => response.ok ? response.json() : null).catch(() => null);
+  const response = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) }).catch(() => null);
+  const answer = response?.ok ? await response.json().catch(() => null) : null;
   if (path !== getPath()) return;
   if (answer) onAnswer(answer);
-  else onFailure();
+  else onFailure(response?.status);
 }
 
-const loadMemoryMap = async () => isSelectedSwitchAbsent() ? drawMemoryMap() : loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, drawMemoryMap);
+const loadMemoryMap = async () => isSelectedSwitchAbsent() ? drawMemoryMap() : loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, () => drawMemoryMap());
 
-const loadTenant = async () => getSelectedTenant() === null ? drawTenant() :
-  loadDocument(() => `api/tenant?${new URLSearchParams({ name: getSelectedTenant() })}`, drawTenant, drawTenant);
+async function loadTenant() {
+  hideFormerTenant();
+  if (getSelectedTenant() === null) return;
+  await loadDocument(() => `api/tenant?${new URLSearchParams({ name: getSelectedTenant() })}`, drawTenant,
+    (status) => drawTenant(null, status === 404 ? "is unknown" : "cannot be read from this allocator"));
+}
 
 function createTableLoader(name, columns) {
   const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page, fleet?.health.is_complete));

@@ -18,7 +18,7 @@ function updateCell(cell, column, value) {
   if (column === "tenant" && cell.closest("tbody")) return updateTenantCell(cell, value);
   const isNumber = column in NUMBER_COLUMNS;
   cell.className = isNumber ? "number" : column === "state" ? getSeverity(value) : "";
-  if (column !== "switch_id") return setText(cell, isNumber && (typeof value === "number" || (value === null && column === "packets_per_s")) ? formatCount(value) : value ?? "");
+  if (column !== "switch_id") return setText(cell, isNumber && (typeof value === "number" || (value === null && column.endsWith("_per_s"))) ? formatCount(value) : value ?? "");
   updateChildren(cell, "a", value ? [`#${value}`] : [], (link, fragment) => {
     link.href = fragment;
     setText(link, fragment);

@@ -5,6 +5,8 @@ const formatInteger = new Intl.NumberFormat("en").format;
 const getSeconds = (interval) => (interval.end_unix_ms - interval.start_unix_ms) / 1000;
 const formatDelay = (delayUs) => delayUs ? `${formatInteger(delayUs)} µs` : "unknown";
 
+let drawnName = null;
+
 export const getSelectedTenant = () => new URLSearchParams(location.search).get("tenant");
 
 // Each bar is as wide as its interval is long.
@@ -37,16 +39,26 @@ function drawActivity(intervals) {
     const peak = total ? `, up to ${formatInteger(Math.ceil(peakRate))}/s from ${formatTime(intervals[rates.indexOf(peakRate)].start_unix_ms)}` : "";
     drawSeries(key, `${name}: ${intervals.length ? formatInteger(total) : "unknown"}${peak}`, intervals, rates);
   }
+  const suspensions = intervals.filter((interval) => interval.is_suspended);
+  getElement("tenant-suspension").hidden = suspensions.length === 0;
+  if (suspensions.length > 0) {
+    drawSeries("suspension", `Suspended between ${formatTime(suspensions[0].start_unix_ms)} and ${formatTime(suspensions.at(-1).end_unix_ms)}. ` +
+      "Its capsules were dropped, and are not counted", intervals, intervals.map((interval) => Number(interval.is_suspended)));
+  }
   const delays = intervals.map((interval) => interval.switch_delay_us);
   drawSeries("delay", `Highest p99 delay in its switches: ${formatDelay(Math.max(0, ...delays))}`, intervals, delays);
 }
 
-// Without `tenant`, the allocator does not know it or has not answered.
-export function drawTenant(tenant) {
-  const name = getSelectedTenant();
+export function hideFormerTenant() {
+  if (getSelectedTenant() !== drawnName) drawTenant(null, "is loading");
+}
+
+// Without `tenant`, the title ends with `absenceReason`.
+export function drawTenant(tenant, absenceReason) {
+  const name = drawnName = getSelectedTenant();
   getElement("tenant").hidden = name === null;
   getElement("tenant-details").hidden = !tenant;
-  setText(getElement("tenant-title"), `Tenant ${name}${tenant ? "" : " is unknown"}`);
+  setText(getElement("tenant-title"), `Tenant ${name}${tenant ? "" : ` ${absenceReason}`}`);
   if (!tenant) return;
   setText(getElement("tenant-limits"), `Limit: ${formatInteger(tenant.max_packets_per_s)} capsules/s on each switch. ` +
     `Quota: ${tenant.quota_words ? `${formatInteger(tenant.quota_words)} words` : "none"}.`);

@@ -8,7 +8,6 @@ import pytest
 from harness import (
     STAGE_WORDS,
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -34,7 +33,6 @@ def fetch_tenant_panel(fleet, name, node="a1"):
     return json.loads(wait_until(lambda: fetch_text(fleet, f"/api/tenant?name={name}", node), 60))
 
 
-@known_bug("B828")
 def test_status_reports_an_audit_log_that_refuses_changes(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(get_program_path("audit_disk")))
@@ -49,9 +47,10 @@ def test_status_reports_an_audit_log_that_refuses_changes(monkeypatch):
         return status and any("audit" in alarm.description for alarm in status.health.alarms)
 
     check_promise(poll_until(has_audit_alarm, 6, 0.5), "no alarm names the audit log after 6 s")
+    (fleet.directory / "a1/audit.jsonl.full").unlink()
+    wait_until(lambda: not has_audit_alarm(), 60)
 
 
-@known_bug("B830")
 @pytest.mark.parametrize("source", ["command", "dashboard"])
 def test_reported_default_quota_covers_the_granted_words(source):
     fleet = start_fleet(3, 3, allocator_count=1)
@@ -72,27 +71,26 @@ def test_reported_default_quota_covers_the_granted_words(source):
     )
 
 
-@known_bug("B832")
 def test_recovery_counts_as_few_elections():
     fleet = start_fleet(1, allocator_count=1)
 
-    def read_election_count():
-        pattern = re.compile(r"(?m)^capsule_cell_terms_total\S* (\S+)")
+    def read_counter(name):
+        pattern = re.compile(rf"(?m)^capsule_cell_{name}_total\S* (\S+)")
         return float(wait_until(lambda: pattern.search(fetch_text(fleet, "/metrics")), 60)[1])
 
-    initial_count = read_election_count()
+    initial_count = read_counter("terms")
     save_backup(fleet)
     restore_backup(fleet)
     fleet.run_cli("recover", timeout_s=60)
     fleet.wait_until_ready()
 
-    is_excessive = poll_until(
-        lambda: read_election_count() > initial_count + MAX_ELECTION_COUNT, 15, 0.2
-    )
-    check_promise(not is_excessive, f"capsule_cell_terms_total is {read_election_count():.0f}")
+    # Only a view from after the recovery has this event.
+    wait_until(lambda: "every allocation has a new epoch" in fetch_text(fleet, "/api/fleet"), 60)
+    count = read_counter("terms")
+    check_promise(count <= initial_count + MAX_ELECTION_COUNT, f"the count is {count:.0f}")
+    assert read_counter("commits") < 1_000_000
 
 
-@known_bug("B834")
 @pytest.mark.parametrize("source", ["audit_log", "monitoring_api"])
 def test_hash_secret_of_heavy_hitters_is_not_published(source):
     fleet = start_fleet(1, allocator_count=1)
@@ -111,7 +109,6 @@ def test_hash_secret_of_heavy_hitters_is_not_published(source):
     check_promise(not secret, f"the {source} has the secret of the hash")
 
 
-@known_bug("B871", is_deterministic=False)
 def test_history_shows_no_capsule_of_a_quorum_loss_in_a_later_interval():
     fleet = start_fleet(3)
     client = fleet.connect_client(fleet.create_tenant("acme"), timeout=60)
