@@ -91,6 +91,28 @@ TEST_F(TenantDirectoryTest, AnUpdateKeepsTheCachedRecordsOfOtherGroups) {
   EXPECT_EQ(reader.GetGeneration(GetTenantGroup("beta")), 0);
 }
 
+TEST_F(TenantDirectoryTest, ReturnsNoRecordIfTheStoreLosesItsConfirmationDuringTheRead) {
+  CreateTenant(StartDirectory(), "alpha");
+  TenantDirectory& tenants = directories_.emplace_back(io_context_, *client_, fleet_);
+  const auto store_status = std::make_shared<absl::Status>();
+  tenants.Start([store_status] { return *store_status; });
+  // The posted change follows the first check of `read`, and precedes the store's answer.
+  const auto run_across_halt = [&]<typename Result>(Task<Result> read) -> Task<Result> {
+    *store_status = absl::OkStatus();
+    asio::post(io_context_, [store_status] { *store_status = absl::FailedPreconditionError(""); });
+    co_return co_await std::move(read);
+  };
+  const auto is_refused = [&](auto read) {
+    return absl::IsFailedPrecondition(AwaitTask(run_across_halt(std::move(read))).status());
+  };
+
+  EXPECT_TRUE(is_refused(tenants.Read("alpha", deadline_)));
+  EXPECT_TRUE(is_refused(tenants.Find("alpha", deadline_)));
+  EXPECT_TRUE(is_refused(tenants.ReadRecord("alpha", deadline_)));
+  const auto visit = [](const proto::TenantRecord&) { ADD_FAILURE(); };
+  EXPECT_TRUE(absl::IsFailedPrecondition(AwaitTask(run_across_halt(tenants.VisitRecords(visit)))));
+}
+
 class TenantDirectoryRecoveryTest : public TenantDirectoryTest {
  protected:
   // Returns the fence of a call that has read the halt.

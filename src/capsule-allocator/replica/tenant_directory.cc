@@ -165,7 +165,7 @@ Task<absl::Status> TenantDirectory::CheckStoreAfterStart(TimePoint deadline) {
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await CheckStoreAfterStart(deadline));
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
-  co_return co_await ReadKeyUntil(store_, std::move(key), deadline);
+  co_return ConfirmRead(co_await ReadKeyUntil(store_, std::move(key), deadline));
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoint deadline) {
@@ -193,7 +193,9 @@ ResultTask<TenantRecordPointer> TenantDirectory::ReadSharedTenant(std::string na
   const auto shared_read = entry;
   const std::function<ResultTask<TenantRecordPointer>()> read = [&] { return ReadTenant(name); };
   auto record = co_await shared_read->Get(read);
-  while (absl::IsUnavailable(record->status()) && Clock::now() < deadline) {
+  // An unconfirmed store is left to the caller's backoff.
+  while (absl::IsUnavailable(record->status()) &&
+         !record->status().GetPayload(rpc::kDiscardedKey) && Clock::now() < deadline) {
     record = co_await shared_read->Get(read);
   }
   if (shared_read.use_count() == 2) tenant_reads_.erase(name);
@@ -207,7 +209,7 @@ ResultTask<TenantRecordPointer> TenantDirectory::ReadTenant(std::string name) {
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
   const store::ReadResult result = co_await ReadKeyThroughLog(store_, key);
   if (!result.ok()) co_return MakeStoreUnavailableError(result.status());
-  const std::optional<std::string>& value = *result;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, ConfirmRead(result));
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                               ParseRecord<proto::TenantRecord>(key, value.value_or("")));
   if (!record.has_tenant()) co_return MakeNotFoundError(name);
@@ -346,6 +348,8 @@ Task<absl::Status> TenantDirectory::VisitRecords(
   CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   absl::StatusOr<store::KeyRange> range = co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+  range = ConfirmRead(std::move(range));
+  CAPSULE_CO_RETURN_IF_ERROR(range.status());
   for (size_t index = 0; index < range->entries.size(); ++index) {
     const store::KeyValue entry = std::move(range->entries[index]);
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,

@@ -145,6 +145,13 @@ class TenantDirectory {
 
  private:
   Task<absl::Status> CheckStoreAfterStart(TimePoint deadline);
+  // Every result of a read of tenant records passes through this. The read may have waited for
+  // members that have restarted on old disks, so a check before it proves nothing.
+  template <typename Value>
+  absl::StatusOr<Value> ConfirmRead(absl::StatusOr<Value> result) const {
+    if (result.ok()) CAPSULE_RETURN_IF_ERROR(check_store_());
+    return result;
+  }
   using GroupSet = std::bitset<kTenantGroupCount>;
   // The last one is that of all groups.
   using GroupVersions = std::array<std::string, kTenantGroupCount + 1>;
