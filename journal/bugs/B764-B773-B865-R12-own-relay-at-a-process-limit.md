@@ -10,6 +10,9 @@ A lane that still lacks something stays on a stalled agent or asks a restarted o
 
 Reserving the resources in advance was rejected: each tenant would hold an idle thread, and each lane five descriptors instead of two. Four for each lane had exhausted the main job's generator before.
 
+A small reserve for the whole process was rejected too. It would save only the first few lanes, and a server at its limit takes each released descriptor in `accept`.
+What remains of B764 needs a relay with a descriptor table of its own that shares the lane's doorbell, or a request over UDP for a lane's position and replies. Neither has been built.
+
 **Tests.** `test_own_relay_limits.py`.
 
 **Cost.** Without descriptors, or without a thread and an agent, the capsules in flight still time out before the tenant uses UDP. The tester's 120 threads with 1,024 descriptors had 34 timeouts and no hang.

@@ -15,6 +15,8 @@ The share of the store's capacity whose replies are in time, in a simulated even
 | 2 times | 12%, 99% | 1%, 95% | 0%, 88% |
 | 20 times | 7%, 99% | 0%, 96% | 0%, 93% |
 
+On real processes, with the same store and one run of 40 s each, 1,631 of at most 2,000 writes succeeded before and 1,912 after at twice the capacity, and 463 and 1,869 at ten times.
+
 **Tests.** `OverloadPolicyTest.RoundTripMayExceedHalfOfTimeout` and `BlockingClientsStopFailingAfterAnOverload`.
 
 **Cost.** For up to 16 timeouts after a long overload, writes that wait over an eighth of their timeout are refused. The store stays busy.

@@ -56,10 +56,13 @@ def start_in_executor(function: Callable[[], _T]) -> asyncio.Future[_T]:
             raise make_error(
                 "resource_exhausted", f"cannot use the loop's executor: {error}"
             ) from error
-    else:
-        # The executor's shutdown can drop the call.
-        task.add_done_callback(lambda _: result.cancel())
-    return asyncio.wrap_future(result)
+        return asyncio.wrap_future(result)
+    future = asyncio.wrap_future(result)
+    # The executor's shutdown can drop the call.
+    task.add_done_callback(lambda _: result.cancel())
+    # Otherwise the end of an abandoned call would use the loop, which may be closed.
+    future.add_done_callback(lambda _: task.cancel())
+    return future
 
 
 async def run_in_executor(function: Callable[[], _T]) -> _T:

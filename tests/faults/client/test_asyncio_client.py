@@ -6,7 +6,9 @@ import os
 import select
 import socket
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -250,3 +252,18 @@ def test_balancer_routes_in_new_epoch_at_thread_limit():
     assert process.stdout.readline() == "limited\n"
     output = process.stdout.readline()
     check_promise(output == "correct\n", f"the output is {output!r}")
+
+
+def test_call_that_the_executor_refuses_never_runs(monkeypatch):
+    def refuse_thread(_):
+        raise RuntimeError("can't start new thread")
+
+    async def create_and_list(profile):
+        client = aio.Client(profile, timeout=60)
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(max_workers=1))
+        with monkeypatch.context() as patch, pytest.raises(capsule.RefusedError):
+            patch.setattr(threading.Thread, "start", refuse_thread)
+            await client.create_allocation([capsule.Table(16)])
+        return await client.list_allocations()
+
+    assert asyncio.run(create_and_list(start_fleet(1, allocator_count=1).profile)) == []
