@@ -98,67 +98,72 @@ func (s *CacheServer) Close() error {
 func setStoreError(result *C.capsule_store_result, err error) {
 	var texts cStrings
 	defer texts.free()
-	C.capsule_store_result_set_error(result, texts.add(strings.ReplaceAll(err.Error(), "\x00", " ")))
+	// Unlike err.Error, this survives a nil pointer inside err.
+	message := fmt.Sprint(err)
+	C.capsule_store_result_set_error(result, texts.add(strings.ReplaceAll(message, "\x00", " ")))
 }
 
-// recoverStore must be deferred. The store runs on a thread of the library, where the program has no
-// recover of its own. result may be nil.
-func recoverStore(result *C.capsule_store_result) {
-	value := recover()
-	if value == nil {
-		return
-	}
-	log.Printf("capsule: panic in a Store: %v\n%s", value, debug.Stack())
-	if result != nil {
-		setStoreError(result, fmt.Errorf("the store panicked: %v", value))
-	}
+// callStore reports an error or a panic of call in result, which may be nil. The store runs on a
+// thread of the library, where the program has no recover of its own.
+func callStore(handle C.uintptr_t, result *C.capsule_store_result, call func(Store) error) {
+	var err error
+	// Before Go 1.21, recover returns nil for a panic with nil.
+	hasReturned := false
+	defer func() {
+		if value := recover(); !hasReturned {
+			log.Printf("capsule: panic in a Store: %v\n%s", value, debug.Stack())
+			err = fmt.Errorf("the store panicked: %v", value)
+		}
+		if err != nil && result != nil {
+			setStoreError(result, err)
+		}
+	}()
+	err = call(cgo.Handle(handle).Value().(Store))
+	hasReturned = true
 }
 
 //export capsuleReadStore
-func capsuleReadStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
+func capsuleReadStore(handle C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
 	result *C.capsule_store_result) {
-	defer recoverStore(result)
-	item, isFound, err := cgo.Handle(store).Value().(Store).Read(C.GoStringN(key, C.int(keySize)))
-	if err != nil {
-		setStoreError(result, err)
-		return
-	}
-	if !isFound {
-		return
-	}
-	ttlMs := item.TTL.Milliseconds()
-	if item.TTL == 0 {
-		ttlMs = -1
-	} else if item.TTL < 0 {
-		ttlMs = 0
-	}
-	value, valueSize := getBytes(item.Value)
-	C.capsule_store_result_set_value(result, value, valueSize, C.int64_t(ttlMs))
+	callStore(handle, result, func(store Store) error {
+		item, isFound, err := store.Read(C.GoStringN(key, C.int(keySize)))
+		if err != nil || !isFound {
+			return err
+		}
+		ttlMs := item.TTL.Milliseconds()
+		if item.TTL == 0 {
+			ttlMs = -1
+		} else if item.TTL < 0 {
+			ttlMs = 0
+		}
+		value, valueSize := getBytes(item.Value)
+		C.capsule_store_result_set_value(result, value, valueSize, C.int64_t(ttlMs))
+		return nil
+	})
 }
 
 //export capsuleWriteStore
-func capsuleWriteStore(store C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
+func capsuleWriteStore(handle C.uintptr_t, key *C.capsule_const_char, keySize C.size_t,
 	value *C.capsule_const_char, valueSize C.size_t, ttlMs C.int64_t,
 	result *C.capsule_store_result) {
-	defer recoverStore(result)
-	target, keyText := cgo.Handle(store).Value().(Store), C.GoStringN(key, C.int(keySize))
-	var err error
-	if value == nil {
-		err = target.Delete(keyText)
-	} else {
+	callStore(handle, result, func(store Store) error {
+		keyText := C.GoStringN(key, C.int(keySize))
+		if value == nil {
+			return store.Delete(keyText)
+		}
 		ttl := time.Duration(ttlMs) * time.Millisecond
-		err = target.Write(keyText, Item{copyBytes(value, valueSize), ttl})
-	}
-	if err != nil {
-		setStoreError(result, err)
-	}
+		return store.Write(keyText, Item{copyBytes(value, valueSize), ttl})
+	})
 }
 
 //export capsuleFenceStore
-func capsuleFenceStore(store C.uintptr_t) C.bool {
-	defer recoverStore(nil)
-	fencing, canFence := cgo.Handle(store).Value().(FencingStore)
-	return C.bool(canFence && fencing.FenceEarlierOrigins())
+func capsuleFenceStore(handle C.uintptr_t) (isFenced C.bool) {
+	callStore(handle, nil, func(store Store) error {
+		fencing, canFence := store.(FencingStore)
+		isFenced = C.bool(canFence && fencing.FenceEarlierOrigins())
+		return nil
+	})
+	return isFenced
 }
 
 //export capsuleReleaseStore

@@ -271,6 +271,19 @@ func TestPanicOfAStoreFailsOneRequest(t *testing.T) {
 	expectEqual(t, requireValue(cache.Get(background, "absent")).IsFound, false)
 }
 
+type nilPanicStore struct{}
+
+func (nilPanicStore) Read(string) (capsule.Item, bool, error) { panic(error(nil)) }
+func (nilPanicStore) Write(string, capsule.Item) error        { panic(error(nil)) }
+func (nilPanicStore) Delete(string) error                     { panic(error(nil)) }
+
+func TestPanicWithNilFailsTheRequest(t *testing.T) {
+	cache := openCache(t, nilPanicStore{})
+	_, err := cache.Get(background, "key")
+	expectError(t, err, capsule.ErrUnknown, "the store panicked")
+	expectError(t, cache.Put(background, "key", nil, 0), capsule.ErrUnknown, "the store panicked")
+}
+
 func TestStoreCanCloseItsServerDuringAnotherClose(t *testing.T) {
 	client, channel := connect(t)
 	server := requireValue(capsule.StartCacheServer("127.0.0.1:0"))

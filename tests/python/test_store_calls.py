@@ -1,6 +1,7 @@
 """How many calls a store of a CacheServer gets at once, and what waits for them."""
 
 import concurrent.futures
+import contextlib
 import threading
 import time
 import weakref
@@ -80,3 +81,47 @@ def test_serve_does_not_wait_for_a_read_of_the_replaced_store(cluster: CliRunner
         assert capsule.Cache(allocation, timeout=TIMEOUT_S).get("key") == b"standby"
         is_released.set()
         wait_until(lambda: reference() is None)
+
+
+class BlockingStore(dict):
+    """A read of b"blocked" returns once `is_released` is set."""
+
+    def __init__(self):
+        super().__init__()
+        self.has_read, self.is_released = threading.Event(), threading.Event()
+
+    def get(self, key):
+        if key == b"blocked":
+            self.has_read.set()
+            self.is_released.wait(3 * TIMEOUT_S)
+        return super().get(key, key)
+
+
+@contextlib.contextmanager
+def serve_beside_blocked_read(cluster, occurrence_count):
+    """Yields a store with a read in progress, its server, and a second cache of that store."""
+    store, tables = BlockingStore(), capsule.Cache.make_tables(10_000)
+    with capsule.Client(cluster.profile_path) as client, capsule.CacheServer() as server:
+        allocations = [client.create_allocation(tables, endpoints=[server.address]) for _ in "ab"]
+        for allocation in allocations:
+            server.serve_concurrently(allocation, [store] * occurrence_count)
+        while not store.has_read.is_set():
+            with pytest.raises(capsule.CapsuleError):
+                capsule.Cache(allocations[0]).get("blocked")
+        try:
+            yield store, server, allocations[1]
+        finally:
+            store.is_released.set()
+
+
+def test_blocked_call_of_another_cache_delays_no_key(cluster: CliRunner):
+    with serve_beside_blocked_read(cluster, 4) as (_, _, allocation):
+        read_new_keys(allocation)
+
+
+def test_write_that_outlasts_its_timeout_behind_another_cache_never_begins(cluster: CliRunner):
+    with serve_beside_blocked_read(cluster, 1) as (store, server, allocation):
+        with pytest.raises(capsule.CapsuleError):
+            capsule.Cache(allocation).put("key", "late")
+        wait_until(lambda: server.get_counters(allocation)["aborted_writes"] > 0)
+    assert store == {}

@@ -47,6 +47,9 @@ class AllocationTracker : public std::enable_shared_from_this<AllocationTracker>
   std::optional<Address> GetRedirectAddress() const;
   uint64_t GetRevision() const { return revision_; }
   std::optional<Address> FindEndpoint(size_t index) const;
+  // Equal for the Clients of one fleet. 0 for a handle without a Client.
+  uint64_t fleet_id() const { return fleet_id_; }
+  void set_fleet_id(uint64_t id) { fleet_id_ = id; }
   // Null for a handle without a Client.
   UpdateFunction GetUpdateFunction() const;
   void SetUpdateFunction(UpdateFunction function);
@@ -109,6 +112,7 @@ class AllocationTracker : public std::enable_shared_from_this<AllocationTracker>
   std::string loss_reason_;
   // Empty while the allocation is reachable.
   std::string unreachable_reason_;
+  std::atomic<uint64_t> fleet_id_ = 0;
 };
 
 }  // namespace capsule::client

@@ -89,6 +89,7 @@ absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path
 
 Client::Impl::Impl(const ClientOptions& options, const rpc::TlsContext& tls_context)
     : has_operator_credential(!options.credential.starts_with(kTenantCredentialPrefix)),
+      fleet_id(std::hash<std::string>()(options.ca_certificate_pem)),
       registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
       loop(options, tls_context),
       watcher(loop, registry) {}
@@ -104,6 +105,7 @@ void Client::Impl::Stop() {
 
 Allocation Client::Impl::Open(const AllocationInfo& info) {
   const auto tracker = registry.Open(info);
+  tracker->set_fleet_id(fleet_id);
   tracker->SetUpdateFunction(std::bind_front(&client::ClientLink::RequestUpdate, link));
   tracker->SetReadFunction([this, client_link = link](AllocationId id) {
     client_link->RunIfOpen([&] { loop.RunAfter({}, [this, id] { watcher.Refresh(id); }); });

@@ -57,6 +57,8 @@ struct Client::Impl {
   Allocation Open(const AllocationInfo& info);
 
   const bool has_operator_credential;
+  // A hash of the CA certificate, which each fleet generates and a recovery keeps.
+  const uint64_t fleet_id;
   // Shared with the trackers, which may outlive the client.
   const std::shared_ptr<client::NoticeQueue> notices = std::make_shared<client::NoticeQueue>();
   const std::shared_ptr<client::ClientLink> link = std::make_shared<client::ClientLink>();

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "client/allocation_tracker.h"
 #include "client/capsule_slot.h"
 #include "client/endpoint_impl.h"
 
@@ -22,6 +23,9 @@ wire::Target MakeEndpointTarget(AllocationId id, const client::RouteState& route
 absl::Status Endpoint::Impl::CheckIdConflictLocked(const Allocation& allocation) const {
   const auto entry = allocations_.find(allocation.GetId());
   if (entry == allocations_.end()) return absl::OkStatus();
+  const uint64_t fleet_id = allocation.tracker_->fleet_id();
+  if (fleet_id != 0 && fleet_id == entry->second.allocation.tracker_->fleet_id())
+    return absl::OkStatus();
   // Either record may precede a rotation of the token or a move.
   const AllocationInfo accepted = entry->second.allocation.GetInfo();
   const AllocationInfo info = allocation.GetInfo();

@@ -65,8 +65,9 @@ void OriginCore::HandleStoreResult(const StoreCall& call, const StoreResult& res
   transfers_.RemoveExpiredTransfers(now);
   RefuseOverdueMisses(now);
   if (sizer_.IsReportDue(now) && !ownership_.is_replaced()) sizer_.ReportDesiredSize(now);
+  // A store that ends with its process fences only the origins of other processes.
   if (ownership_.has_earlier_writes() && !ownership_.is_replaced() &&
-      fence_state_ == FenceState::kUnfenced) {
+      fence_state_ == FenceState::kUnfenced && !io_.HasLocalPeerWithWrites()) {
     fence_state_ = FenceState::kPending;
     CallStore({.kind = StoreCall::Kind::kFence, .timing = {now, kOriginLeaseDuration}});
   }

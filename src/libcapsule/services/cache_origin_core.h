@@ -103,6 +103,7 @@ class OriginCore {
   // Returns the operation's index, or refuses it.
   std::optional<uint32_t> AddOperation(const ReplyTarget& target, const RequestTiming& timing,
                                        std::string_view key_text, bool is_read);
+  const PendingOperation& ReleaseOperation(uint32_t index);
   void StartOperation(uint32_t index);
   // Sends the operation's first invalidation. Returns false if it must wait for a completion.
   bool RegisterOrAbort(uint32_t index);

@@ -9,6 +9,7 @@
 #include "capsule/services/cache_origin.h"
 #include "services/cache_overload_policy.h"
 #include "services/cache_protocol.h"
+#include "services/local_origin.h"
 
 namespace capsule::services {
 
@@ -60,6 +61,10 @@ class OriginIo : public CapsuleSink {
   virtual void ExpediteReplies() {}
   // Returns the result if the call has ended. Otherwise OriginCore::HandleStoreResult gets it.
   virtual std::optional<StoreResult> CallStore(const StoreCall& call) = 0;
+  // Whether this origin has accepted a write that has not ended.
+  virtual void SetHasWrites(bool /*has_writes*/) {}
+  // The same of any other origin of the allocation in this process.
+  virtual bool HasLocalPeerWithWrites() const { return false; }
   // As in Allocation.
   virtual bool ConfirmRecord(TimePoint time) = 0;
   virtual void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) = 0;
@@ -79,7 +84,8 @@ class OriginIo : public CapsuleSink {
 // The real clock, allocation and sockets. A subclass reaches the store.
 class SocketOriginIo : public OriginIo {
  public:
-  explicit SocketOriginIo(Allocation allocation) : allocation_(std::move(allocation)) {}
+  explicit SocketOriginIo(Allocation allocation)
+      : allocation_(std::move(allocation)), local_origin_(allocation_.GetId()) {}
 
   // Each must outlive the origin's calls until it is replaced.
   void set_channel(Channel& channel) { channel_ = &channel; }
@@ -94,6 +100,8 @@ class SocketOriginIo : public OriginIo {
              std::string_view payload) final {
     endpoint_->Reply(target, results, payload);
   }
+  void SetHasWrites(bool has_writes) final { local_origin_.set_has_writes(has_writes); }
+  bool HasLocalPeerWithWrites() const final { return local_origin_.HasPeerWithWrites(); }
   bool ConfirmRecord(TimePoint time) final { return allocation_.ConfirmRecord(time); }
   void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) final {
     allocation_.RequestUpdate(update, std::move(callback));
@@ -109,6 +117,7 @@ class SocketOriginIo : public OriginIo {
   Channel* channel_ = nullptr;
   Endpoint* endpoint_ = nullptr;
   const Allocation allocation_;
+  LocalOrigin local_origin_;
 };
 
 }  // namespace capsule::services

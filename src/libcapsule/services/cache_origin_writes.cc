@@ -61,6 +61,7 @@ std::optional<uint32_t> OriginCore::AddOperation(const ReplyTarget& target,
                   absl::ResourceExhaustedError("the origin has too many pending writes"));
     return std::nullopt;
   }
+  io_.SetHasWrites(true);
   PendingOperation& operation = operations_[*index];
   operation.target = target;
   operation.key_text = key_text;
@@ -72,6 +73,12 @@ std::optional<uint32_t> OriginCore::AddOperation(const ReplyTarget& target,
     pending->second.read.skip_reason = &CacheOriginCounters::contended_reads;
   }
   return index;
+}
+
+const PendingOperation& OriginCore::ReleaseOperation(uint32_t index) {
+  const PendingOperation& operation = operations_.Release(index);
+  if (operations_.IsEmpty()) io_.SetHasWrites(false);
+  return operation;
 }
 
 void OriginCore::StartOperation(uint32_t index) {
@@ -126,7 +133,7 @@ void OriginCore::HandleInvalidation(uint32_t index, const Completion& completion
   operation.switch_time_us = words[kMissTime];
   if (operation.is_read) {
     ownership_.ReleaseSlot(operation.slot_index);
-    operations_.Release(index);
+    ReleaseOperation(index);
     // The read may add an operation.
     return StartRead(MakeMiss(operation), std::string(operation.key_text));
   }
@@ -184,13 +191,13 @@ void OriginCore::ConfirmLateWrite(uint32_t index, const Completion& completion) 
 }
 
 void OriginCore::FinishWrite(uint32_t index) {
-  const PendingOperation& write = operations_.Release(index);
+  const PendingOperation& write = ReleaseOperation(index);
   if (write.status.ok()) return io_.SendReply(write.target, kOriginOk);
   io_.SendError(write.target, kOriginFailed, write.status);
 }
 
 void OriginCore::AbortOperation(uint32_t index, const absl::Status& reason) {
-  const PendingOperation& operation = operations_.Release(index);
+  const PendingOperation& operation = ReleaseOperation(index);
   RefuseRequest(operation.target, operation.is_read, reason);
 }
 

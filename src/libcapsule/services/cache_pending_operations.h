@@ -73,6 +73,7 @@ class PendingOperations {
     return operations_[index];
   }
 
+  bool IsEmpty() const { return counts_.empty(); }
   bool ContainsKey(Word key_hash) const { return !counts_.empty() && counts_.contains(key_hash); }
 
  private:

@@ -12,7 +12,7 @@ using StoreLockKey = std::pair<uintptr_t, size_t>;
 
 struct StoreLockTable {
   ProcessOwner owner;
-  std::map<StoreLockKey, std::weak_ptr<std::mutex>> mutexes;
+  std::map<StoreLockKey, std::weak_ptr<std::timed_mutex>> mutexes;
 };
 
 constinit ForkSafeMutex store_lock_table_mutex;
@@ -36,8 +36,8 @@ LockedStores AttachStoreLocks(const std::vector<std::shared_ptr<CacheStore>>& st
     if (const auto* adapter = dynamic_cast<const StoreAdapter*>(store.get())) {
       key = {adapter->object_id(), ++occurrence_counts[adapter->object_id()]};
     }
-    std::shared_ptr<std::mutex> mutex = mutexes[key].lock();
-    if (mutex == nullptr) mutexes[key] = mutex = std::make_shared<std::mutex>();
+    std::shared_ptr<std::timed_mutex> mutex = mutexes[key].lock();
+    if (mutex == nullptr) mutexes[key] = mutex = std::make_shared<std::timed_mutex>();
     locked_stores.push_back({store, std::move(mutex)});
   }
   return locked_stores;

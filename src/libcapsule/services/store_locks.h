@@ -25,7 +25,7 @@ class StoreAdapter : public CacheStore {
 struct LockedStore {
   std::shared_ptr<CacheStore> store;
   // Held for each call of `store`.
-  std::shared_ptr<std::mutex> mutex;
+  std::shared_ptr<std::timed_mutex> mutex;
 };
 using LockedStores = std::vector<LockedStore>;
 

@@ -1,6 +1,7 @@
 #include "services/store_pool.h"
 
 #include "base/status.h"
+#include "client_limits/limits.h"
 
 namespace capsule::services {
 namespace {
@@ -72,21 +73,41 @@ void StorePool::RefuseJobs(uint64_t owner, const absl::Status& reason) {
   });
 }
 
+std::unique_ptr<StoreJob> StorePool::TakeJob(size_t thread_index,
+                                             std::unique_lock<std::mutex>& lock) {
+  // Locked, after a wait during which the queue may have changed.
+  std::shared_ptr<std::timed_mutex> held_mutex;
+  while (true) {
+    const TimePoint now = Clock::now();
+    RefuseOverdueJobs(now);
+    const std::shared_ptr<std::timed_mutex> mutex =
+        is_stopping_ || queue_.IsEmpty() ? nullptr
+                                         : queue_.PeekNextJob(now)->stores[thread_index].mutex;
+    if (held_mutex != nullptr && held_mutex != mutex) std::exchange(held_mutex, nullptr)->unlock();
+    if (is_stopping_) return nullptr;
+    if (mutex == nullptr) {
+      has_work_.wait(lock);
+    } else if (held_mutex != nullptr || mutex->try_lock()) {
+      return queue_.TakeNextJob(now);
+    } else {
+      // Another pool uses this thread's store. That of an idle thread may be free.
+      has_work_.notify_one();
+      lock.unlock();
+      if (mutex->try_lock_for(kStopCheckInterval)) held_mutex = mutex;
+      lock.lock();
+    }
+  }
+}
+
 void StorePool::RunJobs(size_t thread_index) {
   MarkStoreThread();
   std::unique_lock lock(mutex_);
-  while (!is_stopping_) {
-    const TimePoint start_time = Clock::now();
-    RefuseOverdueJobs(start_time);
-    if (queue_.IsEmpty()) {
-      has_work_.wait(lock);
-      continue;
-    }
-    std::unique_ptr<StoreJob> job = queue_.TakeNextJob(start_time);
+  while (std::unique_ptr<StoreJob> job = TakeJob(thread_index, lock)) {
     lock.unlock();
+    const TimePoint start_time = Clock::now();
     {
       const LockedStore& store = job->stores[thread_index];
-      const std::scoped_lock store_lock(*store.mutex);
+      const std::scoped_lock store_lock(std::adopt_lock, *store.mutex);
       job->result = RunStoreCall(*store.store, job->call);
       if (job->result.value) job->result.value = job->value = *job->result.value;
     }

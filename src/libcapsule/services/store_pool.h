@@ -55,6 +55,9 @@ class StorePool {
   explicit StorePool(ResultFunction handle_result) : handle_result_(std::move(handle_result)) {}
 
   void RunJobs(size_t thread_index);
+  // Waits for a job whose store is free, and locks that store. Returns null after a stop. A job
+  // that waits for its store stays in the queue, where another thread can take it or refuse it.
+  std::unique_ptr<StoreJob> TakeJob(size_t thread_index, std::unique_lock<std::mutex>& lock);
   // Needs mutex_.
   void RefuseOverdueJobs(TimePoint now);
 

@@ -32,11 +32,9 @@ class StoreQueue {
     order_.RecordOverdueCall(timing.timeout, now);
     return Take(jobs_.begin());
   }
-  // Requires !IsEmpty().
-  Job TakeNextJob(TimePoint now) {
-    const bool selects_newest = order_.SelectsNewest(jobs_.size(), now);
-    return Take(selects_newest ? jobs_.find(arrivals_.rbegin()->second) : jobs_.begin());
-  }
+  // These two require !IsEmpty(). With the same `now` they select the same job.
+  const Job& PeekNextJob(TimePoint now) { return SelectNextJob(now)->second.second; }
+  Job TakeNextJob(TimePoint now) { return Take(SelectNextJob(now)); }
   // Removes the jobs for which `take_job` returns true.
   template <typename Function>
   void TakeJobs(const Function& take_job) {
@@ -49,6 +47,11 @@ class StoreQueue {
   // The deadline, and a sequence number.
   using Key = std::pair<TimePoint, uint64_t>;
   using Jobs = absl::btree_map<Key, std::pair<RequestTiming, Job>>;
+
+  typename Jobs::iterator SelectNextJob(TimePoint now) {
+    const bool selects_newest = order_.SelectsNewest(jobs_.size(), now);
+    return selects_newest ? jobs_.find(arrivals_.rbegin()->second) : jobs_.begin();
+  }
 
   typename Jobs::iterator Erase(typename Jobs::iterator entry) {
     arrivals_.erase({entry->second.first.receive_time, entry->first});

@@ -1,8 +1,9 @@
 """Which allocations, handles and stores an origin refuses."""
 
+import threading
 import time
 
-from harness import Fleet, check_promise, start_fleet, try_call
+from harness import Fleet, check_promise, run_in_background, start_fleet, try_call, wait_until
 
 import capsule
 
@@ -70,3 +71,49 @@ def test_write_with_a_ttl_fails_if_the_store_has_no_get_ttl():
     time.sleep(1)
     check_promise(cache.get("key") is None, "the switch serves an expired value")
     check_promise("get_ttl" in str(error) and not store, f"the write returned {error}")
+
+
+def test_server_accepts_a_new_handle_after_its_client_missed_a_rotation_and_a_move():
+    fleet, server = start_fleet(2, allocator_count=1), capsule.CacheServer()
+    first_client, second_client = (fleet.connect_client(timeout=60) for _ in range(2))
+    first = create_cache(first_client, server.address)
+    server.serve(first, {b"key": b"first"})
+    first_client.close()
+    second = second_client.open_allocation(first.id)
+    second_client.rotate_token(second)
+    second_client.move_allocation(second)
+
+    server.serve(second, {b"key": b"second"})
+    assert capsule.Cache(second, timeout=30).get("key") == b"second"
+
+
+def test_store_is_not_asked_to_fence_a_write_of_its_own_process():
+    has_write, is_released, fence_states = threading.Event(), threading.Event(), []
+
+    class Connection:
+        get = {b"key": b"old"}.get
+
+        def __setitem__(self, key, value):
+            has_write.set()
+            is_released.wait(120)
+
+        def fence_earlier_origins(self):
+            fence_states.append(is_released.is_set())
+            return True
+
+    fleet, server = start_fleet(1, allocator_count=1), capsule.CacheServer()
+    client = fleet.connect_client(timeout=60)
+    allocation = create_cache(client, server.address)
+    server.serve_concurrently(allocation, [Connection()])
+    cache = capsule.Cache(allocation, timeout=60)
+    run_in_background(try_call, capsule.Cache(allocation, timeout=10).put, "key", "new")
+    try:
+        assert has_write.wait(60)
+        server.serve_concurrently(allocation, [Connection()])
+        # The new origin's maintenance would have asked by then.
+        time.sleep(1)
+        assert cache.get("key") == b"old"
+    finally:
+        is_released.set()
+    wait_until(lambda: fence_states)
+    assert fence_states == [True]
