@@ -5,7 +5,8 @@
  * time, reverse that once after an answer, and fail. Any message can be lost, and the grants and
  * Configures of grantor 0 can be delayed without limit. The switch's clock can lose one tick, and the others can gain one. A
  * grantor may restart. The switch gets Configures too, those that exclude it included. The leader may
- * instead clear the switch's allocation, which needs no fence.
+ * instead clear the switch's allocation, which needs no fence. Grantor 2 may be removed from the fleet
+ * within the old set: by force after a power-off, or while it runs, as by a leader of release 0.3.0.
  *
  * Properties: a switch that is declared down holds no lease, and no cleared epoch serves after its notice.
  *
@@ -19,6 +20,8 @@
  *   NO_COMMIT_BEFORE_GRANT a leader grants a request that its successor need not know of
  *   NO_OWN_GRANT           a switch that has confirmed its own exclusion counts as a refusal
  *   NO_CLEAR_CONFIRMATION  the notice of a clear leaves with the commit that begins it
+ *   NO_POWER_OFF_MARK      every removed grantor is taken to be powered off
+ *   NO_POWER_OFF_DELAY     the last grant of a grantor that is powered off is taken to be old
  */
 
 #define GRANTOR_COUNT 3
@@ -50,6 +53,8 @@ byte known_sequence[GRANTOR_COUNT], fence_ticks[GRANTOR_COUNT];
 /* The ledger. `head_ticks` is the `leader_ticks` that a successor inherits. */
 byte sequence, head_ticks;
 bool has_new_set, has_dropped_old_set, is_down, is_clearing;
+/* Of grantor 2. After its removal, its `fence_ticks` are those of the leader. */
+bool is_removed, is_powered_off;
 
 /* The leader. `leader_ticks` remain of the fence delay since the last heartbeat, and `request_ticks`
  * of the lease that it asked for. Refusals are not stored, but read when the leader decides: a grantor
@@ -68,9 +73,11 @@ inline receive_grant(grantor, ticks) {
 active [GRANTOR_COUNT] proctype Grantor() {
 end:
   do
-  :: d_step { known_sequence[_pid] < sequence -> known_sequence[_pid]++ }
-  :: d_step { !IS_EXCLUDED(known_sequence[_pid]) && (_pid == 0 || !uses_new_set) ->
-       receive_grant(_pid, LEASE_TICKS); fence_ticks[_pid] = FENCE_TICKS }
+  :: d_step { known_sequence[_pid] < sequence && !(_pid == 2 && is_removed) -> known_sequence[_pid]++ }
+  :: d_step { !IS_EXCLUDED(known_sequence[_pid]) && (_pid == 0 || !uses_new_set) &&
+       !(_pid == 2 && is_powered_off) ->
+       receive_grant(_pid, LEASE_TICKS);
+       fence_ticks[_pid] = (_pid == 2 && is_removed -> fence_ticks[2] : FENCE_TICKS) }
   :: d_step { _pid == 0 && !IS_EXCLUDED(known_sequence[_pid]) && !has_delayed_grant ->
        has_delayed_grant = true; delayed_ticks = LEASE_TICKS; fence_ticks[_pid] = FENCE_TICKS }
   /* A restarted grantor counts from its start, which is like a grant that never arrives. */
@@ -106,10 +113,20 @@ end:
 #else
 #define SWITCH_REFUSES false
 #endif
-#ifdef NO_FENCE_QUORUM
-#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + REFUSES(2) >= 1)
+#ifdef NO_POWER_OFF_MARK
+#define LAST_REFUSES (is_removed -> fence_ticks[2] == 0 : REFUSES(2))
 #else
-#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + REFUSES(2) >= 2)
+#define LAST_REFUSES (is_removed -> is_powered_off && fence_ticks[2] == 0 : REFUSES(2))
+#endif
+#ifdef NO_POWER_OFF_DELAY
+#define POWER_OFF_TICKS 0
+#else
+#define POWER_OFF_TICKS FENCE_TICKS
+#endif
+#ifdef NO_FENCE_QUORUM
+#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + LAST_REFUSES >= 1)
+#else
+#define OLD_SET_IS_FENCED (SWITCH_REFUSES + REFUSES(0) + REFUSES(1) + LAST_REFUSES >= 2)
 #endif
 #define NEW_SET_IS_FENCED (SWITCH_REFUSES || REFUSES(0))
 #ifdef NO_CLEAR_CONFIRMATION
@@ -137,13 +154,17 @@ end:
        lease_ticks = MAX(lease_ticks, request_ticks); request_ticks = 0 }
   /* A failover. */
   :: d_step { leader_ticks = head_ticks; request_ticks = 0; has_confirmed_new_set = false }
-  :: d_step { sequence < MAX_SEQUENCE && !is_clearing -> sequence++; known_sequence[1] = sequence;
-       known_sequence[2] = sequence }
+  :: d_step { sequence < (is_removed -> 1 : MAX_SEQUENCE) && !is_clearing -> sequence++; known_sequence[1] = sequence;
+       known_sequence[2] = (is_removed -> known_sequence[2] : sequence) }
+  /* The removals. Nobody hears the grantor afterwards, so only one exclusion is searched with them. */
+  :: d_step { !is_removed && sequence <= 1 && !is_clearing -> is_removed = true; fence_ticks[2] = 0 }
+  :: d_step { !is_removed && sequence <= 1 && !is_clearing -> is_removed = true; is_powered_off = true;
+       fence_ticks[2] = POWER_OFF_TICKS }
   :: d_step { !has_new_set && !is_clearing -> has_new_set = true }
   :: d_step { IS_EXCLUDED(sequence) && leader_ticks == 0 && (OLD_SET_IS_UNUSED || OLD_SET_IS_FENCED) &&
        (!has_new_set || NEW_SET_IS_FENCED) -> is_down = true }
   /* A clear, and its notice. It is independent of exclusions and sets, so only their absence is searched. */
-  :: d_step { sequence == 0 && !has_new_set && !is_clearing -> is_clearing = true }
+  :: d_step { sequence == 0 && !has_new_set && !is_removed && !is_clearing -> is_clearing = true }
   :: d_step { IS_CLEAR_ANNOUNCED -> assert(has_ended_epoch || lease_ticks == 0) }
   od
 }

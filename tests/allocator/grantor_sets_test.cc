@@ -1,13 +1,18 @@
 // The choice of grantors, and the loss of a power domain.
 #include "ledger/grantor_sets.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <random>
+#include <ranges>
 #include <set>
+#include <span>
 
 #include "allocator/fleet_fixture.h"
 #include "allocator_limits/limits.h"
 #include "base/release.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -76,7 +81,7 @@ TEST_F(SiteGrantorTest, AMembershipDoesNotGrowWithTheFleet) {
   for (const auto& [switch_id, bytes] : memberships) {
     proto::Membership membership;
     ASSERT_TRUE(membership.ParseFromString(bytes));
-    EXPECT_EQ(membership.grantors_size(), kMaxGrantorCount);
+    EXPECT_EQ(membership.grantors_size(), kMinRangeCount);
     EXPECT_LE(membership.subjects_size(), 8 * 64);
     EXPECT_EQ(std::ranges::count(membership.subjects(), 1U, &proto::Peer::switch_id), 0);
   }
@@ -85,8 +90,10 @@ TEST_F(SiteGrantorTest, AMembershipDoesNotGrowWithTheFleet) {
 TEST_F(SiteGrantorTest, ASmallerSetIsAppendedAndALargerOneReplacesItsPredecessor) {
   proto::GrantorHistory& history = histories_[0];
   EXPECT_FALSE(AppendGrantorSet(ChooseGrantors(0, records_), 2, history));
+  for (proto::SwitchRecord& record : std::span(site_).first(site_.size() / kMinRangeCount)) {
+    record.set_state(proto::SWITCH_STATE_DOWN);
+  }
   proto::SwitchRecord& grantor = site_[history.sets(0).switch_ids(0) - 1];
-  grantor.set_state(proto::SWITCH_STATE_DOWN);
   ASSERT_TRUE(AppendGrantorSet(ChooseGrantors(0, records_), 2, history));
   EXPECT_EQ(history.sets(1).switch_ids_size(), 63);
   EXPECT_EQ(history.sets(1).quorum(), 33);
@@ -95,6 +102,72 @@ TEST_F(SiteGrantorTest, ASmallerSetIsAppendedAndALargerOneReplacesItsPredecessor
   EXPECT_EQ(history.sets(1).switch_ids_size(), 64);
   EXPECT_EQ(ListUsableSets(history, 0).size(), 2);
   EXPECT_EQ(ListUsableSets(history, 2).size(), 1);
+}
+
+TEST_F(SiteGrantorTest, AnotherSwitchOfItsRangeReplacesAGrantorWhileThatIsDown) {
+  proto::GrantorHistory& history = histories_[0];
+  const auto list_replaced_ids = [this] {
+    proto::Membership membership;
+    EXPECT_TRUE(membership.ParseFromString(EncodeMemberships(histories_, records_).at(513)));
+    return membership.replaced_grantor_ids();
+  };
+  proto::SwitchRecord& grantor = site_[history.sets(0).switch_ids(0) - 1];
+  grantor.set_state(proto::SWITCH_STATE_DOWN);
+  ASSERT_TRUE(AppendGrantorSet(ChooseGrantors(0, records_), 2, history));
+  ASSERT_EQ(history.sets(1).switch_ids_size(), 64);
+  const SwitchId substitute_id = history.sets(1).switch_ids(0);
+  EXPECT_NE(substitute_id, grantor.spec().id());
+  EXPECT_LE(substitute_id, site_.size() / kMinRangeCount);
+  EXPECT_THAT(list_replaced_ids(), testing::IsEmpty());
+
+  grantor.set_state(proto::SWITCH_STATE_UP);
+  ASSERT_TRUE(AppendGrantorSet(ChooseGrantors(0, records_), 3, history));
+  EXPECT_EQ(history.sets(2).switch_ids(0), grantor.spec().id());
+  EXPECT_THAT(list_replaced_ids(), testing::ElementsAre(substitute_id));
+}
+
+TEST_F(SiteGrantorTest, EverySwitchOfAFleetBelow128IsAGrantor) {
+  for (int count = 2; count < 128; ++count) {
+    const proto::GrantorSet set = ChooseGrantors(0, {records_.begin(), records_.begin() + count});
+    ASSERT_EQ(set.switch_ids_size(), count);
+    ASSERT_EQ(set.quorum(), count / 2 + 1);
+  }
+}
+
+TEST_F(SiteGrantorTest, EveryThirdSwitchAndARackHoldNoQuorumInAFleetOfAnySize) {
+  for (int count = 24; count <= 400; ++count) {
+    const SwitchRecords records(records_.begin(), records_.begin() + count);
+    for (uint32_t cell = 0; cell <= static_cast<uint32_t>(count) / 64; ++cell) {
+      const proto::GrantorSet set = ChooseGrantors(cell, records);
+      const auto is_off = [](SwitchId id) { return id % 3 == 1 || id <= 3; };
+      EXPECT_LT(std::ranges::count_if(set.switch_ids(), is_off), set.quorum())
+          << count << " switches, cell " << cell;
+    }
+  }
+}
+
+TEST(GrantorFleetTest, TheLossOfAThirdOf96SwitchesIsReported) {
+  RunningFleet fleet({.switches_per_cell = 96, .switches_per_rack = 3});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  for (SwitchId id = 1; id <= 96; ++id) {
+    if (id % 3 == 1 || id <= 3) fleet.KillSwitch(id);
+  }
+  EXPECT_TRUE(fleet.RunUntil(
+      [&] { return fleet.watched_allocations[allocation.id()].epoch() == 2; }, milliseconds(1500)));
+}
+
+// An expected failure for the known issue B1015.
+TEST(GrantorFleetTest, TheLossOfMostGrantorsOfACellIsReported) {
+  RunningFleet fleet({.switches_per_cell = 128, .switches_per_rack = 4});
+  proto::FleetRecord record;
+  ASSERT_TRUE(record.ParseFromString(
+      fleet.store.Apply(StoreRead{0, GetFleetRecordKey(), false}).entries.at(0).value));
+  const proto::GrantorSet& set = *record.grantor_histories().at(0).sets().rbegin();
+  const proto::Allocation allocation = fleet.CreateOn(set.switch_ids(0), 100);
+  for (const SwitchId id : set.switch_ids() | std::views::take(set.quorum())) fleet.KillSwitch(id);
+  const bool has_notice = fleet.RunUntil(
+      [&] { return fleet.watched_allocations[allocation.id()].epoch() == 2; }, seconds(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_notice), "has_notice");
 }
 
 // The parameters are the switch count, and the number of adjacent racks in each run that fails. 0:

@@ -1,4 +1,8 @@
 // Every switch needs a lease, and the loss notice of a silent switch follows the end of that lease.
+#include <algorithm>
+#include <functional>
+#include <random>
+
 #include "allocator/partition_fixture.h"
 #include "allocator_limits/limits.h"
 #include "ledger/ledger_format.h"
@@ -194,6 +198,12 @@ TEST_F(SoleSwitchLeaseTest, ServesAcrossAFailoverAndPausesIntactWithoutAllocator
   EXPECT_EQ(fleet_.Increment(allocation_), *total + 1);
 }
 
+proto::LedgerRequest MakeRemoval(SwitchId switch_id, bool force) {
+  auto removal = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, switch_id);
+  removal.mutable_change_switch()->set_force(force);
+  return removal;
+}
+
 class ThreeSwitchLeaseTest : public LeaseEndTest {
  protected:
   ThreeSwitchLeaseTest() : LeaseEndTest(3) {}
@@ -238,20 +248,101 @@ TEST_F(ThreeSwitchLeaseTest, TheHeartbeatOfAnExcludedSwitchIsNoRefusalOfItsOwnLe
   EXPECT_TRUE(fleet_.Increment(allocation_));
 }
 
-TEST_F(ThreeSwitchLeaseTest, ARemovedPeerThatStillRunsCountsAsGranting) {
+TEST_F(ThreeSwitchLeaseTest, ARemovalWaitsWhileASwitchMayCountTheGrantsOfTheRemovedOne) {
   // Switches 1 and 2 acknowledge the removal as voters, but never get their new memberships.
   fleet_.node_message_filter = [incarnation = fleet_.GetSwitch(3).process->peer().incarnation()](
                                    const proto::NodeMessage& message) {
     return !message.has_configure() || message.configure().incarnation() == incarnation;
   };
-  ASSERT_TRUE(fleet_.RunUntil([this] {
-    return GetStatus(fleet_.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 2)))
-        .ok();
-  }));
+  const auto removal = fleet_.Submit(MakeRemoval(2, /*force=*/false));
+  fleet_.RunFor(seconds(2));
   CutOff({host_, &fleet_.GetSwitch(2)});
   EXPECT_FALSE(WaitForLoss(seconds(8)));
   EXPECT_EQ(fleet_.Increment(allocation_), 1);
+  EXPECT_FALSE(removal->response);
+
+  fleet_.node_message_filter = nullptr;
+  fleet_.draw_link_delays = nullptr;
+  EXPECT_OK(GetStatus(fleet_.Wait(removal)));
 }
+
+TEST_F(ThreeSwitchLeaseTest, ARunningPeerThatAnEarlierReleaseHasRemovedCountsAsGranting) {
+  CutOff({host_, &fleet_.GetSwitch(2)});
+  StoreWrite write;
+  write.compare_key = GetSwitchKey(2);
+  write.expected_value =
+      fleet_.store.Apply(StoreRead{0, write.compare_key, false}).entries.at(0).value;
+  write.deletes.push_back(write.compare_key);
+  fleet_.store.Apply(write);
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.RestartReplica(id);
+  EXPECT_FALSE(WaitForLoss(seconds(8)));
+  EXPECT_EQ(fleet_.GetCellStatus().switches_size(), 2);
+  EXPECT_EQ(fleet_.Increment(allocation_), 1);
+}
+
+TEST_F(ThreeSwitchLeaseTest, TheNoticeWaitsForTheLastGrantOfAPeerThatIsRemovedByForce) {
+  CutOff({host_, &fleet_.GetSwitch(2)});
+  EXPECT_TRUE(ServesThroughout(seconds(8)));
+  fleet_.KillSwitch(2);
+  ASSERT_OK(GetStatus(fleet_.Run(MakeRemoval(2, /*force=*/true))));
+  ExpectNoAnswerAfterLoss(seconds(2));
+}
+
+TEST_F(ThreeSwitchLeaseTest, TheNextLeaderKnowsThatAPeerWasRemovedByForce) {
+  fleet_.KillSwitch(1);
+  fleet_.KillSwitch(2);
+  EXPECT_FALSE(WaitForLoss(seconds(8)));
+  ASSERT_OK(GetStatus(fleet_.Run(MakeRemoval(2, /*force=*/true))));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_TRUE(WaitForLoss(seconds(3)));
+}
+
+// The parameter is the time in milliseconds from the crash to the removal.
+class RemovalAfterCrashTest : public ThreeSwitchLeaseTest,
+                              public testing::WithParamInterface<int> {};
+
+TEST_P(RemovalAfterCrashTest, TheNoticeIsNotDelayed) {
+  fleet_.KillSwitch(1);
+  fleet_.RunFor(milliseconds(GetParam()));
+  const auto removal = fleet_.Submit(MakeRemoval(3, /*force=*/false));
+  EXPECT_TRUE(WaitForLoss(milliseconds(1500 - GetParam())));
+  // Before it was suspected, it may have been chosen as the only voter.
+  if (milliseconds(GetParam()) < kSuspicionTimeout) fleet_.RestartSwitch(1);
+  EXPECT_OK(GetStatus(fleet_.Wait(removal)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, RemovalAfterCrashTest, testing::Range(0, 1400, 200));
+
+// The parameter is the seed.
+class RandomRemovalTest : public LeaseEndTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  RandomRemovalTest() : LeaseEndTest(3 + GetParam() % 5) {}
+};
+
+TEST_P(RandomRemovalTest, APartitionedMinorityIsFencedAtAnyStepOfARemoval) {
+  std::mt19937 random(GetParam());
+  const SwitchId switch_count = fleet_.switch_count();
+  const SwitchId removed_id = 2 + random() % (switch_count - 1);
+  const NodeSet side = ListSide(1 + random() % ((switch_count - 1) / 2));
+  fleet_.GetSwitch(1).clock_rate = 0.95;
+  fleet_.RunChange(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, removed_id));
+  std::shared_ptr<Call> removal;
+  std::vector<std::function<void()>> events = {
+      [&] { CutOff(side); },
+      [&] { removal = fleet_.Submit(MakeRemoval(removed_id, /*force=*/false)); },
+      [&] { fleet_.GetReplica(1 + random() % TestFleet::kReplicaCount).is_paused = true; }};
+  std::ranges::shuffle(events, random);
+  for (const auto& event : events) {
+    event();
+    fleet_.RunFor(milliseconds(random() % 200));
+  }
+  ExpectNoAnswerAfterLoss(seconds(2));
+  // `side` may be most of the new voters.
+  fleet_.draw_link_delays = nullptr;
+  EXPECT_OK(GetStatus(fleet_.Wait(removal)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRemovalTest, testing::Range(0U, 40U));
 
 }  // namespace
 }  // namespace capsule::allocator

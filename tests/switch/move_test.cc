@@ -291,6 +291,19 @@ TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
   EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
 }
 
+TEST_F(RedirectTest, ARedirectOutlastsTheReplacementOfTheCurrentSwitchAsAGrantor) {
+  SimulatedSwitch& source = fleet_.GetSwitch(2);
+  proto::Configure configure = source.MakeConfigure({});
+  *configure.mutable_membership()->add_grantors() = current_.peer();
+  source.Configure(configure);
+  configure = source.MakeConfigure({});
+  configure.mutable_membership()->add_replaced_grantor_ids(current_.peer().switch_id());
+  source.Configure(configure);
+  source.Configure(source.MakeConfigure({}));
+  fleet_.RunUntilIdle();
+  EXPECT_NE(source.pipeline().FindBounds(1), nullptr);
+}
+
 TEST(TransferShareTest, TheBytesInFlightOfATenantDoNotGrowWithItsMoves) {
   const auto count_bytes_in_flight = [](uint32_t move_count) {
     SimulatedFleet fleet(2);

@@ -52,8 +52,8 @@ inline constexpr Duration kUsageWriteDelay = std::chrono::seconds(5);
 
 // After this long, a change that waits for a quorum is answered with the reason, and is repeated.
 inline constexpr Duration kQuorumTimeout = std::chrono::milliseconds(500);
-// A switch stays out of the voters for this long after each attempt to remove it.
-inline constexpr Duration kVoterRetirementDuration = std::chrono::seconds(2);
+// A switch stays out of the voters and grantors for this long after each attempt to remove it.
+inline constexpr Duration kRemovalAttemptDuration = std::chrono::seconds(2);
 
 // ---- Switch failures ----
 // These share the 2 s within which tenants must hear of a loss with one allocator failover; see
@@ -90,8 +90,9 @@ inline constexpr uint32_t kFirstRouteTimeoutHeartbeats = 2;
 inline constexpr uint32_t kLaterRouteTimeoutHeartbeats = 5;
 // The leader then tries its own connection again.
 inline constexpr Duration kRelayDuration = std::chrono::seconds(30);
-// Of one cell. See journal/one-lease.md.
-inline constexpr size_t kMaxGrantorCount = 64;
+// A cell takes one grantor from each range of the fleet. There are fewer than twice this many, and
+// fewer than this only in a smaller fleet. See journal/one-lease.md.
+inline constexpr size_t kMinRangeCount = 64;
 inline constexpr int kMaxGrantorSetCount = 8;
 // Keeps a heartbeat within one datagram.
 inline constexpr int kMaxSuspectedSwitchesPerProbe = 96;

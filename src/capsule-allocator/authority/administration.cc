@@ -86,6 +86,7 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
     return retired_.Erase(retired->node_address(), std::move(mutation));
   }
   const proto::SwitchRecord* current = state_.FindSwitch(switch_id);
+  const bool is_powered_off = request.force() && !monitor_.IsResponsive(switch_id);
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
   if (request.action() == SwitchRequest::ACTION_ADD) {
     record = PrepareAddition(request.spec());
@@ -103,8 +104,10 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
   } else if (request.action() == SwitchRequest::ACTION_REMOVE) {
     record = *current;
     absl::Status status = CheckRemoval(*current, request.force());
-    if (status.ok() && (!request.force() || monitor_.IsResponsive(switch_id))) {
+    if (status.ok() && !is_powered_off) {
+      const absl::Status grantor_status = monitor_.PrepareRemoval(switch_id);
       status = voters_.Retire(switch_id);
+      status.Update(grantor_status);
     }
     if (!status.ok()) record = status;
   }
@@ -123,6 +126,8 @@ void Administration::ApplySwitchChange(const std::string& key, const SwitchReque
     fleet.set_known_cell_count(std::max(fleet.known_cell_count(), record->spec().cell() + 1));
     state_.StoreFleet(std::move(fleet));
     state_.EraseSwitch(switch_id, std::move(mutation));
+    // A switch that has answered only the check of a cold start runs.
+    monitor_.FinishRemoval(switch_id, is_powered_off && !detector_.HasAnswered(switch_id));
   } else {
     context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
                          switch_id, record->draining() ? "is being drained" : "was added");

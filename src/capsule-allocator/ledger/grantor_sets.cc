@@ -1,5 +1,7 @@
 #include "ledger/grantor_sets.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <span>
 #include <utility>
@@ -25,6 +27,16 @@ proto::Peer MakeSubject(const proto::SwitchRecord& record) {
   return peer;
 }
 
+// Those of the earlier sets that the current one lacks.
+absl::btree_set<SwitchId> ListFormerGrantors(const proto::GrantorHistory& history) {
+  absl::btree_set<SwitchId> ids;
+  for (const proto::GrantorSet& set : history.sets()) {
+    ids.insert(set.switch_ids().begin(), set.switch_ids().end());
+  }
+  for (const SwitchId id : history.sets().rbegin()->switch_ids()) ids.erase(id);
+  return ids;
+}
+
 }  // namespace
 
 bool TakesPartInLeases(const proto::SwitchRecord& record) {
@@ -38,7 +50,8 @@ void SortByRack(SwitchRecords& records) {
 }
 
 proto::GrantorSet ChooseGrantors(uint32_t cell, const SwitchRecords& records) {
-  const size_t range_count = std::min(records.size(), kMaxGrantorCount);
+  // A switch of a smaller range is more often a grantor, so few ranges may differ in size.
+  const size_t range_count = records.size() / std::max<size_t>(records.size() / kMinRangeCount, 1);
   proto::GrantorSet set;
   // No switch is a quorum by itself, or it could not be fenced.
   set.set_quorum(std::max<size_t>(range_count / 2 + 1, 2));
@@ -46,8 +59,9 @@ proto::GrantorSet ChooseGrantors(uint32_t cell, const SwitchRecords& records) {
     const size_t begin = index * records.size() / range_count;
     const size_t end = (index + 1) * records.size() / range_count;
     const proto::SwitchRecord* grantor = std::ranges::min(
-        std::span(records).subspan(begin, end - begin), {},
-        [cell](const auto* record) { return HashGrantor(cell, record->spec().id()); });
+        std::span(records).subspan(begin, end - begin), {}, [cell](const auto* record) {
+          return std::pair(!TakesPartInLeases(*record), HashGrantor(cell, record->spec().id()));
+        });
     if (TakesPartInLeases(*grantor)) set.add_switch_ids(grantor->spec().id());
   }
   return set;
@@ -122,6 +136,12 @@ absl::flat_hash_map<SwitchId, std::string> EncodeMemberships(const GrantorHistor
       if (grantor == records_by_id.end()) continue;
       proto::Peer& peer = *part.add_grantors() = MakeSubject(*grantor->second);
       peer.set_node_address(grantor->second->spec().node_address());
+    }
+    for (const SwitchId grantor_id : ListFormerGrantors(history)) {
+      const auto grantor = records_by_id.find(grantor_id);
+      if (grantor != records_by_id.end() && TakesPartInLeases(*grantor->second)) {
+        part.add_replaced_grantor_ids(grantor_id);
+      }
     }
     grantor_parts[cell] = part.SerializeAsString();
   }

@@ -2,8 +2,8 @@
 //
 // A cell's grantors are a sample of the whole fleet, and the quorum is a majority of that sample.
 // So a switch can be fenced although its whole cell has failed with it, and a grantor has about one
-// cell of subjects however large the fleet is. A switch that is not up leaves the set, but the
-// quorum stays. A cell keeps each set until all its switches have confirmed a later one.
+// cell of subjects however large the fleet is. A range without a switch that is up has no grantor,
+// but the quorum stays. A cell keeps each set until all its switches have confirmed a later one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,8 +26,9 @@ bool TakesPartInLeases(const proto::SwitchRecord& record);
 // Sorts `records` as ChooseGrantors requires.
 void SortByRack(SwitchRecords& records);
 
-// Divides `records`, which are all registered switches, into at most kMaxGrantorCount ranges, and
-// takes one pseudorandom switch of each. The result has no version.
+// Divides `records`, which are all registered switches that are to stay, into ranges of the largest
+// size that gives kMinRangeCount of them, and takes one pseudorandom switch of each that is up. The
+// result has no version.
 proto::GrantorSet ChooseGrantors(uint32_t cell, const SwitchRecords& records);
 
 // Makes `set` the current one, with `next_version` if it replaces another. Returns false if it is

@@ -5,6 +5,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/lease_quorum.h"
+#include "base/status.h"
 #include "liveness/switch_monitor.h"
 
 namespace capsule::allocator {
@@ -69,14 +70,44 @@ void SwitchMonitor::PublishGrantTimes() {
   }
 }
 
+absl::Status SwitchMonitor::PrepareRemoval(SwitchId switch_id) {
+  if (removal_end_times_.insert_or_assign(switch_id, context_.now + kRemovalAttemptDuration)
+          .second) {
+    grantor_change_count_.reset();
+  }
+  if (!IsGrantor(switch_id)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "switch {} grants leases until every other switch has confirmed its removal or "
+                   "is down. If some stay silent, start them, or power the switch off and force "
+                   "the removal",
+                   switch_id);
+}
+
+void SwitchMonitor::FinishRemoval(SwitchId switch_id, bool is_powered_off) {
+  removal_end_times_.erase(switch_id);
+  if (!is_powered_off || !IsGrantor(switch_id)) return;
+  power_off_time_ = context_.now;
+  GrantorHistories histories = state_.fleet().grantor_histories();
+  for (auto& [cell, history] : histories) {
+    for (proto::GrantorSet& set : *history.mutable_sets()) {
+      if (std::ranges::count(set.switch_ids(), switch_id) > 0) {
+        set.add_powered_off_switch_ids(switch_id);
+      }
+    }
+  }
+  state_.StoreGrantorHistories(std::move(histories));
+}
+
 void SwitchMonitor::UpdateGrantorSets() {
+  const auto has_ended = [this](const auto& entry) { return context_.now >= entry.second; };
+  if (std::erase_if(removal_end_times_, has_ended) > 0) grantor_change_count_.reset();
   if (grantor_change_count_ == state_.switch_change_count() && !has_earlier_grantor_sets_) return;
   grantor_change_count_ = state_.switch_change_count();
   SwitchRecords records;
   // The oldest version that a switch of each cell may use.
   std::map<uint32_t, uint64_t> min_versions;
   for (const auto& [switch_id, record] : state_.switches()) {
-    records.push_back(&record);
+    if (!IsBeingRemoved(switch_id)) records.push_back(&record);
     uint64_t& version = min_versions.try_emplace(record.spec().cell(), UINT64_MAX).first->second;
     if (TakesPartInLeases(record)) {
       version = std::min(version, GetContact(switch_id).grantor_set_version);
@@ -165,7 +196,10 @@ bool SwitchMonitor::MayHaveQuorum(const proto::SwitchRecord& record, TimePoint m
   const Contact& subject = GetContact(record.spec().id());
   const auto& times = record.is_excluded() ? subject.refusal_times : subject.grant_times;
   // Returns a bound of the grantor's last grant.
-  const auto get_grant_time = [&](SwitchId grantor_id) {
+  const auto get_grant_time = [&](const proto::GrantorSet& set, SwitchId grantor_id) {
+    if (std::ranges::count(set.powered_off_switch_ids(), grantor_id) > 0) {
+      return record.is_excluded() ? power_off_time_ : TimePoint::min();
+    }
     const auto grantor = contacts_.find(grantor_id);
     if (grantor == contacts_.end()) return TimePoint::max();
     const std::optional<TimePoint>& exit_time = grantor->second.exit_time;
@@ -179,7 +213,8 @@ bool SwitchMonitor::MayHaveQuorum(const proto::SwitchRecord& record, TimePoint m
   return std::ranges::any_of(
       ListUsableSets(history->second, subject.grantor_set_version), [&](const auto* set) {
         return FindQuorumTime(record.spec().id(), set->switch_ids(), set->quorum(),
-                              get_grant_time) > max_grant_time;
+                              [&](SwitchId id) { return get_grant_time(*set, id); }) >
+               max_grant_time;
       });
 }
 

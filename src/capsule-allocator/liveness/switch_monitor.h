@@ -45,6 +45,14 @@ class SwitchMonitor {
   // Some switch may count the grants of this one, which need not be registered.
   bool IsGrantor(SwitchId switch_id) const;
 
+  // The first step of the removal of a switch that may still run: for kRemovalAttemptDuration it is
+  // chosen neither as a grantor nor as a voter. UNAVAILABLE while it is a grantor, because only a
+  // registered one can confirm that it refuses an excluded switch.
+  absl::Status PrepareRemoval(SwitchId switch_id);
+  bool IsBeingRemoved(SwitchId switch_id) const { return removal_end_times_.contains(switch_id); }
+  // The second step, after the erasure of its record. `is_powered_off` is the operator's assertion.
+  void FinishRemoval(SwitchId switch_id, bool is_powered_off);
+
   // Every switch that is up has answered this leader, has had time to, or is excluded.
   bool HasFinishedFirstProbeRound();
 
@@ -209,6 +217,10 @@ class SwitchMonitor {
   // The state's switch_change_count at the last UpdateGrantorSets.
   std::optional<uint64_t> grantor_change_count_;
   bool has_earlier_grantor_sets_ = false;
+  // See PrepareRemoval.
+  std::map<SwitchId, TimePoint> removal_end_times_;
+  // No switch of a GrantorSet.powered_off_switch_ids has run since.
+  TimePoint power_off_time_ = context_.now;
   // The highest Contact::exclusion_sequence.
   uint64_t last_exclusion_sequence_ = 0;
   bool has_finished_first_round_ = false;

@@ -8,8 +8,6 @@
 namespace capsule::allocator {
 
 void VoterSet::Tick() {
-  std::erase_if(retirement_end_times_,
-                [this](const auto& entry) { return context_.now >= entry.second; });
   const uint64_t change_count = state_.switch_change_count();
   if (std::exchange(seen_change_count_, change_count) != change_count) selection_time_ = {};
 }
@@ -28,11 +26,7 @@ void VoterSet::Flush() {
 }
 
 absl::Status VoterSet::Retire(SwitchId switch_id) {
-  if (!GetVoterConfig(state_).IsVoter(switch_id)) {
-    retirement_end_times_.erase(switch_id);
-    return absl::OkStatus();
-  }
-  retirement_end_times_[switch_id] = context_.now + kVoterRetirementDuration;
+  if (!GetVoterConfig(state_).IsVoter(switch_id)) return absl::OkStatus();
   selection_time_ = {};
   return MakeError(absl::StatusCode::kUnavailable,
                    "most of the old and of the new voters must confirm the removal of "
@@ -45,7 +39,7 @@ std::vector<VoterConfig::Candidate> VoterSet::ListCandidates(const VoterConfig& 
   using Health = VoterConfig::Candidate::Health;
   std::vector<VoterConfig::Candidate> candidates;
   for (const auto& [id, record] : state_.switches()) {
-    if (record.state() == proto::SWITCH_STATE_JOINING || retirement_end_times_.contains(id)) {
+    if (record.state() == proto::SWITCH_STATE_JOINING || monitor_.IsBeingRemoved(id)) {
       continue;
     }
     Health health = record.draining() ? Health::kDraining : Health::kAvailable;

@@ -1,7 +1,6 @@
 // Keeps FleetRecord.voters at the best list of switches, by the joint changes of VoterConfig.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -19,7 +18,7 @@ class VoterSet {
   // Stores the next step toward the best list.
   void Flush();
 
-  // Prepares the removal of a switch that may still run. UNAVAILABLE while it is a voter.
+  // Follows SwitchMonitor::PrepareRemoval. UNAVAILABLE while it is a voter.
   absl::Status Retire(SwitchId switch_id);
 
  private:
@@ -39,7 +38,6 @@ class VoterSet {
   TimePoint selection_time_;
   // The state's switch_change_count at the last tick.
   uint64_t seen_change_count_ = 0;
-  std::map<SwitchId, TimePoint> retirement_end_times_;
 };
 
 }  // namespace capsule::allocator

@@ -163,7 +163,10 @@ void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
   for (const proto::Peer& peer : membership.grantors())
     grantors_.emplace(peer.switch_id(), peer.incarnation());
   for (const auto& peer : previous_peers) {
-    if (grantors_.contains(peer)) continue;
+    if (grantors_.contains(peer) ||
+        std::ranges::count(membership.replaced_grantor_ids(), peer.first) > 0) {
+      continue;
+    }
     for (const auto& [poll_time, id] : poll_times_) ActivateDriver(id);
     for (const AllocationId id : active_ids_) drivers_.at(id).HandlePeerFailure(peer.first);
   }

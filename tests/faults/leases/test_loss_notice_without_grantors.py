@@ -3,12 +3,11 @@
 import time
 
 import pytest
-from harness import check_promise, known_bug, poll_until, start_fleet
+from harness import check_promise, poll_until, start_fleet
 
 import capsule
 
 
-@known_bug("B730", is_deterministic=False)
 def test_loss_is_reported_if_another_switch_is_removed_just_after_the_crash():
     fleet = start_fleet(3, allocator_count=1)
     api = fleet.connect_api()
@@ -29,7 +28,6 @@ def test_loss_is_reported_if_another_switch_is_removed_just_after_the_crash():
 
 
 @pytest.mark.own_cores
-@known_bug("B729", is_deterministic=False)
 def test_loss_of_a_third_of_96_switches_is_reported():
     fleet = start_fleet(96, rack_count=32, allocator_count=1)
     notice_kinds = []
