@@ -135,6 +135,14 @@ func (a *Allocation) Epoch() uint32 {
 	return uint32(C.capsule_allocation_get_epoch(a.handle))
 }
 
+// checkEpoch is for a call that was made in epoch, and may have waited for a thread since.
+func (a *Allocation) checkEpoch(epoch uint32) error {
+	if a.Epoch() != epoch {
+		return newError(ErrDataLoss, "the call was made in epoch %d, which is lost", epoch)
+	}
+	return nil
+}
+
 // IsLost reports whether the adopted epoch is known to be lost.
 func (a *Allocation) IsLost() bool {
 	defer runtime.KeepAlive(a)

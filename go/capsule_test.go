@@ -396,9 +396,16 @@ func TestOperationStaysInTheEpochOfItsCallAndHandle(t *testing.T) {
 		_, err := channel.Call(ctx, first, program, makeRequest(0, 100))
 		result <- err
 	}()
+	clearContext := &blockingContext{Context: background, reached: make(chan struct{}), released: ctx.released}
+	go func() {
+		_, err := client.TakeSnapshot(clearContext, first, true)
+		result <- err
+	}()
 	<-ctx.reached
+	<-clearContext.reached
 	first.AdoptEpoch(crashSwitch(client, first.ID(), first.SwitchID()).Epoch)
 	close(ctx.released)
+	expectError(t, <-result, capsule.ErrDataLoss, "lost")
 	expectError(t, <-result, capsule.ErrDataLoss, "lost")
 	_, err := channel.Call(background, second, program, makeRequest(0, 10))
 	expectError(t, err, capsule.ErrDataLoss, "lost")

@@ -234,7 +234,11 @@ func getReadContext(ctx context.Context, clears bool) context.Context {
 func (c *Client) TakeSnapshot(ctx context.Context, allocation *Allocation, clear bool,
 	options ...CallOption) ([][]uint64, error) {
 	var arrays [][]uint64
+	epoch := allocation.Epoch()
 	read := func(options *C.capsule_call_options) error {
+		if err := allocation.checkEpoch(epoch); err != nil {
+			return err
+		}
 		var snapshot *C.capsule_snapshot
 		if err := takeError(C.capsule_client_take_snapshot(c.handle, allocation.handle,
 			C.bool(clear), options, &snapshot)); err != nil {

@@ -95,8 +95,12 @@ func (h *HeavyHitters) AddString(ctx context.Context, key string, weight uint32)
 func (h *HeavyHitters) Read(ctx context.Context, client *Client, keyLimit uint,
 	reset bool) (Report, error) {
 	var report Report
+	epoch := h.allocation.Epoch()
 	read := func(*C.capsule_call_options) error {
 		defer runtime.KeepAlive(h)
+		if err := h.allocation.checkEpoch(epoch); err != nil {
+			return err
+		}
 		var handle *C.capsule_report
 		if err := takeError(C.capsule_heavy_hitters_read(h.handle, client.handle,
 			C.size_t(keyLimit), C.bool(reset), &handle)); err != nil {
