@@ -107,6 +107,23 @@ TEST_F(BacklogTest, SilentSwitchGetsFewResends) {
   EXPECT_LT(source.Receive().size(), kCapsuleCount / 2);
 }
 
+// B972
+TEST_F(BacklogTest, CapsulesThatWaitForASenderIdExpireWhileTheSwitchRefusesOthers) {
+  channel = Channel::Open({.max_batch = 1, .timeout = 200ms}).value();
+  source.issues_sender_ids = false;
+  for (size_t count = 0; count < kCapsuleCount; ++count)
+    ASSERT_TRUE(channel->Submit(allocation, program, {}));
+  // Each round takes at least 5 ms, and lets two capsules through.
+  for (int round = 0; round < 200 && channel->GetPendingCount() > 0; ++round) {
+    ReplyToAll(source, source.Receive(), ReplyStatus::kUnknownAllocation);
+    for (const TimePoint end = Clock::now() + 5ms; Clock::now() < end;) {
+      for (const Completion& completion : channel->Poll(1ms))
+        ASSERT_EQ(completion.outcome, Outcome::kUnavailable);
+    }
+  }
+  EXPECT_EQ(channel->GetPendingCount(), 0);
+}
+
 TEST_F(BacklogTest, DroppedBurstIsResentOnceTheSwitchAnswers) {
   SendAll({.timeout = 60s, .retry_interval = 5ms}, false);
   source.reports_retransmissions = true;

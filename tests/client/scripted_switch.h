@@ -120,6 +120,8 @@ class ScriptedSwitch {
   }
 
   bool reports_retransmissions = false;
+  // Otherwise Receive returns the capsules that lack a sender ID.
+  bool issues_sender_ids = true;
   uint64_t forward_number = 1;
   uint64_t next_sender_id = 1;
   // Of the last request for a lane.
@@ -153,7 +155,7 @@ class ScriptedSwitch {
           *request->target,
           std::vector(request->arguments.begin(), request->arguments.end()),
           {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}};
-      if (received.header.IsCapsule() && received.sender.sender_id == 0) {
+      if (received.header.IsCapsule() && received.sender.sender_id == 0 && issues_sender_ids) {
         return Reply(received, ReplyStatus::kUnknownSender, {next_sender_id});
       }
       if (received.header.type == wire::RecordType::kClockQuery) {

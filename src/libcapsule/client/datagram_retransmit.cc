@@ -21,11 +21,14 @@ constexpr int kSilentRoundTripCount = 40;
 }  // namespace
 
 TimePoint DatagramTransport::GetSilenceDeadline(const Destination& destination) const {
+  const Duration timeout = capsules_.options().timeout;
+  const Duration min_duration = destination.path_delay.ExtendTimeout(kMinSilenceDuration, timeout);
+  // Without a sender ID nothing executes, however many refusals arrive.
+  if (destination.sender_id == 0) return destination.block_time + min_duration;
   return destination.silence_start_time +
          std::max(
-             destination.path_delay.ExtendTimeout(kMinSilenceDuration, capsules_.options().timeout),
-             std::min(kSilentRoundTripCount * destination.timer.mean_round_trip(),
-                      Duration(capsules_.options().timeout) / 2));
+             min_duration,
+             std::min(kSilentRoundTripCount * destination.timer.mean_round_trip(), timeout / 2));
 }
 
 TimePoint DatagramTransport::GetBlockedDeadline(const Destination& destination) const {
@@ -72,7 +75,7 @@ void DatagramTransport::ParkBlockedCapsules(Destination& destination, size_t max
   for (const auto entry : destination.batch.GetFront(count)) {
     const uint32_t slot_index = Batch::GetSlotIndex(entry);
     CapsuleSlot& slot = capsules_[slot_index];
-    if (slot.flow->timeout_time > slot.start_time.Expand(now)) {
+    if (destination.sender_id == 0 || slot.flow->timeout_time > slot.start_time.Expand(now)) {
       slot.progress.has_start_time = true;
     } else if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk &&
                slot.start_time.Expand(now) < destination.latest_answered_send_time) {

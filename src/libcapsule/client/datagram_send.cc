@@ -147,6 +147,7 @@ void DatagramTransport::SendDueBatches(TimePoint limit, TimePoint now) {
 
 [[gnu::noinline]] void DatagramTransport::SetBlocked(Destination& destination, bool is_blocked,
                                                      TimePoint now) {
+  if (is_blocked && !destination.is_blocked) destination.block_time = now;
   if (is_blocked) ScheduleTimers(destination, GetBlockedDeadline(destination));
   if (is_blocked != std::exchange(destination.is_blocked, is_blocked)) {
     blocked_count_ += is_blocked ? 1 : -1;

@@ -49,15 +49,15 @@ struct alignas(64) Destination {
   // the time to show a queue. Behind one, the endpoints may still be setting up theirs.
   void UpdateSetUpWindow(bool has_lane, TimePoint now) {
     const Duration age = now - set_up_start_time;
-    const bool has_queue = path_delay.GetQueueDelay() > kIgnoredSetUpQueueDelay;
-    if (age >= kMaxSetUpDuration || (!has_queue && (has_lane || age >= kQueueDetectionDuration)))
+    if (age >= kMaxSetUpDuration ||
+        (!path_delay.HasQueue() && (has_lane || age >= kQueueDetectionDuration)))
       set_up_window = UINT32_MAX;
   }
 
   // A window does not limit the packets of many channels, because each gets at least one datagram.
   // So behind a queue a channel also pauses after each send, until that queue is short.
   void StartSetUpPause(Duration capsule_timeout, TimePoint now) {
-    const Duration excess = path_delay.GetQueueDelay() - kIgnoredSetUpQueueDelay;
+    const Duration excess = path_delay.GetQueueDelay() - kIgnoredQueueDelay;
     pause_end_time = now + std::min(kSetUpPauseFactor * excess, capsule_timeout / 2);
   }
   bool IsPausing(TimePoint now) const { return IsSettingUp() && now < pause_end_time; }
@@ -146,6 +146,8 @@ struct alignas(64) Destination {
   TimePoint pause_end_time;
   // Lower sequence numbers were sent before the last episode of losses was noticed.
   uint64_t loss_episode_end = 0;
+  // When it last became blocked.
+  TimePoint block_time;
   // While it is blocked: the capsules sent since `interval_start_time`.
   TimePoint interval_start_time;
   uint32_t interval_sent_count = 0;

@@ -13,7 +13,7 @@
 namespace capsule::client {
 
 // Zero for a switch on this host and for one without probes, which leaves each time at its minimum.
-struct alignas(8) PathDelay {
+struct PathDelay {
   // How long an answer may take before the path counts as interrupted instead of slow. At least
   // `min_timeout`, and beyond that at most half of `capsule_timeout`.
   Duration ExtendTimeout(Duration min_timeout, Duration capsule_timeout = Duration::max()) const {
@@ -34,15 +34,20 @@ struct alignas(8) PathDelay {
   }
 
   bool IsRemote() const { return timeout_us > 0; }
+  bool HasQueue() const { return GetQueueDelay() > kIgnoredQueueDelay; }
   Duration GetTimeout() const { return std::chrono::microseconds(timeout_us); }
   Duration GetQueueDelay() const { return std::chrono::microseconds(queue_delay_us); }
+  Duration GetRoundTrip() const { return std::chrono::microseconds(round_trip_us); }
   bool operator==(const PathDelay&) const = default;
 
   // A healthy path answers within this time. At most kMaxPathTimeout.
-  uint32_t timeout_us = 0;
+  uint64_t timeout_us : 21 = 0;
   // The excess of the typical round trip over the shortest.
-  uint32_t queue_delay_us = 0;
+  uint64_t queue_delay_us : 21 = 0;
+  // The shortest of the last few probes.
+  uint64_t round_trip_us : 22 = 0;
 };
+static_assert(kMaxPathTimeout < std::chrono::microseconds(1 << 21));
 
 // The least or the greatest of the last `kPeriod` to 2 * `kPeriod` samples.
 template <typename Compare, uint32_t kPeriod>
@@ -84,7 +89,8 @@ class PathDelayEstimator {
       return static_cast<uint32_t>(duration / std::chrono::microseconds(1));
     };
     return {to_microseconds(std::min(timeout, kMaxPathTimeout)),
-            to_microseconds(typical_ - shortest_.GetValue())};
+            to_microseconds(typical_ - shortest_.GetValue()),
+            to_microseconds(std::ranges::min(samples_))};
   }
 
  private:

@@ -50,6 +50,8 @@ inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
 
 // The most that a timeout grows to with the round trip. Below the time of an unreachable notice.
 inline constexpr Duration kMaxPathTimeout = std::chrono::milliseconds(500);
+// Up to this excess over its shortest round trip, a path counts as having no queue.
+inline constexpr Duration kIgnoredQueueDelay = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(100);
 
 // ---- Congestion window ----
@@ -59,8 +61,8 @@ inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
 inline constexpr uint32_t kSetUpWindow = 2;
 inline constexpr Duration kQueueDetectionDuration = std::chrono::milliseconds(400);
 inline constexpr Duration kMaxSetUpDuration = std::chrono::seconds(5);
-// Meanwhile, a pause of this many times the further queue delay follows each send.
-inline constexpr Duration kIgnoredSetUpQueueDelay = std::chrono::milliseconds(10);
+// Meanwhile, each send is followed by a pause of this many times the excess over
+// kIgnoredQueueDelay.
 inline constexpr int kSetUpPauseFactor = 16;
 
 // ---- Credits ----
@@ -81,7 +83,7 @@ inline constexpr uint32_t kMaxUncongestedCount = 256;
 // ---- Lanes ----
 
 inline constexpr Duration kLaneCheckInterval = std::chrono::milliseconds(10);
-// Between the requests for a lane to another host.
+// Between the first requests for a lane to another host. It doubles twice.
 inline constexpr Duration kRemoteLaneRequestInterval = std::chrono::milliseconds(100);
 // A switch does not signal that a full ring has room again.
 inline constexpr Duration kLaneBacklogInterval = std::chrono::microseconds(100);
