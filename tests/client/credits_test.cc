@@ -150,6 +150,25 @@ TEST(CreditsTest, JitterAndStallsRefuseNothing) {
   EXPECT_EQ(RunWithJitter(path, 5s, 2).refused_count, 0);
 }
 
+// B968
+TEST(CreditsTest, LongerRouteIsNoQueueOnceTheProbesShowIt) {
+  SimulatedPath path;
+  path.path_delay = {.timeout_us = 500'000, .round_trip_us = 200};
+  path.Run(1s, 0.1, 10);
+  path.delay = 150ms;
+  path.Run(800ms, 0.1, 10);
+  path.path_delay.round_trip_us = 150'000;
+  // The link's pacing adds to the round trip.
+  std::mt19937 random(1);
+  uint64_t refused_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    path.delay = 150ms + random() % 120 * 1ms;
+    const SimulatedPath::Result result = path.Run(200ms, 0.1, 10);
+    refused_count += step >= 20 ? result.refused_count : 0;
+  }
+  EXPECT_EQ(refused_count, 0);
+}
+
 TEST(CreditsTest, OverloadOfAJitteryPathKeepsTheRateAndBoundsTheWait) {
   SimulatedPath path;
   RunWithJitter(path, 1s, 5);

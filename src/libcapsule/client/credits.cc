@@ -68,6 +68,9 @@ void Credits::Update(const Usage& usage, TimePoint now) {
   const Sample& endpoint_sample = GetSample(Source::kEndpoint);
   base_round_trip_ = std::min({base_round_trip_, GetSample(Source::kSwitch).min_round_trip,
                                endpoint_sample.min_round_trip});
+  // The probes pass neither the channel nor its lane, so fewer credits would not remove their
+  // delay.
+  base_round_trip_ = std::max(base_round_trip_, usage.path_delay.GetRoundTrip());
   if (endpoint_sample.reply_count > 0) {
     has_endpoint_replies_ = true;
     endpoint_reply_time_ = now;
