@@ -2,6 +2,7 @@
 #include "client/prober.h"
 
 #include <atomic>
+#include <set>
 
 #include "client/notice_queue.h"
 #include "client/probe_rounds.h"
@@ -70,6 +71,27 @@ TEST_F(ProberTest, IdleHandleFollowsARedirect) {
   EXPECT_TRUE(WaitUntil([&] {
     for (const ReceivedRequest& probe : source.Receive()) source.Redirect(probe, destination);
     return !destination.Receive().empty();
+  }));
+}
+
+// B900
+TEST_F(ProberTest, NoSwitchIsAlwaysLastInARound) {
+  ScriptedSwitch other;
+  const Allocation other_allocation{registry.Open(other.MakeInfo(8))};
+  std::array<std::set<uint64_t>, 2> request_ids;
+  const auto has_been_first = [&](size_t index) {
+    return std::ranges::any_of(
+        request_ids[index], [&](uint64_t id) { return request_ids[1 - index].contains(id + 1); });
+  };
+  EXPECT_TRUE(WaitUntil([&] {
+    for (const size_t index : {0, 1}) {
+      ScriptedSwitch& target = index == 0 ? source : other;
+      for (const ReceivedRequest& probe : target.Receive()) {
+        request_ids[index].insert(probe.header.request_id);
+        target.Reply(probe, ReplyStatus::kOk);
+      }
+    }
+    return has_been_first(0) && has_been_first(1);
   }));
 }
 

@@ -163,6 +163,18 @@ TEST_F(SlowPathTest, BypassAndRepetitionWaitForThePathsTimeout) {
   EXPECT_GT(Clock::now() - start, 390ms);
 }
 
+// B900
+TEST_F(SlowPathTest, BehindAQueueOnlyASilentSwitchIsBypassed) {
+  channel_ = Channel::Open({.timeout = 60s}).value();
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  SetPathDelay(100ms, 50ms);
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, read_));
+  RunChannel(300ms, [] {});
+  EXPECT_EQ(CountBypassDatagrams(), 0);
+  tracker_->MarkSilent(node_.address(), /*epoch=*/1);
+  EXPECT_TRUE(WaitUntil([&] { return channel_->Poll(1ms).empty() && CountBypassDatagrams() > 0; }));
+}
+
 TEST_F(SlowPathTest, LaneThatStaysUnreadRefusesNewWork) {
   ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
   SetPathDelay(100ms, {});

@@ -20,9 +20,15 @@ bool LaneSet::CanReachSwitch(Address switch_address) {
 }
 
 void LaneSet::Connect(const LaneKey& key, const lane::VerifiedOffer& offer, TimePoint now) {
+  Duration timeout = kFirstLaneSetUpTimeout;
   // A forked process may hold a descriptor open, so closing it would not end its events.
   std::erase_if(set_ups_, [&](const SetUp& set_up) {
-    if (set_up.is_attached || now < set_up.deadline) return false;
+    const bool is_repeated = set_up.connection.key == key;
+    if (set_up.is_attached ||
+        now < set_up.start_time + (is_repeated ? set_up.timeout : kLaneSetUpTimeout)) {
+      return false;
+    }
+    if (is_repeated) timeout = std::min(2 * set_up.timeout, kLaneSetUpTimeout);
     set_up.connection.tenant_lane->Disconnect();
     Control(EPOLL_CTL_DEL, set_up.connection.tenant_lane->connection_descriptor(), 0);
     return true;
@@ -41,7 +47,8 @@ void LaneSet::Connect(const LaneKey& key, const lane::VerifiedOffer& offer, Time
       !Control(EPOLL_CTL_ADD, tenant_lane->connection_descriptor(), EPOLLIN)) {
     return;
   }
-  set_ups_.push_back({{key, std::move(tenant_lane)}, now + kLaneSetUpTimeout});
+  if (!tenant_lane->is_relayed()) timeout = kLaneSetUpTimeout;
+  set_ups_.push_back({{key, std::move(tenant_lane)}, now, timeout});
 }
 
 void LaneSet::HandleAgentStall() {

@@ -76,7 +76,7 @@ class LaneSet {
   bool is_enabled() const { return epoll_.is_open(); }
   // Whether the switch is on this host, or this host has an agent. It takes several system calls.
   static bool CanReachSwitch(Address switch_address);
-  // Starts the set-up, unless `key` has a lane or a limit is reached.
+  // Starts the set-up, unless `key` has a lane or a recent set-up, or a limit is reached.
   void Connect(const LaneKey& key, const lane::VerifiedOffer& offer, TimePoint now);
   // Takes an event of the epoll instance. Ignores a descriptor that is no lane's connection.
   void HandleEvent(int descriptor);
@@ -116,7 +116,9 @@ class LaneSet {
  private:
   struct SetUp {
     LaneConnection connection;
-    TimePoint deadline;
+    TimePoint start_time;
+    // After this time another offer for its key replaces it.
+    Duration timeout;
     bool is_attached = false;
   };
 

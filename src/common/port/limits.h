@@ -20,6 +20,9 @@ inline constexpr Duration kKernelCheckInterval = std::chrono::microseconds(100);
 
 // A switch that has not granted a lane by then is asked again.
 inline constexpr Duration kLaneSetUpTimeout = std::chrono::seconds(2);
+// The same for a switch on another host, because TCP repeats a lost handshake only after 1 s. It
+// doubles up to kLaneSetUpTimeout.
+inline constexpr Duration kFirstLaneSetUpTimeout = std::chrono::milliseconds(250);
 // A caller that does not wait reads the kernel's sockets in each Receive, until this time has
 // passed without a UDP datagram or a wait.
 inline constexpr Duration kSilenceBeforeWatch = std::chrono::microseconds(200);

@@ -133,6 +133,11 @@ TimePoint Dispatcher::GetBypassTime(const CapsuleSlot& slot, const Attempt* atte
   const CapsuleSlot::Progress& progress = slot.progress;
   // The wait for an endpoint does not count, because a bypass would only add to its queue.
   if (attempt != nullptr && !attempt->is_in_flight) return TimePoint::max();
+  // Nor does a network's queue, which bypasses would share, while the switch answers its probes.
+  if (slot.flow->route.GetPathDelay().HasQueue() &&
+      (progress.status == ReplyStatus::kOk || progress.status == ReplyStatus::kBusy)) {
+    return TimePoint::max();
+  }
   TimePoint start_time = progress.has_start_time ? slot.start_time.Expand(now) : now;
   if (progress.status == ReplyStatus::kOk && attempt != nullptr) {
     // The same holds for the queue of a path that still carries answers.

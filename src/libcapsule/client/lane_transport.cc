@@ -10,6 +10,7 @@ namespace {
 // between requests then doubles, in capsules.
 constexpr int32_t kMinCapsulesPerLaneRequest = 8;
 constexpr int32_t kMaxCapsulesPerLaneRequest = 1024;
+constexpr int32_t kMaxLaneRequestBackoff = 4;
 // Visiting this many slots costs about as much as one completion.
 constexpr size_t kSlotVisitsPerCapsule = 16;
 
@@ -78,8 +79,10 @@ void LaneTransport::FindLane(Flow& flow, const Program& program) {
   const Address address = wire::UnpackAddress(flow.switch_address);
   // Each request brings offers to the channel and its endpoints, and the first needs a round trip.
   const TimePoint now = ReadPollingClock();
-  if (interval > kMinCapsulesPerLaneRequest && flow.route.GetPathDelay().IsRemote() &&
-      now < flow.lane_request_time + kRemoteLaneRequestInterval) {
+  const Duration min_delay =
+      kRemoteLaneRequestInterval *
+      std::min(interval / (2 * kMinCapsulesPerLaneRequest), kMaxLaneRequestBackoff);
+  if (flow.route.GetPathDelay().IsRemote() && now < flow.lane_request_time + min_delay) {
     flow.lane_request_interval = interval;
     return;
   }

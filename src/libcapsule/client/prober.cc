@@ -109,8 +109,11 @@ class Prober::Impl {
       }
       probes_.push_back(std::move(probe));
     }
-    std::ranges::sort(probes_, {},
-                      [](const Probe& probe) { return probe.route.GetSwitchAddress(); });
+    // A full queue drops the end of a burst, which must not be the same switches' in each round.
+    const uint64_t multiplier = random_() | 1;
+    std::ranges::sort(probes_, {}, [&](const Probe& probe) {
+      return wire::PackAddress(probe.route.GetSwitchAddress()) * multiplier;
+    });
     rounds_.StartRound(random_(), probes_.size());
     unanswered_count_ = probes_.size();
   }
@@ -240,7 +243,7 @@ class Prober::Impl {
   wire::ReceiveBuffer receive_buffer_;
   std::mt19937_64 random_{std::random_device()()};
 
-  // The current round, by switch address.
+  // The current round, grouped by switch address.
   std::vector<Probe> probes_;
   // The other rounds that `rounds_` keeps, newest first.
   std::deque<std::vector<Probe>> earlier_probes_;

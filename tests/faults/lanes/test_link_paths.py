@@ -4,7 +4,14 @@ import signal
 import time
 
 import pytest
-from harness import add_filter_rules, check_promise, clear_filter_rules, poll_until, wait_until
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    known_bug,
+    poll_until,
+    wait_until,
+)
 from harness.callers import Caller, read_network_counter
 from harness.delay_line import insert_delay_line
 from harness.processes import signal_processes
@@ -114,6 +121,15 @@ def test_tcp_stops_behind_a_proxy(fleet):
     caller = start_caller(fleet, host)
     add_filter_rules(f"tcp dport {DATA_PORT} drop")
     check_all_replied(caller, 4)
+
+
+@known_bug("B964", is_deterministic=False)
+def test_change_to_a_tunnel_at_long_round_trip_times_out_no_call(fleet):
+    host = TenantHost(2)
+    insert_delay_line(host, round_trip_s=0.1)
+    caller = start_caller(fleet, host, timeout_s=1.0)
+    add_filter_rules(f"tcp dport {DATA_PORT} drop")
+    check_all_replied(caller, 2)
 
 
 def test_firewall_rejects_both_protocols_briefly(fleet):
