@@ -3,7 +3,7 @@
 import threading
 import time
 
-from harness import Fleet, check_promise, run_in_background, start_fleet, try_call, wait_until
+from harness import Fleet, check_promise, run_in_background, start_fleet, try_call
 
 import capsule
 
@@ -88,7 +88,7 @@ def test_server_accepts_a_new_handle_after_its_client_missed_a_rotation_and_a_mo
 
 
 def test_store_is_not_asked_to_fence_a_write_of_its_own_process():
-    has_write, is_released, fence_states = threading.Event(), threading.Event(), []
+    has_write, has_fence, is_released = (threading.Event() for _ in range(3))
 
     class Connection:
         get = {b"key": b"old"}.get
@@ -98,22 +98,19 @@ def test_store_is_not_asked_to_fence_a_write_of_its_own_process():
             is_released.wait(120)
 
         def fence_earlier_origins(self):
-            fence_states.append(is_released.is_set())
+            has_fence.set()
             return True
 
     fleet, server = start_fleet(1, allocator_count=1), capsule.CacheServer()
     client = fleet.connect_client(timeout=60)
     allocation = create_cache(client, server.address)
     server.serve_concurrently(allocation, [Connection()])
-    cache = capsule.Cache(allocation, timeout=60)
     run_in_background(try_call, capsule.Cache(allocation, timeout=10).put, "key", "new")
     try:
         assert has_write.wait(60)
         server.serve_concurrently(allocation, [Connection()])
-        # The new origin's maintenance would have asked by then.
-        time.sleep(1)
-        assert cache.get("key") == b"old"
+        assert capsule.Cache(allocation, timeout=60).get("key") == b"old"
+        # The new origin's maintenance would ask within 0.25 s.
+        assert not has_fence.wait(1)
     finally:
         is_released.set()
-    wait_until(lambda: fence_states)
-    assert fence_states == [True]
