@@ -8,6 +8,7 @@ import tempfile
 
 import pytest
 from harness import PromiseViolation, enter_private_network, kill_started_processes
+from harness.transports import NETWORK_TRANSPORTS, TRANSPORTS, use_transport
 
 SKIP_EXIT_CODE = 77
 TEST_TIMEOUT_S = 300
@@ -37,3 +38,14 @@ def isolate_test():
     with tempfile.TemporaryDirectory(prefix="faults") as directory, contextlib.chdir(directory):
         yield
         kill_started_processes()
+
+
+@pytest.fixture(params=TRANSPORTS)
+def each_transport(isolate_test, request):
+    use_transport(request.param)
+
+
+@pytest.fixture(params=NETWORK_TRANSPORTS)
+def each_network_transport(isolate_test, request):
+    """For a test whose fault is a packet filter."""
+    use_transport(request.param)

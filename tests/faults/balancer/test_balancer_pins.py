@@ -4,6 +4,7 @@ import time
 
 import pytest
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -33,10 +34,7 @@ while True:
             capsule.LoadBalancer.reply(endpoint, forward)
 """
 
-
-@pytest.fixture(autouse=True)
-def use_udp_transport(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+pytestmark = pytest.mark.usefixtures("each_network_transport")
 
 
 def route_flows(balancer):
@@ -61,7 +59,9 @@ def check_flows_are_pinned_anew(balancer, allocation):
     check_promise(is_lost, "the pins were erased without a loss notice")
     assert isinstance(try_call(route_flows, balancer)[1], capsule.StateLostError)
     allocation.adopt_epoch(allocation.notice.epoch)
-    assert {backend for backend, _ in route_flows(balancer)} == {1}
+    routes, error = try_call(route_flows, balancer)
+    check_promise(error is None, f"the first packets of the new epoch failed with {error!r}")
+    assert {backend for backend, _ in routes} == {1}
     wait_until(lambda: route_flows(balancer) == {(1, "pinned")})
 
 
@@ -71,7 +71,7 @@ def test_packets_wait_for_a_silent_switch(ending):
     balancer, allocation = open_drained_balancer(fleet, fleet.connect_client())
     if ending == "timeout":
         balancer = capsule.LoadBalancer(allocation, timeout=1)
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     wait_until(lambda: allocation.notice and allocation.notice.kind == "unreachable")
 
     call = run_in_background(try_call, route_flows, balancer)

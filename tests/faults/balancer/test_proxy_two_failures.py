@@ -2,8 +2,10 @@
 
 import time
 
+import pytest
 from balancer.test_udp_proxy_flows import SECOND_PORT, start_servers
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -16,8 +18,8 @@ PROXY_OPTIONS = ["--idle-timeout", 300, "--health-interval", 0.2]
 SECOND_ADDRESS = ("127.0.0.1", SECOND_PORT)
 
 
-def test_proxies_agree_after_one_of_two_failed_servers_recovers(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_proxies_agree_after_one_of_two_failed_servers_recovers():
     servers = start_servers()
     balancer = create_balancer(servers)
     balancer.start_proxy(*PROXY_OPTIONS)
@@ -32,7 +34,7 @@ def test_proxies_agree_after_one_of_two_failed_servers_recovers(monkeypatch):
     wait_until(lambda: "B" in query_servers(create_clients(8), SECOND_ADDRESS))
     assert set(query_servers(clients)) == {"C"}
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     run_in_background(lambda: (time.sleep(0.6), clear_filter_rules()))
     names = query_servers(clients, SECOND_ADDRESS, timeout_s=10)
 

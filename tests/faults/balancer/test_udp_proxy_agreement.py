@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
+from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
 from balancer.test_udp_proxy_flows import (
     SECOND_PORT,
     check_second_proxy_agrees,
@@ -13,6 +13,7 @@ from balancer.test_udp_proxy_flows import (
     start_servers,
 )
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -24,10 +25,7 @@ from harness import (
 )
 from harness.udp_proxy import PROXY_PORT, UdpServer, create_balancer, create_clients, query_servers
 
-
-@pytest.fixture(autouse=True)
-def use_udp_transport(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+pytestmark = pytest.mark.usefixtures("each_network_transport")
 
 
 def start_silence():

@@ -11,6 +11,7 @@ from balancer.test_udp_proxy_flows import (
     start_servers,
 )
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -23,12 +24,8 @@ from harness.udp_proxy import create_balancer, create_clients, query_servers
 
 PROXY_OPTIONS = ["--idle-timeout", 300, "--health-interval", 0.2]
 SECOND_ADDRESS = ("127.0.0.1", SECOND_PORT)
-SILENCE_RULE = "udp dport 7410 drop"
 
-
-@pytest.fixture(autouse=True)
-def use_udp_transport(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+pytestmark = pytest.mark.usefixtures("each_network_transport")
 
 
 def check_servers(clients, expected_names):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -175,8 +176,8 @@ def test_switch_crash_keeps_the_idle_flows_of_a_server_that_was_only_suspected()
 
 
 @pytest.mark.parametrize("starts_in_silence", [False, True])
-def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence):
     servers = start_servers()
     balancer = create_balancer(servers[:1])
     balancer.start_proxy("--idle-timeout", 300)
@@ -186,8 +187,8 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
         time.sleep(0.2)
     balancer.change_server("add", servers[1])
     [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
-    ip, port = info.switch_address.split(":")
-    rule = f"ip daddr {ip} udp dport {port} drop"
+    ip = info.switch_address.split(":")[0]
+    rule = f"ip daddr {ip} {SILENCE_RULE}"
     if starts_in_silence:
         add_filter_rules(rule)
     balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
@@ -196,8 +197,8 @@ def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monke
     check_second_proxy_agrees(clients, ["A"] * len(clients))
 
 
-def test_second_proxy_learns_the_pins_from_a_failure_of_a_server(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_second_proxy_learns_the_pins_from_a_failure_of_a_server():
     servers = start_servers()
     balancer = create_balancer(servers[:2])
     balancer.start_proxy("--idle-timeout", 300)
@@ -208,7 +209,7 @@ def test_second_proxy_learns_the_pins_from_a_failure_of_a_server(monkeypatch):
     servers[1].start()
     time.sleep(20)
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
     check_second_proxy_agrees(clients, ["A"] * len(clients))
 
@@ -279,8 +280,8 @@ def test_proxy_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeyp
     check_promise("A" not in names, "the second proxy followed the earlier pool")
 
 
-def test_second_proxy_follows_pins_from_the_last_moment_of_a_failure(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_second_proxy_follows_pins_from_the_last_moment_of_a_failure():
     servers = start_servers()
     balancer = create_balancer(servers[:2])
     options = ["--idle-timeout", 300, "--health-interval", 0.2]
@@ -294,7 +295,7 @@ def test_second_proxy_follows_pins_from_the_last_moment_of_a_failure(monkeypatch
     servers[1].start()
     wait_until(lambda: "B" in query_servers(create_clients(8), ("127.0.0.1", SECOND_PORT)))
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
     check_second_proxy_agrees(clients, ["A"] * len(clients))
 
@@ -338,8 +339,8 @@ def test_proxy_does_not_guess_the_server_of_a_throttled_lookup():
     check_promise(names - {None} == {"A"}, f"the pinned flows were answered by {names}")
 
 
-def test_second_proxy_does_not_follow_a_pin_that_a_failure_has_replaced(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_second_proxy_does_not_follow_a_pin_that_a_failure_has_replaced():
     servers = start_servers()
     balancer = create_balancer(servers[:1])
     options = ["--idle-timeout", 300, "--health-interval", 0.2]
@@ -356,6 +357,6 @@ def test_second_proxy_does_not_follow_a_pin_that_a_failure_has_replaced(monkeypa
     servers[0].start()
     time.sleep(10)
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     run_in_background(lambda: (time.sleep(1), clear_filter_rules()))
     check_second_proxy_agrees(clients, ["B"] * len(clients))

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from balancer.test_udp_proxy_agreement import clear_balancer, wait_for_servers
-from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS, SILENCE_RULE
+from balancer.test_udp_proxy_failover import PROXY_OPTIONS, SECOND_ADDRESS
 from balancer.test_udp_proxy_flows import (
     SECOND_PORT,
     check_second_proxy_agrees,
@@ -16,6 +16,7 @@ from balancer.test_udp_proxy_flows import (
     start_servers,
 )
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -145,8 +146,8 @@ def test_proxy_that_has_missed_a_failure_does_not_offer_the_failed_server():
     check_new_proxy_agrees(balancer, clients, names, ["--idle-timeout", 3000])
 
 
-def test_datagrams_of_the_server_restore_a_pin_that_expired_in_a_partition(monkeypatch):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_network_transport")
+def test_datagrams_of_the_server_restore_a_pin_that_expired_in_a_partition():
     servers = start_servers()
     balancer, options = create_balancer(servers[:1]), ["--idle-timeout", 8]
     balancer.start_proxy(*options)

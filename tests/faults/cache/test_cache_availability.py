@@ -1,6 +1,5 @@
 """A cache's origin that was never replaced keeps serving."""
 
-import os
 import signal
 import time
 
@@ -14,6 +13,7 @@ from cache.test_cache_fencing import (
 )
 from cache.test_cache_lease import LEASE_DURATION_S
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -185,8 +185,8 @@ def test_origin_with_digests_answers_a_bypass_for_a_value_that_left_the_switch(r
 
 
 @pytest.mark.parametrize(("key_bytes", "prefix"), [(8, b""), (250, b"12345678"), (250, b"x" * 30)])
+@pytest.mark.usefixtures("each_network_transport")
 def test_no_read_returns_an_older_value_after_digests_were_evicted(key_bytes, prefix):
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(3, allocator_count=1)
     client, server = fleet.connect_client(), capsule.CacheServer()
     tables = capsule.Cache.make_tables(1_000_000, key_bytes=key_bytes, value_bytes=8)
@@ -202,7 +202,7 @@ def test_no_read_returns_an_older_value_after_digests_were_evicted(key_bytes, pr
     # As by late writes of a killed origin.
     store.update(dict.fromkeys(keys, b"new"))
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     changed_keys = [key for key in keys[::75] if try_call(cache.get, key)[0] == b"new"]
     clear_filter_rules()
     wait_until(lambda: try_call(cache.put, "other", "x")[1] is None)

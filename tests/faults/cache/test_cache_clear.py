@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from cache.test_cache_fencing import clear_cache, create_cache
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -100,8 +101,8 @@ def test_write_of_an_earlier_origin_is_seen_after_a_clear(is_created_with_endpoi
     check_promise(values == {b"new"}, "the cache serves the overwritten value")
 
 
+@pytest.mark.usefixtures("each_network_transport")
 def test_reads_stay_linearizable_if_a_write_lands_after_a_clear_without_an_invalidation():
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(2, allocator_count=1)
     (first, first_address), (second, second_address) = start_origin(fleet), start_origin(fleet)
     client = fleet.connect_client()
@@ -119,7 +120,7 @@ def test_reads_stay_linearizable_if_a_write_lands_after_a_clear_without_an_inval
 
     # The database applies the write of the killed origin.
     Path("key").write_text("new")
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     direct_value = try_call(cache.get, "key")[0]
     clear_filter_rules()
     hit_count = cache.hit_count

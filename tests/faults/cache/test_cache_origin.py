@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import (
+    SILENCE_RULE,
     add_filter_rules,
     check_promise,
     clear_filter_rules,
@@ -158,8 +159,8 @@ def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_alloca
     check_promise(value == expected_value, f"the origin returned {value}, not {expected_value}")
 
 
+@pytest.mark.usefixtures("each_network_transport")
 def test_running_origin_without_a_lease_resumes_after_endpoint_updates():
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     client = fleet.connect_client()
     allocation = create_cache(client, ["127.0.0.1:9000"])
@@ -171,7 +172,7 @@ def test_running_origin_without_a_lease_resumes_after_endpoint_updates():
     assert origin.stdout.readline()
     cache.put("key", "old")
 
-    add_filter_rules("udp dport 7410 drop")
+    add_filter_rules(SILENCE_RULE)
     time.sleep(6)
     for port in [9001, 9002]:
         client.set_endpoints(allocation, ["127.0.0.1:9000", f"127.0.0.1:{port}"])
@@ -186,8 +187,8 @@ def test_running_origin_without_a_lease_resumes_after_endpoint_updates():
     check_promise(value == b"old", f"the origin returned {value}")
 
 
+@pytest.mark.usefixtures("each_transport")
 def test_origin_resumes_after_its_own_late_takeover_record():
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     client = fleet.connect_client()
     allocation = create_cache(client)
@@ -238,8 +239,8 @@ def test_origin_resumes_in_an_epoch_that_it_could_not_reach_under_its_lease():
     check_promise(has_resumed, "writes did not resume")
 
 
+@pytest.mark.usefixtures("each_transport")
 def test_origin_resumes_after_an_outage_with_one_foreign_update():
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(4)
     allocation, api = create_cache(fleet.connect_client()), fleet.connect_api()
     origin, _ = start_origin(fleet, allocation)

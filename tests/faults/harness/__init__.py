@@ -5,6 +5,7 @@ from harness.fleet import INCREMENT, STAGE_COUNT, STAGE_WORDS, SWITCH_WORDS, Fle
 from harness.known_bugs import PromiseViolation, check_promise, known_bug
 from harness.network import (
     LAN_IP,
+    SILENCE_RULE,
     Host,
     add_filter_rules,
     clear_filter_rules,
@@ -29,6 +30,7 @@ __all__ = [
     "BINARY_DIRECTORY",
     "INCREMENT",
     "LAN_IP",
+    "SILENCE_RULE",
     "STAGE_COUNT",
     "STAGE_WORDS",
     "SWITCH_WORDS",

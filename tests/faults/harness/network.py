@@ -11,6 +11,8 @@ from harness.processes import run_shell, start_process
 
 CLONE_NEWNET = 0x40000000
 LAN_IP = "10.50.0.1"
+# No capsule and no link reaches a switch.
+SILENCE_RULE = "meta l4proto { tcp, udp } th dport 7410 drop"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 

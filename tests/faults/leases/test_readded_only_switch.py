@@ -76,8 +76,8 @@ def check_no_acknowledged_writes(senders):
     [(True, True), (False, True), (True, False)],
     ids=["readded_alone", "registered_alone", "readded_with_peers"],
 )
-def test_returning_switch_does_not_serve_its_lost_epoch(monkeypatch, is_readded, is_alone):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_transport")
+def test_returning_switch_does_not_serve_its_lost_epoch(is_readded, is_alone):
     fleet = start_fleet(6, 2)
     senders = lose_epoch_with_stopped_senders(fleet)
     if is_readded:

@@ -13,8 +13,8 @@ from leases.test_readded_only_switch import (
 
 
 @pytest.mark.parametrize("is_restored", [True, False])
-def test_recovery_gives_a_fenced_switch_no_lease(monkeypatch, is_restored):
-    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+@pytest.mark.usefixtures("each_transport")
+def test_recovery_gives_a_fenced_switch_no_lease(is_restored):
     fleet = start_fleet(4)
     senders = lose_epoch_with_stopped_senders(fleet)
     if is_restored:

@@ -94,8 +94,8 @@ def test_endpoint_gets_a_whole_group_before_it_answers():
     check_promise(len(forwards) == 100, f"{len(forwards)} of 100 forwards arrived")
 
 
+@pytest.mark.usefixtures("each_network_transport")
 def test_every_capsule_is_answered_once_at_4_percent_packet_loss():
-    os.environ["CAPSULE_TRANSPORT"] = "udp"
     client = start_fleet().connect_client()
     allocation, channel = client.create_allocation([capsule.Table(1)]), capsule.Channel(timeout=5)
     add_filter_rules("numgen random mod 100 < 4 drop")
