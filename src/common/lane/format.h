@@ -158,6 +158,8 @@ struct alignas(2 * kLineBytes) RingControl {
   std::atomic<uint32_t> link_ip;
   // The host agent raises it while it runs.
   std::atomic<uint32_t> relay_heartbeat_count;
+  // Set by a tenant's relay while the switch's echo on the lane's link is overdue.
+  std::atomic<uint32_t> is_link_overdue;
   // Exchanged by a tenant's relay before it sends: no frame from there on has left the host. The
   // tenant exchanges it for kRevokedPosition, after which the relay sends no further frame.
   alignas(kLineBytes) std::atomic<RingPosition> unsent_position;

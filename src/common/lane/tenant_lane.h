@@ -45,6 +45,8 @@ class TenantLane {
   // Returns the position from which the switch never gets a frame, if that is known. A stalled
   // relay obeys it when it resumes. Only the destructor may follow.
   virtual std::optional<RingPosition> RevokeUnsentFrames() { return std::nullopt; }
+  // Whether its link is silent, so that the switch may have ended without the lane's knowledge.
+  bool IsLinkOverdue() const { return mapping_.memory().to_switch_control.is_link_overdue != 0; }
   // Whether an event has started, continued or ended a change of relay since the last call.
   virtual bool TakeRelayEvent() { return false; }
   // Whether the switch is on another host. The lane then needs its events even to send.

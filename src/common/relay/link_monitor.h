@@ -34,6 +34,8 @@ class LinkMonitor {
 
   // Requires that all input up to `now` has been recorded.
   Action Check(Duration round_trip_time, TimePoint now);
+  // Whether a heartbeat's echo is overdue.
+  bool is_overdue() const { return state_ >= State::kAwaitingProbeAnswer; }
   // When Check must be called next.
   TimePoint check_time() const { return check_time_; }
 

@@ -39,6 +39,8 @@ struct Relay::SwitchLink {
   // An open link ends then, unless it has a stream.
   TimePoint idle_deadline;
   uint32_t last_stream_id = 0;
+  // As its lanes have been told.
+  bool is_overdue = false;
   std::optional<ReachSecret> sent_secret = std::nullopt;
   absl::flat_hash_map<uint32_t, Stream*> streams = {};
 };
@@ -52,6 +54,11 @@ struct Relay::Stream {
   ~Stream() {
     if (has_hung_up && lane.mapping().is_mapped()) lane.mapping().DiscardPages();
     lane::ShutDownConnection(client.connection);
+  }
+
+  void PublishLinkState() const {
+    if (lane.mapping().is_mapped())
+      lane.mapping().memory().to_switch_control.is_link_overdue = link->is_overdue ? 1 : 0;
   }
 
   LaneClient client;
@@ -245,6 +252,8 @@ void Relay::CheckStart(Stream& stream) {
   if (start.generation != (stream.client.request.generation & RelayStart::kGenerationMask)) return;
   granted_streams_.erase(stream.lane.doorbell().get());
   stream.state = Stream::State::kStarted;
+  // The tenant has copied that of its earlier relay.
+  stream.PublishLinkState();
   stream.lane.SetInputPosition(
       {static_cast<uint32_t>(start.frame_number), static_cast<uint32_t>(start.line)});
   stream.lane.StartOutput(stream.output_position);
@@ -333,6 +342,9 @@ std::optional<EndReason> Relay::CheckLink(SwitchLink& link, TimePoint now) {
   const bool is_monitored = !link.streams.empty() || kind_ == Kind::kInProcess;
   const int descriptor = connection.link().descriptor();
   const std::optional<EndReason> reason = connection.Check(is_monitored, get_secrets, now);
+  if (std::exchange(link.is_overdue, connection.is_overdue()) != connection.is_overdue()) {
+    for (const auto& [id, stream] : link.streams) stream->PublishLinkState();
+  }
   if (connection.link().descriptor() != descriptor) {
     links_by_descriptor_.erase(descriptor);
     links_by_descriptor_[connection.link().descriptor()] = &link;

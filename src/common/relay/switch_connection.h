@@ -53,6 +53,7 @@ class SwitchConnection {
   TimePoint check_time() const { return check_time_; }
 
   bool is_open() const { return state_ == State::kOpen; }
+  bool is_overdue() const { return monitor_.is_overdue(); }
   Word switch_address() const { return options_.switch_address; }
   uint32_t source_ip() const { return options_.source_ip; }
   Link& link() { return link_; }

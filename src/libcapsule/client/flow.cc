@@ -22,7 +22,8 @@ namespace capsule::client {
   const bool is_usable = state.IsUsable(state.adopted_epoch) && !route.owner().IsInherited();
   flow->route_sequence = sequence;
   flow->target = {state.allocation_id, state.tenant_id, state.adopted_epoch, state.GetToken()};
-  flow->switch_address = is_usable ? wire::PackAddress(state.GetSwitchAddress()) : 0;
+  const Word address = is_usable ? wire::PackAddress(state.GetSwitchAddress()) : 0;
+  if (std::exchange(flow->switch_address, address) != address) flow->last_lane_id.reset();
   flow->is_switch_silent = state.is_silent;
   return *flow;
 }

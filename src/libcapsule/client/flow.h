@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/hot_memory.h"
@@ -60,6 +61,8 @@ struct alignas(64) Flow : HotObject {
   int32_t lane_request_countdown = 0;
   int32_t lane_request_interval = 0;
   TimePoint lane_request_time;
+  // Of the last lane that it has had while `switch_address` was the same.
+  std::optional<uint64_t> last_lane_id;
   TimePoint udp_end_time;
   Duration udp_duration{};
   // When a capsule last got no reply within its timeout.

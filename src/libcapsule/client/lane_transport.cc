@@ -69,6 +69,10 @@ void LaneTransport::FindLane(Flow& flow, const Program& program) {
     if (lane == nullptr || lane->key.switch_address != flow.switch_address) continue;
     // The route has changed, perhaps because the switch has been restarted.
     if (socket_.lanes().IsInterrupted(*lane) || lane->is_closing) continue;
+    // A flow that is already on a silent link stays, because UDP would add to a congestion.
+    const uint64_t lane_id = lane->tenant_lane->lane_id();
+    if (flow.last_lane_id != lane_id && lane->tenant_lane->IsLinkOverdue()) continue;
+    flow.last_lane_id = lane_id;
     flow.lane = lane.get();
     return;
   }
