@@ -13,3 +13,4 @@
 
 **Test.** `tests/faults/monitoring/test_reported_figures.py`, `tests/monitor/fleet_view_test.cc`, `tests/monitor/test_dashboard.py` and
 `ChangeTest.AFinishedDrainRecordsOneEvent`. `CountsNoCapsuleTwiceAcrossFailoversAndMoves` had required the burst of B871 in its last interval, and now requires half of it.
+`TheDefaultQuotaIsOneSwitchForEachCell` had required the figure of B830, and now requires the quota that its refusal names.

@@ -11,4 +11,7 @@ earlier call with the ID may still arrive.
 | Refuse in the replica, with `UNKNOWN` | Rejected: the repeat of admitted work would not get its result while the overload lasts |
 | Store the refusal, which makes it definite | Rejected: it costs a write, uses the ID up, and cancels an earlier copy that waits |
 
-**Test.** `tests/faults/control_api/test_overloaded_replica.py`, and `ChangeTest.AnOverloadedReplicaGetsOnlyTheChangesThatTheLeaderKnows`.
+**Test.** One for each of the three steps: `RpcLoopTest.ACallWithTheCallersRequestIdCountsAsARetry`,
+`LoadShedderTest.LeavesACallWithItsOwnRequestIdToTheLeaderAndAdmitsARetry` and `ChangeTest.AnOverloadedReplicaGetsOnlyTheChangesThatTheLeaderKnows`.
+A test on real processes (last in cb8ca9eb) showed the shedding and the repeat's result in 10 of 12 runs, and was removed. On starved cores its load once
+reached no overload, and once took so long that the first result expired.

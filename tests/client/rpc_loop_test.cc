@@ -56,7 +56,11 @@ struct ScriptedReplica final : proto::Control::Service {
       EXPECT_TRUE(WaitUntil([&] { return other->call_count > 0; }));
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
-    is_marked_as_retry = context->client_metadata().contains(rpc::kPreviousAttemptsKey);
+    const auto header = context->client_metadata().find(rpc::kPreviousAttemptsKey);
+    previous_attempt_count =
+        header == context->client_metadata().end()
+            ? -1
+            : std::stoi(std::string(header->second.data(), header->second.size()));
     const int index = call_count++;
     const auto code =
         index < unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load();
@@ -70,8 +74,8 @@ struct ScriptedReplica final : proto::Control::Service {
   // A call is answered a while after this replica has answered one.
   std::atomic<const ScriptedReplica*> awaited_replica = nullptr;
   std::atomic<int> call_count = 0;
-  // Of the last call.
-  std::atomic<bool> is_marked_as_retry = false;
+  // In the header of the last call. -1: it had none.
+  std::atomic<int> previous_attempt_count = -1;
   // The first so many calls get UNAVAILABLE, and later ones `status_code`.
   std::atomic<int> unavailable_count = 0;
   std::atomic<grpc::StatusCode> status_code = grpc::StatusCode::OK;
@@ -137,10 +141,10 @@ TEST_F(RpcLoopTest, ACallWithTheCallersRequestIdCountsAsARetry) {
   const auto client = Connect();
   CallOptions options{.request_id = client->FetchRequestId().value()};
   EXPECT_TRUE(absl::IsUnknown(client->CreateAllocation({}, options).status()));
-  EXPECT_TRUE(replica_.is_marked_as_retry);
+  EXPECT_EQ(replica_.previous_attempt_count, 0);
   options.is_request_id_unused = true;
   EXPECT_TRUE(absl::IsResourceExhausted(client->CreateAllocation({}, options).status()));
-  EXPECT_FALSE(replica_.is_marked_as_retry);
+  EXPECT_EQ(replica_.previous_attempt_count, -1);
 }
 
 TEST_F(RpcLoopTest, StalledCallsShareOneBudgetAndAllSucceedAfterwards) {

@@ -70,6 +70,16 @@ TEST_F(LoadShedderTest, OneTenantCannotGetOthersRefused) {
   EXPECT_EQ(RunFor(milliseconds(900), 2, 5).refused_count, 0);
 }
 
+TEST_F(LoadShedderTest, LeavesACallWithItsOwnRequestIdToTheLeaderAndAdmitsARetry) {
+  EXPECT_EQ(shedder_.CheckAttempt("0", now_).value(), "");
+  for (size_t index = 0; index < kMaxBacklogCount; ++index) shedder_.BeginChange({}, now_);
+  now_ += kMaxBurstDuration;
+  const absl::Status refusal = shedder_.CheckAttempt(std::nullopt, now_).status();
+  EXPECT_TRUE(absl::IsResourceExhausted(refusal));
+  EXPECT_EQ(shedder_.CheckAttempt("0", now_).value(), GetMessage(refusal));
+  EXPECT_EQ(shedder_.CheckAttempt("1", now_).value(), "");
+}
+
 TEST_F(LoadShedderTest, CountsEveryChangeOfTheOperator) {
   for (size_t index = 0; index < kMaxBacklogCount; ++index) shedder_.BeginChange({}, now_);
   EXPECT_TRUE(absl::IsResourceExhausted(shedder_.CheckCapacity(now_ + kMaxBurstDuration)));

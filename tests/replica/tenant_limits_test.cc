@@ -81,9 +81,10 @@ TEST_F(TenantLimitsTest, ListsAndWatchesInPagesAcrossCellsOnEveryReplica) {
 
 TEST_F(TenantLimitsTest, TheDefaultQuotaIsOneSwitchForEachCell) {
   ASSERT_OK_AND_ASSIGN(const TenantCredential created, client().CreateTenant("alpha"));
-  EXPECT_EQ(created.tenant.quota_words, kDefaultQuotaWords);
+  EXPECT_EQ(created.tenant.quota_words, 2 * kDefaultQuotaWords);
   for (int repeat = 0; repeat < 2; ++repeat) {
-    EXPECT_EQ(client().PutTenant({.name = "beta"}).value().tenant.quota_words, kDefaultQuotaWords);
+    EXPECT_EQ(client().PutTenant({.name = "beta"}).value().tenant.quota_words,
+              2 * kDefaultQuotaWords);
   }
   const auto tenant = Connect(created.credential);
   const AllocationSpec spec = MakeSpec(kStageWords, kStageCount);

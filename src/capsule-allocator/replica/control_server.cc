@@ -231,12 +231,11 @@ class ControlServer {
     CAPSULE_CO_ASSIGN_OR_RETURN(caller.request_time_ms,
                                 GetRequestTimeMs(request, parts_.clock.GetTimeMs()));
     const bool may_queue = GetQueueTimeout(request).count() > 0;
-    // With 0, the first attempt of a call whose request ID an earlier call may have used.
-    const auto attempt_count = unary.call.FindHeader(rpc::kPreviousAttemptsKey);
-    if (kCanBeShed<Request> && !may_queue && attempt_count.value_or("0") == "0") {
-      const absl::Status status = shedder_.CheckCapacity(Clock::now());
-      if (!status.ok() && !attempt_count) co_return rpc::MarkDiscarded(status);
-      caller.overload_refusal = GetMessage(status);
+    if (kCanBeShed<Request> && !may_queue) {
+      const auto refusal =
+          shedder_.CheckAttempt(unary.call.FindHeader(rpc::kPreviousAttemptsKey), Clock::now());
+      if (!refusal.ok()) co_return rpc::MarkDiscarded(refusal.status());
+      caller.overload_refusal = *refusal;
     }
     std::optional<LoadShedder::Ticket> ticket;
     if (std::is_same_v<Response, proto::ChangeResult> && !may_queue &&

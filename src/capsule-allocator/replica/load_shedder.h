@@ -7,6 +7,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -32,6 +34,17 @@ class LoadShedder {
                      "the allocator is overloaded, with {} changes in progress; repeat the call "
                      "later, or set a queue timeout to wait",
                      backlog_.size());
+  }
+
+  // For a call that can be shed, whose header rpc::kPreviousAttemptsKey is `previous_attempts`.
+  // Fails as CheckCapacity does, or returns LedgerRequest.overload_refusal.
+  absl::StatusOr<std::string> CheckAttempt(std::optional<std::string_view> previous_attempts,
+                                           TimePoint now) {
+    // With 0, it is the first attempt of a call whose request ID an earlier call may have used.
+    if (previous_attempts.value_or("0") != "0") return "";
+    const absl::Status status = CheckCapacity(now);
+    if (!status.ok() && !previous_attempts) return status;
+    return GetMessage(status);
   }
 
   // `tenant_key` is absent for the operator.
