@@ -46,6 +46,7 @@ class LeaderJudgeTest : public testing::Test {
     observation.is_leading = leader_.replica_id == id;
     store::MemberHealth& member = *observation.store.member;
     member.is_leader = store_leader_id_ == id;
+    member.leader_member_id = store_leader_id_;
     member.min_sync_time = member.max_sync_time =
         replica.verdict.measures_syncs ? replica.sync_time : Duration::zero();
     observation.commit_times.latency = replicas_.at(store_leader_id_).sync_time;
@@ -59,6 +60,7 @@ class LeaderJudgeTest : public testing::Test {
     }
     proto::ReplicaHeartbeat heartbeat;
     *heartbeat.mutable_health() = replica.judge.report();
+    heartbeat.set_is_leading(observation.is_leading);
     heartbeat.set_reachable_switch_count(observation.reachable_switch_count);
     for (auto& [other_id, other] : replicas_) {
       LeaderJudge* judge = &other.judge;
@@ -139,6 +141,9 @@ TEST_F(LeaderJudgeTest, AMemberThatReachesOnlyAFollowersMemberMovesTheLeadership
 }
 
 TEST_F(LeaderJudgeTest, CampaignsAtOnceAgainstAStoreLeaderThatCommitsNothing) {
+  does_store_commit_ = false;
+  Observe(1).commit_times.wait = milliseconds(300);
+  RunFor(1);
   before_tick_ = [this] {
     for (const uint32_t id : {2, 3}) {
       Observe(id).store.member->is_leader_stalled = store_leader_id_ == 1;
@@ -146,6 +151,20 @@ TEST_F(LeaderJudgeTest, CampaignsAtOnceAgainstAStoreLeaderThatCommitsNothing) {
   };
   ExpectTakeover(2, Fault::kStoreStalled, 1);
   EXPECT_EQ(store_actions_, std::vector{StoreAction::kCampaign});
+}
+
+TEST_F(LeaderJudgeTest, AMemberThatAloneGetsNoEntriesMovesNothing) {
+  Observe(2).store.member->is_leader_stalled = true;
+  ExpectNoTakeover();
+  // It hears the leader irregularly, too.
+  drops_probe_ = [this](uint32_t from, uint32_t to) {
+    return (from == 2 || to == 2) && DrawPercent(80);
+  };
+  RunFor(kTicksPerSecond);
+  drops_heartbeat_ = [this](uint32_t from, uint32_t to) {
+    return (from == 2 || to == 2) && DrawPercent(70);
+  };
+  ExpectNoTakeover();
 }
 
 TEST_F(LeaderJudgeTest, ReplacesALeaderThatCommitsNothingWhileOthersDo) {

@@ -134,7 +134,9 @@ void LeaderBalancer::TransferToBetterReplica() {
   const std::optional<uint32_t> best_id = FindBestCandidate();
   const ReadyReplica best = best_id ? ready_replicas_.at(*best_id) : ReadyReplica();
   const bool is_behind = reachability_.UpdateComparison(best.reachable_switch_count, Clock::now());
-  if (best_id && is_behind) runner_.TransferLeadership(*best_id);
+  if (!best_id || !is_behind || runner_.GetLeader().replica_id != bus_.own_id()) return;
+  spdlog::warn("handing over to allocator {}, which reaches more switches", *best_id);
+  runner_.TransferLeadership(*best_id);
 }
 
 void LeaderBalancer::TransferIfCutOff(proto::ReplicaHeartbeat& heartbeat) {
@@ -152,6 +154,7 @@ void LeaderBalancer::TransferIfCutOff(proto::ReplicaHeartbeat& heartbeat) {
                    })->first;
   }
   if (!successor_id) return;
+  spdlog::warn("handing over to allocator {}: most switches have fallen silent", *successor_id);
   runner_.TransferLeadership(*successor_id);
   // That prevents the leadership's return, and a second attempt while all other nodes are down.
   reachability_.ForgetAnswers();
@@ -162,6 +165,7 @@ std::optional<uint32_t> LeaderBalancer::FindReplicaWithRecentAnswers() const {
   for (const auto& [id, replica] : ready_replicas_) {
     if (Clock::now() - replica.message_time <= kMaxReadyGap &&
         2 * replica.recent_answer_count > reachable_switch_count_ &&
+        !judge_.HasFaultyLink(bus_.own_id(), id) &&
         (!best_id || ready_replicas_.at(*best_id).declines_leadership)) {
       best_id = id;
     }

@@ -63,6 +63,7 @@ void LeaderJudge::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartb
   Peer& peer = entry->second;
   peer.report = heartbeat.health();
   peer.reachable_switch_count = heartbeat.reachable_switch_count();
+  peer.is_leading = heartbeat.is_leading();
   peer.link.HandleHeartbeat(peer.report.probe_count());
   const uint64_t term = peer.report.takeover_term();
   if (term == 0) return;
@@ -145,8 +146,9 @@ bool LeaderJudge::HasFaultyLink(uint32_t first_id, uint32_t second_id) const {
   // A replica that loses what it receives also sends irregularly, so its last report counts.
   const auto has_reported = [this](uint32_t reporter_id, uint32_t id) {
     if (reporter_id == own_id_) return Contains(report_.faulty_peer_ids(), id);
-    const Peer& peer = peers_.at(reporter_id);
-    return !peer.link.IsSilent() && Contains(peer.report.faulty_peer_ids(), id);
+    const auto peer = peers_.find(reporter_id);
+    return peer != peers_.end() && !peer->second.link.IsSilent() &&
+           Contains(peer->second.report.faulty_peer_ids(), id);
   };
   return has_reported(first_id, second_id) || has_reported(second_id, first_id);
 }
@@ -182,13 +184,17 @@ std::optional<LeaderJudge::Fault> LeaderJudge::FindFault(const Observation& obse
   const uint32_t leader_id = *leader_.replica_id;
   const bool is_late = milliseconds(GetReport(leader_id).commit_wait_ms()) >= kLateCommitWait;
   overtaking_read_count_ = is_late ? overtaking_read_count_ + (has_read ? 1 : 0) : 0;
-  if (!observation.may_lead || (member && !member->has_leader)) return std::nullopt;
-  if (member && member->is_leader_stalled) return Fault::kStoreStalled;
+  const Peer& leader = peers_.at(leader_id);
+  const LinkCounts counts = CountLinks(leader_id);
+  if (!observation.may_lead || (member && !member->has_leader) ||
+      2 * counts.own_faulty_count >= replica_ids_.size()) {
+    return std::nullopt;
+  }
+  const bool is_leader_committing = leader.link.IsFresh() && leader.is_leading && !is_late;
+  if (member && member->is_leader_stalled && !is_leader_committing) return Fault::kStoreStalled;
   if (overtaking_read_count_ >= kOvertakingReadCount) return Fault::kCommitsStalled;
 
   // The leader still works, so this replica must be no worse in any respect.
-  const Peer& leader = peers_.at(leader_id);
-  const LinkCounts counts = CountLinks(leader_id);
   if (2 * (counts.own_healthy_count + 1) <= replica_ids_.size() ||
       (leader.link.IsFresh() &&
        leader.reachable_switch_count > observation.reachable_switch_count)) {
@@ -210,7 +216,8 @@ void LeaderJudge::StartTakeoverIfDue(const Observation& observation, Verdict& ve
   // After a pause, the first tick may precede the messages that waited.
   const int64_t min_tick_count = fault == Fault::kStoreStalled ? 1 : 2;
   if (fault_tick_count_ < min_tick_count + rank * kTicksPerRank) return;
-  takeover_ = {leader_, *fault, tick_};
+  const std::optional<store::MemberHealth>& member = observation.store.member;
+  takeover_ = {leader_, *fault, tick_, member ? member->leader_member_id : 0};
   verdict.fault = fault;
 }
 
@@ -226,7 +233,8 @@ void LeaderJudge::ContinueTakeover(const Observation& observation, Verdict& verd
   const std::optional<store::MemberHealth>& member = observation.store.member;
   if (!member || member->is_leader || age % 2 != 0) return;
   // A campaign fails if the member lacks the newest entry, which a handover waits for.
-  const bool can_hand_over = age == 0 && takeover_->fault != Fault::kStoreStalled;
+  const bool can_hand_over = member->leader_member_id != takeover_->leader_member_id ||
+                             (age == 0 && takeover_->fault != Fault::kStoreStalled);
   verdict.store_action = can_hand_over ? StoreAction::kRequestLeadership : StoreAction::kCampaign;
 }
 

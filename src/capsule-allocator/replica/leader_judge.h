@@ -84,6 +84,8 @@ class LeaderJudge {
   const proto::ReplicaHealth& report() const { return report_; }
   // This replica is taking over from `replica_id`, whose claims must not postpone that.
   bool IsDeposing(uint32_t replica_id) const;
+  // Either of the two replicas reports that.
+  bool HasFaultyLink(uint32_t first_id, uint32_t second_id) const;
   // Another replica has recently taken over from this one.
   bool DeclinesLeadership() const { return tick_ < declining_end_tick_; }
 
@@ -92,11 +94,14 @@ class LeaderJudge {
     ReplicaLink link;
     proto::ReplicaHealth report;
     uint32_t reachable_switch_count = 0;
+    bool is_leading = false;
   };
   struct Takeover {
     LeaderHint leader;
     Fault fault;
     int64_t start_tick = 0;
+    // Of etcd's leader at that time.
+    uint64_t leader_member_id = 0;
   };
   // Of the links of one replica to the others.
   struct LinkCounts {
@@ -109,7 +114,6 @@ class LeaderJudge {
   void UpdateReport(const Observation& observation);
   // The report of this replica, or of one that it has just heard. Otherwise an empty one.
   const proto::ReplicaHealth& GetReport(uint32_t replica_id) const;
-  bool HasFaultyLink(uint32_t first_id, uint32_t second_id) const;
   LinkCounts CountLinks(uint32_t leader_id) const;
   // Most replicas sync much faster than `replica_id`, and so does this one unless it is that.
   bool HasSlowDisk(uint32_t replica_id) const;

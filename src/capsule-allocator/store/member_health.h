@@ -12,9 +12,11 @@ struct MemberHealth {
   // The member serves, answers and has a Raft leader. Otherwise only `unreachable_ids` is set.
   bool has_leader = false;
   bool is_leader = false;
+  uint64_t leader_member_id = 0;
   // Its commit index has just risen.
   bool is_current = false;
-  // Its leader is another member, which sends heartbeats and commits nothing.
+  // Its leader is another member, which sends heartbeats and commits nothing. Under a leader
+  // that is new, a member that only receives no entry reports the same.
   bool is_leader_stalled = false;
   // The lower and the higher mean time of its disk syncs in the last two measurements. 0: unknown.
   Duration min_sync_time{};

@@ -115,6 +115,7 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
     return health;
   }
   health.has_leader = true;
+  health.leader_member_id = status->leader();
   health.is_leader = status->leader() == status->header().member_id();
   health.is_current = Clock::now() < commit_time_ + kMaxCommitInterval;
   health.is_leader_stalled =
