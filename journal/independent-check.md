@@ -66,7 +66,7 @@ After the last fix, an author ran the unchanged scenarios and checkers on `a811a
 | A reset of a link's TCP, which the switch did not see, made an endpoint's allocations time out for 2 s. Blocks of under 1 s cost timeouts too | Fixed with [B572](bugs/B572-tcp-blocked-in-mid-flight.md) |
 | A block of TCP just as a lane returned to its agent still cost dozens of timeouts | The stall is now noticed within 250 ms. On starved cores a few capsules can still fail |
 | Every allocator was killed during a token rotation, for longer than the grace period. Clients were rejected until one returned | The switch must enforce the deadline alone. [guarantees.md](../docs/guarantees.md#availability) now says so |
-| The leader died just after another allocator had restarted. Tenants' calls and notices then waited for seconds | [B691](bugs/B691-restarted-member-serves-late.md), open |
+| The leader died just after another allocator had restarted. Tenants' calls and notices then waited for seconds | [B691](bugs/B691-restarted-member-serves-late.md) |
 | A process that loads two of the client libraries aborts | [B690](bugs/B690-two-client-libraries-abort.md), since fixed |
 | At a limit of 20,000 capsules a second, the removal of a backend used up its tenant's burst, and one packet of that tenant was throttled | No promise forbids it, so the checker now counts it apart. The removal does not set `is_background` |
 | A cache server with 64 store threads and starved cores timed out on up to a third of its requests | It passed with the same seed on 8 idle cores. There it also recovered within 1 s from 40 times its load |

@@ -11,3 +11,5 @@
 **Cost.** If only the leader cannot command one switch of 2,048, that switch's changes wait for 145 s. It keeps serving, and gets no new allocation.
 
 **Test.** `FailoverTest.OneSwitchThatConfirmsNoCommandReplacesTheLeaderOfALargerFleetLater`.
+
+**Since then** [a relay](B741-leader-that-cannot-work.md) has replaced this rule and its test.
