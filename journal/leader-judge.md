@@ -27,6 +27,9 @@ Time alone cannot tell a fault from a busy host, so each rule needs something th
 | A cut, or a wrong MTU | No heartbeat for 0.7 s. Each has 1,500 bytes of padding | Large datagrams: the bus limits them to 1,248 bytes |
 | A slow disk | etcd's own sync times: 40 ms, and five times those of a majority, in two measurements | The latency of a write through each member: a slow leader delays all of them |
 
+With eight fleets and 16 busy loops on two cores, the second rule still fired: the leader's threads had waited for a core for over 0.5 s. So a follower whose own ticks come late
+waits ten times that delay longer, up to 5 s.
+
 A fault that follows the leadership, such as its load, would still rotate it. A takeover soon after another therefore doubles a backoff, from 1 to 64 s.
 
 ## Mistakes on the way
@@ -34,6 +37,7 @@ A fault that follows the leadership, such as its load, would still rotate it. A 
 - A deposed leader took the ledger back after 0.1 s ([B990](bugs/B990-deposed-leader-returns.md)).
 - A new etcd leader answers no read before its first commit, so for it only time is evidence. The former leader, which lost half of its packets and got no entry, reported that as a stall and took over: 3 s without a working leader.
   A stall now counts only while the ledger's leader does not commit either, and only for a replica with working links to a majority.
+- A relay first replaced the direct path. After a failover on a busy machine, a switch that was merely slow got the dead leader as its relay, and its next change waited 0.2 s. Now the relay carries a second copy.
 - The deposed replica could see the new term before the heartbeat that announced the takeover, and then had no backoff. The simulated judges showed that: 27 takeovers in 10 minutes instead of 10.
 
 ## Results

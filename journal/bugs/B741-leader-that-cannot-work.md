@@ -11,7 +11,7 @@
 
 **Fix.** A follower takes over from a leader with faulty links, a slow disk or stalled commits, and relays the commands that a switch does not confirm. [The design](../leader-judge.md) has the rules and their cost.
 
-**Tests.** `test_notice_with_impaired_leader.py`, `LeaderJudgeTest`, and the four tests of relays in `FailoverTest`.
+**Tests.** `test_notice_with_impaired_leader.py`, `LeaderJudgeTest`, and `CommandRelayTest`.
 Three tests had required the step-down that is now gone. Their replacements require the change to succeed sooner than that could:
 
 | Former test | Replacement |

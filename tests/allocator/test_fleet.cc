@@ -347,11 +347,10 @@ void TestFleet::PerformEffects(uint32_t replica_id, Effects effects) {
   for (OutgoingMessage& outgoing : effects.node_messages) {
     if (const uint32_t relay_id = (replica_id - 1 + outgoing.route_number) % kReplicaCount + 1;
         relay_id != replica_id) {
-      RelayCommand(replica_id, relay_id, std::move(outgoing));
-    } else {
-      SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
-                      std::move(outgoing.message));
+      RelayCommand(replica_id, relay_id, outgoing);
     }
+    SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
+                    std::move(outgoing.message));
   }
   for (const proto::HeadAnnouncement& announcement : effects.head_announcements) {
     SendToOtherReplicas(replica, [announcement](Authority& other, TimePoint now) {

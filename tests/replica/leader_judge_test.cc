@@ -201,6 +201,22 @@ TEST_F(LeaderJudgeTest, AStoreThatIsSlowForEveryReplicaMovesNothing) {
   ExpectNoTakeover();
 }
 
+TEST_F(LeaderJudgeTest, ReplicasThatWaitForCoresThemselvesTolerateALongerStall) {
+  int tick = 0;
+  bool does_stall_end = true;
+  before_tick_ = [&] {
+    ++tick;
+    for (const uint32_t id : {1, 2, 3}) {
+      Observe(id).tick_delay = milliseconds(DrawPercent(20) ? 200 : 0);
+    }
+    const bool is_stalled = !does_stall_end || tick % 100 > 80;
+    Observe(1).commit_times.wait = milliseconds(is_stalled ? 500 : 0);
+  };
+  ExpectNoTakeover();
+  does_stall_end = false;
+  ExpectTakeover(2, Fault::kCommitsStalled, 25);
+}
+
 TEST_F(LeaderJudgeTest, AFaultyFollowerMovesNothing) {
   replicas_.at(2).sync_time = milliseconds(500);
   for (const uint32_t percent : {2, 5, 10, 25, 50, 100}) {

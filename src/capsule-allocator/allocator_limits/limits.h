@@ -88,7 +88,7 @@ inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 // See CommandRoute. The first fits twice between an exclusion and the deadline of its loss notice.
 inline constexpr uint32_t kFirstRouteTimeoutHeartbeats = 2;
 inline constexpr uint32_t kLaterRouteTimeoutHeartbeats = 5;
-// The leader then tries its own connection again.
+// The leader then relies on its own connection again.
 inline constexpr Duration kRelayDuration = std::chrono::seconds(30);
 // A cell takes one grantor from each range of the fleet. There are fewer than twice this many, and
 // fewer than this only in a smaller fleet. See journal/one-lease.md.

@@ -1,8 +1,8 @@
-// Chooses the path of the leader's commands to one switch: direct, or through another replica.
+// Chooses the replica, if any, that relays a second copy of the leader's commands to one switch.
 //
 // A switch that answers probes and confirms no command may be behind a fault of only the leader's
 // connection. Trying the other paths costs no election, so it can begin early, and a switch that is
-// merely slow moves no leadership.
+// merely slow moves no leadership. The direct copy keeps a dead relay from delaying that switch.
 #pragma once
 
 #include <cstdint>

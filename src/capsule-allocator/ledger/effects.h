@@ -74,8 +74,8 @@ struct OutgoingMessage {
   Address node_address;
   proto::NodeMessage message;
   // Of a Configure, and valid for the other commands to that switch until the next one. Modulo the
-  // number of replicas, 0 is the direct path, and any other value selects one of the other replicas
-  // as a relay, which returns the switch's answers with their `sender` unchanged.
+  // number of replicas, any value but 0 selects one of the other replicas, which relays a further
+  // copy and returns the switch's answers with their `sender` unchanged.
   uint32_t route_number = 0;
 };
 

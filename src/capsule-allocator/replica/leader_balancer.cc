@@ -106,12 +106,14 @@ void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
 
 void LeaderBalancer::JudgeLeader(proto::ReplicaHeartbeat& heartbeat, bool may_lead) {
   const LeaderHint leader = runner_.GetLeader();
+  const TimePoint now = Clock::now();
   const LeaderJudge::Verdict verdict = judge_.Tick({
       .leader = leader,
       .is_leading = runner_.IsLeading(),
       .may_lead = may_lead,
-      .reachable_switch_count = reachability_.CountReachableSwitches(
-          Clock::now(), kReachabilityTimeout + kReachabilitySettleTime),
+      .reachable_switch_count =
+          reachability_.CountReachableSwitches(now, kReachabilityTimeout + kReachabilitySettleTime),
+      .tick_delay = now - std::exchange(tick_time_, now) - kHeartbeatInterval,
       .commit_times = runner_.GetCommitTimes(),
       .store = store_.get_health(),
   });

@@ -70,6 +70,7 @@ class LeaderBalancer {
   const std::function<proto::ReplicaHeartbeat()> make_heartbeat_;
   const StoreControl store_;
   LeaderJudge judge_;
+  TimePoint tick_time_ = Clock::now();
   std::map<uint32_t, ReadyReplica> ready_replicas_;
   SwitchReachability reachability_{fleet_};
   uint32_t reachable_switch_count_ = 0;

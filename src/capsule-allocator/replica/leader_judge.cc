@@ -1,7 +1,9 @@
 #include "replica/leader_judge.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <functional>
 #include <utility>
 
 namespace capsule::replica {
@@ -22,6 +24,11 @@ constexpr uint32_t kSlowSyncFactor = 5;
 constexpr int64_t kSyncRequestTickCount = 15;
 // So that two replicas rarely campaign at once.
 constexpr int64_t kTicksPerRank = 3;
+constexpr size_t kTickDelayHistoryLength = 100;
+constexpr Duration kNormalTickDelay = milliseconds(20);
+// A commit waits for about this many threads in turn.
+constexpr int kTickDelayFactor = 10;
+constexpr int64_t kMaxGraceTickCount = 50;
 constexpr int64_t kTakeoverTickCount = 5;
 constexpr int64_t kMinBackoffTickCount = 10;
 constexpr int64_t kMaxBackoffTickCount = 640;
@@ -86,6 +93,8 @@ bool LeaderJudge::IsDeposing(uint32_t replica_id) const {
 
 LeaderJudge::Verdict LeaderJudge::Tick(const Observation& observation) {
   ++tick_;
+  tick_delays_.push_back(observation.tick_delay);
+  if (tick_delays_.size() > kTickDelayHistoryLength) tick_delays_.pop_front();
   ObserveLeader(observation.leader);
   UpdateReport(observation);
   Verdict verdict;
@@ -207,6 +216,15 @@ std::optional<LeaderJudge::Fault> LeaderJudge::FindFault(const Observation& obse
   return std::nullopt;
 }
 
+int64_t LeaderJudge::CountGraceTicks() const {
+  // The third longest, so that a single pause does not count.
+  std::array<Duration, 3> delays{};
+  std::ranges::partial_sort_copy(tick_delays_, delays, std::greater());
+  return std::clamp<int64_t>(
+      kTickDelayFactor * (delays.back() - kNormalTickDelay) / kHeartbeatInterval, 0,
+      kMaxGraceTickCount);
+}
+
 void LeaderJudge::StartTakeoverIfDue(const Observation& observation, Verdict& verdict) {
   const std::optional<Fault> fault = FindFault(observation);
   fault_tick_count_ = fault ? fault_tick_count_ + 1 : 0;
@@ -215,7 +233,7 @@ void LeaderJudge::StartTakeoverIfDue(const Observation& observation, Verdict& ve
                                      [this](uint32_t id) { return id != leader_.replica_id; });
   // After a pause, the first tick may precede the messages that waited.
   const int64_t min_tick_count = fault == Fault::kStoreStalled ? 1 : 2;
-  if (fault_tick_count_ < min_tick_count + rank * kTicksPerRank) return;
+  if (fault_tick_count_ < min_tick_count + rank * kTicksPerRank + CountGraceTicks()) return;
   const std::optional<store::MemberHealth>& member = observation.store.member;
   takeover_ = {leader_, *fault, tick_, member ? member->leader_member_id : 0};
   verdict.fault = fault;

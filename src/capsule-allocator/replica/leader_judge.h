@@ -6,6 +6,7 @@
 // for every replica moves nothing. See journal/leader-judge.md.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -60,6 +61,8 @@ class LeaderJudge {
     bool may_lead = false;
     // The switches that have answered it within a longer time than the leader's count covers.
     uint32_t reachable_switch_count = 0;
+    // How much later than one heartbeat interval this tick follows the last.
+    Duration tick_delay{};
     CommitTimes commit_times;
     StoreHealth store;
   };
@@ -118,6 +121,8 @@ class LeaderJudge {
   // Most replicas sync much faster than `replica_id`, and so does this one unless it is that.
   bool HasSlowDisk(uint32_t replica_id) const;
   std::optional<Fault> FindFault(const Observation& observation);
+  // Whatever delays this replica may delay the leader too, so a fault must last longer then.
+  int64_t CountGraceTicks() const;
   void StartTakeoverIfDue(const Observation& observation, Verdict& verdict);
   void ContinueTakeover(const Observation& observation, Verdict& verdict);
   bool IsOtherTakingOver() const;
@@ -136,6 +141,8 @@ class LeaderJudge {
   uint64_t logged_read_count_ = 0;
   // The ticks with a logged read since the leader's transaction became late.
   int64_t overtaking_read_count_ = 0;
+  // Of the last ticks, oldest first.
+  std::deque<Duration> tick_delays_;
   // The last ticks in a row with a fault.
   int64_t fault_tick_count_ = 0;
   std::optional<Takeover> takeover_;

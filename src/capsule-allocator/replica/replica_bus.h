@@ -57,18 +57,20 @@ class ReplicaBus {
     relay_ids_.clear();
   }
 
-  // The leader's commands follow the route of the switch. A memory command does not: its client
+  // The leader's commands also go to the switch's relay. A memory command does not: its client
   // tries each replica, and its megabytes would delay the heartbeats between them.
   void SendToNode(Address node_address, proto::NodeMessage message) const {
     const bool is_command = message.has_configure() || message.has_inspect() ||
                             message.has_tenant_log_entry() || message.has_tenant_log_holders() ||
                             message.has_read_tenant_log();
     const std::optional<uint32_t> relay_id = is_command ? FindRelayId(node_address) : std::nullopt;
-    if (!relay_id) return SendDirectly(node_address, std::move(message));
-    proto::ReplicaMessage relayed;
-    relayed.mutable_relayed_command()->set_node_address(node_address.ToString());
-    *relayed.mutable_relayed_command()->mutable_message() = std::move(message);
-    SendToReplica(*relay_id, std::move(relayed));
+    if (relay_id) {
+      proto::ReplicaMessage relayed;
+      relayed.mutable_relayed_command()->set_node_address(node_address.ToString());
+      *relayed.mutable_relayed_command()->mutable_message() = message;
+      SendToReplica(*relay_id, std::move(relayed));
+    }
+    SendDirectly(node_address, std::move(message));
   }
 
   void SendDirectly(Address node_address, proto::NodeMessage message) const {
