@@ -22,13 +22,13 @@ Time alone cannot tell a fault from a busy host, so each rule needs something th
 | Fault | Evidence | Rejected |
 |---|---|---|
 | etcd's leader commits nothing | The commit index stands while three linearizable reads succeed. Those need the Raft loops that a busy disk or core would block | The age of a write: a stall of a shared disk looks the same |
-| The ledger's leader commits nothing | This replica's reads pass the log in three ticks while the leader's transaction waits | |
+| The ledger's leader commits nothing | This replica's reads pass the log in three ticks while the leader's transaction waits, and its member answers that it has no leader | The wait alone: see below |
 | Loss | 6 of the last 24 numbered datagrams are missing, and the successor's other link has lost none for 2 s | Late heartbeats, or TCP's retransmissions, which a busy host has too |
 | A cut, or a wrong MTU | No heartbeat for 0.7 s. Each has 1,500 bytes of padding | Large datagrams: the bus limits them to 1,248 bytes |
 | A slow disk | etcd's own sync times: 40 ms, and five times those of a majority, in two measurements | The latency of a write through each member: a slow leader delays all of them |
 
-With eight fleets and 16 busy loops on two cores, the second rule still fired: the leader's threads had waited for a core for over 0.5 s. So a follower whose own ticks come late
-waits ten times that delay longer, up to 5 s.
+With eight fleets and 16 busy loops on two cores, a first version of the second rule fired four times in four fleets, where the former code had no election.
+It lacked the member's answer, and the leader had only waited for a core. A follower whose own ticks come late now also waits ten times that delay longer, up to 5 s.
 
 A fault that follows the leadership, such as its load, would still rotate it. A takeover soon after another therefore doubles a backoff, from 1 to 64 s.
 

@@ -169,7 +169,10 @@ TEST_F(LeaderJudgeTest, AMemberThatAloneGetsNoEntriesMovesNothing) {
 
 TEST_F(LeaderJudgeTest, ReplacesALeaderThatCommitsNothingWhileOthersDo) {
   before_tick_ = [this] { Observe(1).commit_times.wait += milliseconds(100); };
-  ExpectTakeover(2, Fault::kCommitsStalled, 6);
+  // So far it may only be waiting for a core.
+  ExpectNoTakeover();
+  Observe(1).store.member->is_leaderless = true;
+  ExpectTakeover(2, Fault::kCommitsStalled, 3);
 }
 
 TEST_F(LeaderJudgeTest, ReplacesALeaderWithASlowDisk) {
@@ -204,6 +207,7 @@ TEST_F(LeaderJudgeTest, AStoreThatIsSlowForEveryReplicaMovesNothing) {
 TEST_F(LeaderJudgeTest, ReplicasThatWaitForCoresThemselvesTolerateALongerStall) {
   int tick = 0;
   bool does_stall_end = true;
+  Observe(1).store.member->is_leaderless = true;
   before_tick_ = [&] {
     ++tick;
     for (const uint32_t id : {1, 2, 3}) {

@@ -133,6 +133,7 @@ void LeaderJudge::UpdateReport(const Observation& observation) {
   const CommitTimes times = observation.is_leading ? observation.commit_times : CommitTimes();
   report_.set_commit_wait_ms(times.wait / milliseconds(1));
   if (!member) return;
+  report_.set_is_member_leaderless(member->is_leaderless);
   if (std::max(times.wait, times.latency) >= kSlowSyncTime) {
     sync_request_end_tick_ = tick_ + kSyncRequestTickCount;
   }
@@ -201,7 +202,12 @@ std::optional<LeaderJudge::Fault> LeaderJudge::FindFault(const Observation& obse
   }
   const bool is_leader_committing = leader.link.IsFresh() && leader.is_leading && !is_late;
   if (member && member->is_leader_stalled && !is_leader_committing) return Fault::kStoreStalled;
-  if (overtaking_read_count_ >= kOvertakingReadCount) return Fault::kCommitsStalled;
+  // A leader whose member is part of the store only waits for a core, because it tries every
+  // member.
+  if (overtaking_read_count_ >= kOvertakingReadCount &&
+      (!member || leader.report.is_member_leaderless())) {
+    return Fault::kCommitsStalled;
+  }
 
   // The leader still works, so this replica must be no worse in any respect.
   if (2 * (counts.own_healthy_count + 1) <= replica_ids_.size() ||

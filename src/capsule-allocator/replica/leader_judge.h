@@ -38,7 +38,7 @@ class LeaderJudge {
   enum class Fault {
     // etcd's leader sends heartbeats and commits nothing.
     kStoreStalled,
-    // The store commits for this replica, and not for the ledger's leader.
+    // The store commits for this replica, and the ledger's leader is cut off from it.
     kCommitsStalled,
     // The leader has more faulty links to other replicas than this one.
     kLinks,

@@ -9,7 +9,9 @@
 namespace capsule::store {
 
 struct MemberHealth {
-  // The member serves, answers and has a Raft leader. Otherwise only `unreachable_ids` is set.
+  // The member answers that it has no Raft leader.
+  bool is_leaderless = false;
+  // It serves, answers and has one. Otherwise the rest is unset, except for `unreachable_ids`.
   bool has_leader = false;
   bool is_leader = false;
   uint64_t leader_member_id = 0;

@@ -109,6 +109,7 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
   }
   ObserveStatus(*status);
   if (status->leader() == 0) {
+    health.is_leaderless = true;
     if (Clock::now() >= change_time_ + kLeaderlessTimeout) {
       health.unreachable_ids = FindUnreachableMembers();
     }

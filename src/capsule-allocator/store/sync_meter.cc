@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMeasurementInterval = std::chrono::milliseconds(250);
 // A measurement takes about 5 ms of the member's time, which adds to the load of a busy host.
+constexpr int kMinIntervalFactor = 10;
 constexpr Duration kFastDiskInterval = std::chrono::seconds(1);
 constexpr Duration kFastSyncTime = std::chrono::milliseconds(8);
 
@@ -35,12 +36,13 @@ std::optional<SyncTotals> ParseSyncTotals(std::string_view metrics) {
 
 void SyncMeter::MeasureIfDue() {
   const bool is_fast = means_.size() == 2 && GetMeanRange().second < kFastSyncTime;
-  if (Clock::now() < measurement_time_ + (is_fast ? kFastDiskInterval : kMeasurementInterval)) {
-    return;
-  }
+  const Duration interval = std::max(is_fast ? kFastDiskInterval : kMeasurementInterval,
+                                     kMinIntervalFactor * measurement_duration_);
+  if (Clock::now() < measurement_time_ + interval) return;
   measurement_time_ = Clock::now();
   const httplib::Result result = MakePeerClient(client_address_, tls_, kMeasurementInterval)
                                      ->Get("/metrics", {{"Accept-Encoding", "identity"}});
+  measurement_duration_ = Clock::now() - measurement_time_;
   if (const auto totals = result ? ParseSyncTotals(result->body) : std::nullopt) AddTotals(*totals);
 }
 

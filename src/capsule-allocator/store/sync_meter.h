@@ -37,6 +37,7 @@ class SyncMeter {
   const Address client_address_;
   const TlsFiles tls_;
   TimePoint measurement_time_;
+  Duration measurement_duration_{};
   // At the start of the current interval.
   std::optional<SyncTotals> totals_;
   std::deque<Duration> means_;
