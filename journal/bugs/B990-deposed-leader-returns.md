@@ -6,7 +6,7 @@
 
 **Cause.** A follower shortens its timeout by the time since it last read the head. After a term, that time dated from before the term, so only the minimum of 60 ms remained, which is less than the interval of renewals.
 
-**Fix.** The term's last commit counts as a read.
+**Fix.** The end of the term counts as a read. A first fix took the term's last commit, which is old after a stall.
 
 **Test.** `FailoverTest.ADeposedLeaderThatHearsNoClaimDoesNotTakeTheLeadershipBack`.
 

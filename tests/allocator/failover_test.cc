@@ -221,7 +221,12 @@ TEST(FailoverTest, ADeposedLeaderThatHearsNoClaimDoesNotTakeTheLeadershipBack) {
     fleet.RunFor(milliseconds(step));
     const uint32_t leader_id = *fleet.FindLeader();
     TestFleet::Replica& successor = fleet.GetReplica(3 - leader_id);
+    // In the later steps, the leader's last commit is old when it learns of the takeover.
+    fleet.GetReplica(leader_id).store_access = TestFleet::StoreAccess::kLosesRequests;
+    fleet.RunFor(milliseconds(step < 50 ? 0 : 250));
     successor.authority->HandleReplicaCrash(successor.now, leader_id);
+    fleet.RunFor(milliseconds(5));
+    fleet.GetReplica(leader_id).store_access = TestFleet::StoreAccess::kNormal;
     fleet.RunFor(seconds(2));
     ASSERT_EQ(fleet.FindLeader(), 3 - leader_id) << step;
   }

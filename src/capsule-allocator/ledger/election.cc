@@ -80,7 +80,8 @@ std::optional<Head> Election::HandleStoreResult(const StoreResult& result) {
 }
 
 void Election::Restart(const Head& last_head, TimePoint commit_time, Duration backoff) {
-  head_change_time_ = observation_time_ = commit_time;
+  head_change_time_ = commit_time;
+  observation_time_ = context_.now;
   if (last_head.confirmation() == Head::CONFIRMATION_GIVEN)
     confirmed_renewal_ = last_head.renewal();
   state_ = State::kFollowing;

@@ -123,8 +123,11 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
       stalled_round_count_ >=
       (has_committed_in_term_ ? kStalledRoundCount : kNewLeaderStalledRoundCount);
   if (campaigns && !health.is_leader) {
-    const absl::Status result =
-        StartRaftCampaign(options_.allocators[own_index_].etcd_peer_address, options_.tls, *status);
+    // The term of a leader that has never committed is unknown.
+    Status any_term = *status;
+    any_term.clear_raft_term();
+    const absl::Status result = StartRaftCampaign(options_.allocators[own_index_].etcd_peer_address,
+                                                  options_.tls, any_term);
     spdlog::info("store: the etcd member campaigns to replace a faulty leader: {}",
                  result.ok() ? "started" : GetMessage(result));
   } else if (measures_syncs) {
@@ -139,19 +142,18 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
 void MemberMonitor::ObserveStatus(const Status& status) {
   const Status previous = std::exchange(status_, status);
   const bool has_committed = status.raft_index() != previous.raft_index();
-  const bool has_other_leader =
-      status.leader() != previous.leader() ||
-      (status.leader() != 0 && status.raft_term() != previous.raft_term());
+  const bool has_other_leader = status.leader() != previous.leader();
   if (!has_committed && !has_other_leader) return;
   change_time_ = Clock::now();
   stalled_round_count_ = 0;
   failure_counts_.clear();
-  has_committed_in_term_ = has_committed;
+  // The status has the term of the last applied entry.
+  has_committed_in_term_ =
+      has_committed && (!has_other_leader || status.raft_term() != previous.raft_term());
   if (has_other_leader && status.leader() != 0) {
     const bool is_leader = status.leader() == status.header().member_id();
-    spdlog::info("store: {} leads etcd in term {}",
-                 is_leader ? "this member" : fmt::format("member {:x}", status.leader()),
-                 status.raft_term());
+    spdlog::info("store: {} leads etcd",
+                 is_leader ? "this member" : fmt::format("member {:x}", status.leader()));
     if (is_leader) options_.on_elected();
   }
   if (has_committed) commit_time_ = change_time_;

@@ -59,7 +59,7 @@ class MemberMonitor {
   // The monitor's thread only.
   SyncMeter sync_meter_;
   Status status_;
-  // When the commit index, the term or the leader of `status_` last changed.
+  // When the commit index or the leader of `status_` last changed.
   TimePoint change_time_;
   TimePoint commit_time_;
   bool has_committed_in_term_ = true;

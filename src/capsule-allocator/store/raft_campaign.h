@@ -14,7 +14,7 @@
 namespace capsule::store {
 
 // Blocks until the member at `peer_address` has the message. `status` is that member's. It ignores
-// the message if its term has risen since, or if it is no follower.
+// the message if it is no follower, or if its term is above a `raft_term` that is not 0.
 absl::Status StartRaftCampaign(Address peer_address, const TlsFiles& tls,
                                const etcdserverpb::StatusResponse& status);
 

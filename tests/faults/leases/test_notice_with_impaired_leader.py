@@ -5,6 +5,7 @@ import time
 
 import pytest
 from cli_runner import NOTICE_TIMEOUT_S
+from google.protobuf.wrappers_pb2 import UInt64Value
 from harness import (
     add_filter_rules,
     check_promise,
@@ -15,7 +16,13 @@ from harness import (
     wait_until,
 )
 from harness.processes import list_process_tree
-from harness.store import ETCD_CLIENT_PORT, ETCD_PEER_PORT, run_etcdctl, wait_for_etcd_leader
+from harness.store import (
+    ETCD_CLIENT_PORT,
+    ETCD_PEER_PORT,
+    call_member,
+    run_etcdctl,
+    wait_for_etcd_leader,
+)
 
 import capsule
 
@@ -54,23 +61,42 @@ class WatchedAllocation:
         check_promise(delay_s < NOTICE_TIMEOUT_S, f"`lost` arrived after {delay_s:.2f} s")
 
 
-@pytest.mark.parametrize("is_only_raft", [False, True])
-def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice(is_only_raft):
-    watched = WatchedAllocation()
+def stall_large_entry(watched, is_only_raft):
     condition = "ip length > 1400"
     if is_only_raft:
         # Then only the commit index shows the fault.
-        leader_ip = watched.fleet.get_ip(watched.leader)
-        condition += (
-            f" ip saddr {leader_ip} meta l4proto tcp ct original proto-dst {ETCD_PEER_PORT}"
-        )
+        condition += f" ip saddr {watched.fleet.get_ip(watched.leader)}"
+        condition += f" meta l4proto tcp ct original proto-dst {ETCD_PEER_PORT}"
     watched.drop_leader_packets([*watched.followers, *watched.fleet.switches], condition)
     # The log entry of this change exceeds 1,400 bytes.
     spec = make_spec(racks={"allowed_racks": [1, *range(2**31, 2**31 + 1023)]})
     watched.fleet.connect_api(watched.leader).start_call("CreateAllocation", spec=spec)
+
+
+@pytest.mark.parametrize("is_only_raft", [False, True])
+def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice(is_only_raft):
+    watched = WatchedAllocation()
+    stall_large_entry(watched, is_only_raft)
     time.sleep(0.5)
 
     watched.check_notice_after_kill("s1")
+
+
+def test_etcd_leader_that_cannot_commit_its_first_entry_is_replaced():
+    watched = WatchedAllocation()
+    fleet = watched.fleet
+    status = run_etcdctl(fleet, watched.leader, "endpoint", "status")[0]["Status"]
+    request = UInt64Value(value=status["header"]["member_id"]).SerializeToString()
+    stall_large_entry(watched, is_only_raft=True)
+    check_promise(poll_until(lambda: fleet.wait_for_leader() != watched.leader, 10), "no takeover")
+
+    # Its streams to the other members still hold the large entry.
+    call_member(fleet, wait_for_etcd_leader(fleet), "Maintenance/MoveLeader", request)
+
+    result = fleet.connect_api(watched.followers[0]).try_call(
+        "CreateAllocation", timeout_s=10, spec=make_spec()
+    )
+    check_promise(result.ok, f"the create returned {result}")
 
 
 def test_leader_without_tcp_to_the_switches_does_not_delay_the_notice():
