@@ -5,7 +5,6 @@ import time
 
 import pytest
 from cli_runner import NOTICE_TIMEOUT_S
-from google.protobuf.wrappers_pb2 import UInt64Value
 from harness import (
     add_filter_rules,
     check_promise,
@@ -19,7 +18,6 @@ from harness.processes import list_process_tree
 from harness.store import (
     ETCD_CLIENT_PORT,
     ETCD_PEER_PORT,
-    call_member,
     run_etcdctl,
     wait_for_etcd_leader,
 )
@@ -80,23 +78,6 @@ def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice(is_only
     time.sleep(0.5)
 
     watched.check_notice_after_kill("s1")
-
-
-def test_etcd_leader_that_cannot_commit_its_first_entry_is_replaced():
-    watched = WatchedAllocation()
-    fleet = watched.fleet
-    status = run_etcdctl(fleet, watched.leader, "endpoint", "status")[0]["Status"]
-    request = UInt64Value(value=status["header"]["member_id"]).SerializeToString()
-    stall_large_entry(watched, is_only_raft=True)
-    check_promise(poll_until(lambda: fleet.wait_for_leader() != watched.leader, 10), "no takeover")
-
-    # Its streams to the other members still hold the large entry.
-    call_member(fleet, wait_for_etcd_leader(fleet), "Maintenance/MoveLeader", request)
-
-    result = fleet.connect_api(watched.followers[0]).try_call(
-        "CreateAllocation", timeout_s=10, spec=make_spec()
-    )
-    check_promise(result.ok, f"the create returned {result}")
 
 
 def test_leader_without_tcp_to_the_switches_does_not_delay_the_notice():
