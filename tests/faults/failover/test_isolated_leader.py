@@ -46,6 +46,7 @@ def test_leader_that_stops_hearing_the_switches_gives_way_before_it_times_out():
     check_promise(not has_timed_out, f"{isolated} kept the cell for 1.4 s")
 
 
+@pytest.mark.own_cores
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_successor_that_cannot_command_a_switch_changes_its_allocations(is_killed):
     fleet = start_fleet()

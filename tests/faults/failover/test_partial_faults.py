@@ -3,6 +3,7 @@
 import contextlib
 
 import grpc
+import pytest
 from harness import (
     INCREMENT,
     add_filter_rules,
@@ -123,6 +124,7 @@ def test_lost_allocation_of_short_lived_clients_does_not_expire():
     check_promise(not poll_until(use_and_check_expiry, 12), "an allocation in use has expired")
 
 
+@pytest.mark.own_cores
 def test_followers_relay_every_command_of_a_switch_that_the_leader_cannot_command():
     fleet = start_fleet(8, 2)
     leader = fleet.wait_for_leader()

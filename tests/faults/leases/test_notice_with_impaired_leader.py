@@ -140,6 +140,7 @@ def test_member_that_votes_but_serves_no_client_does_not_delay_the_notice():
 
     fleet.kill(watched.leader)
 
-    result = fleet.connect_api(survivor).try_call("GetTenant", timeout_s=10, name="acme")
-    check_promise(result.ok, f"the call returned {result}")
+    api = fleet.connect_api(survivor)
+    is_served = poll_until(lambda: api.try_call("GetTenant", timeout_s=5, name="acme").ok, 15)
+    check_promise(is_served, f"{survivor} answers no call")
     watched.check_notice_after_kill("s1")

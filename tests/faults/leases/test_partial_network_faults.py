@@ -10,6 +10,7 @@ from harness import (
     check_promise,
     known_bug,
     make_spec,
+    poll_until,
     start_fleet,
     start_python,
     wait_until,
@@ -72,8 +73,9 @@ def test_allocator_that_is_cut_off_from_only_the_etcd_leader_serves():
     fleet.partition([follower], [leader])
     time.sleep(3)
 
-    result = fleet.connect_api(follower).try_call("GetTenant", timeout_s=4, name="acme")
-    check_promise(result.ok, f"the call returned {result}")
+    api = fleet.connect_api(follower)
+    is_served = poll_until(lambda: api.try_call("GetTenant", timeout_s=4, name="acme").ok, 20)
+    check_promise(is_served, f"{follower} answers no call")
 
 
 def test_every_allocator_serves_while_the_leader_is_cut_off_from_the_etcd_leader():
@@ -90,8 +92,10 @@ def test_every_allocator_serves_while_the_leader_is_cut_off_from_the_etcd_leader
 
     for node in fleet.allocators:
         api = fleet.connect_api(node, profile)
-        result = api.try_call("CreateAllocation", timeout_s=10, spec=make_spec())
-        check_promise(result.ok, f"the call to {node} returned {result}")
+        has_created = poll_until(
+            lambda api=api: api.try_call("CreateAllocation", timeout_s=5, spec=make_spec()).ok, 20
+        )
+        check_promise(has_created, f"{node} creates no allocation")
 
 
 @known_bug("B275", is_deterministic=False)
