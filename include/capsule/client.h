@@ -137,6 +137,10 @@ struct MemorySnapshot {
   std::vector<std::vector<Word>> arrays{};
 };
 
+namespace client {
+class NoticeQueue;
+}  // namespace client
+
 // Thread-safe. Every call is retried across the allocator replicas with one request ID until it has
 // a definite answer or ClientOptions::timeout expires. kUnavailable is then an unknown outcome.
 // kResourceExhausted is a refusal: its message gives the reason and nothing changed.
@@ -233,6 +237,7 @@ class Client {
                                                      const RecoveryOverrides& overrides = {});
 
  private:
+  friend class client::NoticeQueue;
   struct Impl;
   explicit Client(std::unique_ptr<Impl> impl);
 

@@ -8,17 +8,15 @@ from __future__ import annotations
 
 import asyncio
 import collections
-import contextlib
 import functools
 import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from capsule import _lifecycle, _native
-from capsule._event_loop import ChannelUser
+from capsule._call_pool import run_in_pool
+from capsule._event_loop import ChannelUser, InputWaiters
 from capsule._native import Allocation, Forward, HeavyHitterReport, Program
-from capsule._threads import run_in_executor, start_in_executor
-from capsule.errors import CapsuleError
 from capsule.records import Notice, Reply, RoutedPacket
 
 __all__ = ["Cache", "Channel", "Client", "Endpoint", "HeavyHitters", "LoadBalancer"]
@@ -27,8 +25,6 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 _Coroutine = Coroutine[Any, Any, _T]
 
-# The longest that the end of a loop waits for a thread that waits for a notice.
-_NOTICE_WAIT_S = 0.2
 # An endpoint repeats lost replies only while it is polled.
 _ENDPOINT_POLL_INTERVAL_S = 0.05
 
@@ -36,10 +32,10 @@ _ENDPOINT_POLL_INTERVAL_S = 0.05
 def _run_in_thread(
     method: Callable[Concatenate[Any, _P], _T],
 ) -> Callable[Concatenate[Any, _P], _Coroutine[_T]]:
-    """Turns a method of `self.blocking` into one of `self`, on the loop's default executor."""
+    """Turns a method of `self.blocking` into one of `self`, on a thread of the package."""
 
     async def call(self: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _T:
-        return await run_in_executor(lambda: method(self.blocking, *arguments, **options))
+        return await run_in_pool(lambda: method(self.blocking, *arguments, **options))
 
     functools.update_wrapper(call, method)
     return call
@@ -67,8 +63,7 @@ class Client:
 
     def __init__(self, profile: str | os.PathLike[str] = "", *, timeout: float = 10.0) -> None:
         self.blocking = _lifecycle.Client(profile, timeout=timeout)
-        self._notice_lock = asyncio.Lock()
-        self._notice_wait: asyncio.Future[Notice | None] | None = None
+        self._notice_waiters = InputWaiters(self.blocking._open_notice_descriptor())
 
     close = _run_in_thread(_lifecycle.Client.close)
     create_allocation = _run_in_thread(_native.Client.create_allocation)
@@ -95,26 +90,13 @@ class Client:
 
     async def wait_for_notice(self) -> Notice:
         """Takes the oldest queued notice. A cancelled call loses none."""
-        async with self._notice_lock:
-            while True:
-                self._notice_wait = self._notice_wait or start_in_executor(self._take_notice)
-                notice = await asyncio.shield(self._notice_wait)
-                self._notice_wait = None
-                if notice is not None:
-                    return notice
-                # Raises if the client is closed.
-                if (notice := self.blocking.wait_for_notice(0)) is not None:
-                    return notice
+        while (notice := self.blocking.wait_for_notice(0)) is None:
+            await self._notice_waiters.wait_for_input()
+        return notice
 
     async def iterate_notices(self) -> AsyncIterator[Notice]:
         while True:
             yield await self.wait_for_notice()
-
-    def _take_notice(self) -> Notice | None:
-        """Never raises, because nobody may be left to take the error."""
-        with contextlib.suppress(CapsuleError):
-            return self.blocking.wait_for_notice(_NOTICE_WAIT_S)
-        return None
 
     async def __aenter__(self) -> Self:
         return self
@@ -194,23 +176,23 @@ class Cache(ChannelUser):
         return self._cache.miss_count
 
     def get(self, key: bytes | str) -> _Coroutine[bytes | None]:
-        return self._run(self._cache._start_read, self._allocation.epoch, key)
+        return self._run(self._cache._start_get, self._allocation.epoch, key)
 
     def put(
         self, key: bytes | str, value: bytes | str, *, ttl: float | None = None
     ) -> _Coroutine[None]:
         if value is None:
             raise TypeError("value must be bytes or str")
-        return self._run(self._cache._start_write, self._allocation.epoch, key, value, ttl)
+        return self._run(self._cache._start_put, self._allocation.epoch, key, value, ttl=ttl)
 
     def delete(self, key: bytes | str) -> _Coroutine[None]:
-        return self._run(self._cache._start_write, self._allocation.epoch, key, None, None)
+        return self._run(self._cache._start_delete, self._allocation.epoch, key)
 
     def invalidate(self, key: bytes | str) -> _Coroutine[None]:
-        return self._run(self._cache._start_invalidation, self._allocation.epoch, key)
+        return self._run(self._cache._start_invalidate, self._allocation.epoch, key)
 
     def get_many(self, keys: Iterable[bytes | str]) -> _Coroutine[list[bytes | None]]:
-        return self._get_many(self._allocation.epoch, keys)
+        return self._run(self._cache._start_get_many, self._allocation.epoch, keys)
 
     def put_many(
         self,
@@ -218,28 +200,10 @@ class Cache(ChannelUser):
         *,
         ttl: float | None = None,
     ) -> _Coroutine[None]:
-        return self._put_many(self._allocation.epoch, items, ttl)
+        return self._run(self._cache._start_put_many, self._allocation.epoch, items, ttl=ttl)
 
     def invalidate_many(self, keys: Iterable[bytes | str]) -> _Coroutine[None]:
-        return self._invalidate_many(self._allocation.epoch, keys)
-
-    async def _get_many(self, epoch: int, keys: Iterable[bytes | str]) -> list[bytes | None]:
-        return await self._run_batch(
-            self._cache._start_read, epoch, self._cache._convert_keys(keys)
-        )
-
-    async def _put_many(
-        self,
-        epoch: int,
-        items: Mapping[bytes, bytes | str] | Mapping[str, bytes | str],
-        ttl: float | None,
-    ) -> None:
-        writes = self._cache._convert_items(items, ttl)
-        await self._run_batch(self._cache._start_write, epoch, writes)
-
-    async def _invalidate_many(self, epoch: int, keys: Iterable[bytes | str]) -> None:
-        invalidations = self._cache._convert_keys(keys)
-        await self._run_batch(self._cache._start_invalidation, epoch, invalidations)
+        return self._run(self._cache._start_invalidate_many, self._allocation.epoch, keys)
 
 
 class HeavyHitters(ChannelUser):
@@ -257,7 +221,7 @@ class HeavyHitters(ChannelUser):
         """The report of a cancelled call with `reset` is returned by a later one."""
         if reset:
             return self._reset(client, self._allocation.epoch)
-        return run_in_executor(
+        return run_in_pool(
             functools.partial(self._counter._read, client.blocking, reset, self._allocation.epoch)
         )
 
@@ -266,7 +230,7 @@ class HeavyHitters(ChannelUser):
             self._reports.append(self._counter._read(client.blocking, True, epoch))
 
         while not self._reports:
-            await run_in_executor(store_report)
+            await run_in_pool(store_report)
         return self._reports.popleft()
 
 
@@ -281,7 +245,7 @@ class LoadBalancer(ChannelUser):
     async def open(
         cls, allocation: Allocation, *, idle_timeout: float | None = None, timeout: float = 1.0
     ) -> Self:
-        blocking = await run_in_executor(
+        blocking = await run_in_pool(
             lambda: _native.LoadBalancer(allocation, idle_timeout=idle_timeout, timeout=timeout)
         )
         return cls(blocking, timeout)

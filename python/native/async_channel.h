@@ -1,4 +1,4 @@
-// The channel behind capsule.aio: runs operations, and resolves the asyncio future of each.
+// The channel behind capsule.aio: runs jobs, and resolves the asyncio future of each.
 #pragma once
 
 #include <deque>
@@ -9,82 +9,62 @@
 
 namespace capsule::python {
 
-// Steps of capsules, as a services::CacheOperation has. The methods run with the GIL.
-class AsyncOperation {
- public:
-  virtual ~AsyncOperation() = default;
-
-  // Of the current step.
-  virtual uint32_t GetCapsuleCount() const { return 1; }
-  // kResourceExhausted for a full channel. Only an operation of one capsule has other errors.
-  virtual absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) = 0;
-  // Returns the result once there is one, and otherwise null. Throws StatusError only for the last
-  // completion of a step.
-  virtual py::object HandleCompletion(const Completion& completion) = 0;
+// A job, and what it means to Python.
+struct Call {
+  std::unique_ptr<client::Job> job;
+  // Runs with the GIL, after the job has succeeded. It may own what the job refers to.
+  std::function<py::object()> get_result;
 };
 
-// One capsule. `submit` takes the channel and a tag, and `parse` the completion.
-template <typename Submit, typename Parse>
-std::unique_ptr<AsyncOperation> MakeAsyncOperation(Submit submit, Parse parse) {
-  struct Operation final : AsyncOperation {
-    Operation(Submit submit_function, Parse parse_function)
-        : submit(std::move(submit_function)), parse(std::move(parse_function)) {}
-    absl::Status SubmitCapsule(Channel& channel, uint32_t /*index*/, uint64_t tag) override {
-      return submit(channel, tag);
-    }
-    py::object HandleCompletion(const Completion& completion) override { return parse(completion); }
-
-    Submit submit;
-    Parse parse;
-  };
-  return std::make_unique<Operation>(std::move(submit), std::move(parse));
-}
-
-// For the thread of one event loop. No method blocks.
+// For the thread of one event loop. No method blocks, and the jobs run with the GIL.
 class AsyncChannel {
  public:
   explicit AsyncChannel(double timeout_s);
 
-  // The next Poll submits it, in `epoch`. `owner` keeps alive what the operation refers to. Once
-  // `future` is cancelled, no further capsule of it is submitted.
-  void Start(py::object future, uint32_t epoch, py::object owner,
-             std::unique_ptr<AsyncOperation> operation);
-  // Returns the seconds until it is due again without input.
+  // The next Poll starts it. `owner` keeps alive what the job refers to. Once `future` is
+  // cancelled, no further capsule of it is submitted.
+  void Start(py::object future, py::object owner, Call call);
+  // The same for one capsule. `submit` takes the channel and a tag. `parse` takes the completion,
+  // and returns the result or throws StatusError.
+  template <typename Submit, typename Parse>
+  void StartCapsule(py::object future, py::object owner, const Allocation& allocation,
+                    uint32_t epoch, Submit submit, Parse parse) {
+    const auto result = std::make_shared<py::object>();
+    auto job = std::make_unique<client::CapsuleJob>(
+        allocation.GetId(), epoch, 1,
+        [submit = std::move(submit)](Channel& channel, size_t, uint64_t tag) {
+          return submit(channel, tag);
+        },
+        [parse, target = result.get()](const Completion& completion) {
+          try {
+            *target = parse(completion);
+            return absl::OkStatus();
+          } catch (const StatusError& error) {
+            return error.status;
+          }
+        });
+    Start(std::move(future), std::move(owner), {std::move(job), [result] { return *result; }});
+  }
+
+  // Returns the seconds until it is due again without input, and nothing if it has no job.
   std::optional<double> Poll();
-  int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
+  int GetFileDescriptor() const { return channel_.channel->GetFileDescriptor(); }
 
  private:
   struct Task {
     py::object future;
-    uint32_t epoch = 0;
     py::object owner;
-    std::unique_ptr<AsyncOperation> operation;
-    // A throttled capsule is sent again until then, and none waits for the channel any longer.
-    TimePoint deadline{};
-    // Of the current step.
-    uint32_t remaining_count = 0;
-  };
-  // The tag of a capsule.
-  struct CapsuleId {
-    uint32_t task_index = 0;
-    uint32_t capsule_index = 0;
+    Call call;
   };
 
-  void QueueStep(uint32_t task_index);
-  void SubmitCapsules(TimePoint now);
-  void HandleCompletion(const Completion& completion, TimePoint now);
-  // Calls `method` of the future, unless that is cancelled.
-  void FinishTask(uint32_t task_index, const char* method, const py::object& result);
+  void FinishTask(const client::JobDriver::JobResult& result);
 
   const ProcessOwner owner_;
   // Finalizers can start tasks while one is in use, and a deque does not move its elements.
   std::deque<Task> tasks_;
   // Destroyed first, because its capsules refer to the tasks' programs.
-  const std::unique_ptr<Channel> channel_;
+  DrivenChannel channel_;
   std::vector<uint32_t> free_indexes_;
-  std::deque<CapsuleId> unsent_capsules_;
-  // After a throttled capsule.
-  TimePoint resume_time_;
 };
 
 }  // namespace capsule::python

@@ -12,13 +12,12 @@
 #include "base/timing.h"
 #include "capsule/channel.h"
 #include "client/epoch_limit.h"
+#include "client/job_driver.h"
 #include "native/conversion.h"
 
 namespace capsule::python {
 
 inline constexpr std::chrono::milliseconds kSignalCheckInterval{50};
-// Before a throttled capsule is sent again.
-inline constexpr std::chrono::microseconds kThrottleDelay{500};
 // A poll holds its object's lock for this part of its wait, in which a channel may spin.
 inline constexpr Duration kMaxLockedWait = std::chrono::microseconds(200);
 
@@ -70,6 +69,11 @@ auto RunWithoutGil(const Function& function) {
   return function();
 }
 
+// A name server may take seconds.
+inline Address ResolveAddress(const std::string& text) {
+  return GetOrThrow(RunWithoutGil([&] { return Address::Resolve(text); }));
+}
+
 // Calls wait(slice) with short timeouts until it returns true or `timeout_s` has passed, and runs
 // Python's signal handlers in between.
 template <typename Wait>
@@ -104,6 +108,9 @@ class Closable {
 
   const ProcessOwner& owner() const { return owner_; }
 
+  // Null if it is closed or inherited. Valid while the caller holds the GIL.
+  Object* FindOpenObject() const { return owner_.IsInherited() ? nullptr : object_.get(); }
+
   // Calls function(object) without the GIL.
   template <typename Function>
   auto Run(const Function& function) {
@@ -133,16 +140,20 @@ inline absl::Status CheckAccepted(bool is_accepted) {
   return absl::ResourceExhaustedError("the channel has too many pending capsules; call poll");
 }
 
+struct DrivenChannel {
+  explicit DrivenChannel(const ChannelOptions& options)
+      : channel(GetOrThrow(Channel::Open(options))), driver(*channel) {}
+
+  const std::unique_ptr<Channel> channel;
+  client::JobDriver driver;
+};
+
 // A channel for synchronous calls from any number of Python threads. It has no pending capsule
 // between calls.
 class BlockingChannel {
  public:
-  // Submits capsule `index` with that index as its tag.
-  using SubmitFunction = std::function<absl::Status(Channel&, size_t index)>;
-  using CompleteFunction = std::function<absl::Status(const Completion&)>;
-
   explicit BlockingChannel(const ChannelOptions& options)
-      : options_(options), channel_(GetOrThrow(Channel::Open(options))) {}
+      : options_(options), channel_(std::make_unique<DrivenChannel>(options)) {}
   explicit BlockingChannel(double timeout_s)
       : BlockingChannel({.timeout = ConvertToMilliseconds(timeout_s, "timeout")}) {}
 
@@ -151,14 +162,12 @@ class BlockingChannel {
   auto Run(const Function& function) {
     const GilRelease release;
     const Lock lock = AcquireChannel();
-    return function(*channel_);
+    return function(*channel_->channel);
   }
 
-  // Runs `count` capsules of `epoch` with a bounded number in flight, and resends throttled ones.
-  // Both functions run without the GIL. After an error it waits for the capsules in flight, and
-  // throws. When a signal handler raises, it abandons them.
-  void RunBatch(uint32_t epoch, size_t count, const SubmitFunction& submit,
-                const CompleteFunction& complete);
+  // The methods of `job` run without the GIL. After an error it waits for the capsules in flight,
+  // and throws. When a signal handler raises, it abandons them.
+  void RunJob(client::Job& job);
 
  private:
   using Lock = std::unique_lock<std::recursive_timed_mutex>;
@@ -171,7 +180,7 @@ class BlockingChannel {
   // A signal handler may make a call during a batch.
   std::recursive_timed_mutex mutex_;
   // Null while a batch has taken it, and after one has been abandoned.
-  std::unique_ptr<Channel> channel_;
+  std::unique_ptr<DrivenChannel> channel_;
 };
 
 }  // namespace capsule::python

@@ -1,23 +1,18 @@
 // Cache.
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <map>
 
 #include "capsule/services/cache.h"
 #include "native/async_channel.h"
 #include "native/bindings.h"
+#include "services/cache_job.h"
 
 namespace capsule::python {
 namespace {
 
 using namespace pybind11::literals;
 using services::Cache;
-using Keys = std::vector<std::string>;
-using Writes = std::vector<std::pair<std::string, std::optional<std::string>>>;
-
-// Bounds the memory of the operations of a batch.
-constexpr size_t kMaxGroupSize = 4096;
+using services::CacheOperation;
 
 std::chrono::milliseconds ConvertTtl(std::optional<double> ttl_s) {
   const std::chrono::duration<double> ttl(ttl_s.value_or(0));
@@ -29,13 +24,61 @@ std::chrono::milliseconds ConvertTtl(std::optional<double> ttl_s) {
   return std::chrono::ceil<std::chrono::milliseconds>(ttl);
 }
 
-std::string ConvertText(py::handle text) {
-  try {
-    return text.cast<std::string>();
-  } catch (const py::cast_error&) {
+// The keys and values of a call. They point into Python's immutable objects, so a batch needs no
+// copy of its values.
+class Items {
+ public:
+  struct Item {
+    std::string_view key;
+    // Absent for a read, an invalidation or a deletion.
+    std::optional<std::string_view> value{};
+  };
+
+  static Items FromKey(py::handle key) {
+    Items items;
+    items.items_.push_back({items.KeepText(key)});
+    return items;
+  }
+  static Items FromKeys(const py::iterable& keys) {
+    RefuseSingleKey(keys);
+    Items items;
+    for (const py::handle key : keys) items.items_.push_back({items.KeepText(key)});
+    return items;
+  }
+  static Items FromPair(py::handle key, py::handle value) {
+    Items items;
+    items.items_.push_back({items.KeepText(key), items.KeepText(value)});
+    return items;
+  }
+  static Items FromMapping(const py::object& mapping) {
+    Items items;
+    for (const auto& [key, value] : py::dict(mapping)) {
+      items.items_.push_back({items.KeepText(key), items.KeepText(value)});
+    }
+    return items;
+  }
+
+  std::span<const Item> GetView() const { return items_; }
+
+ private:
+  std::string_view KeepText(py::handle text) {
+    const py::object& owner = owners_.emplace_back(PyByteArray_Check(text.ptr())
+                                                       ? py::bytes(text.cast<std::string>())
+                                                       : py::reinterpret_borrow<py::object>(text));
+    if (PyBytes_Check(owner.ptr())) {
+      return {PyBytes_AsString(owner.ptr()), static_cast<size_t>(PyBytes_Size(owner.ptr()))};
+    }
+    Py_ssize_t size = 0;
+    if (const char* data = PyUnicode_AsUTF8AndSize(owner.ptr(), &size)) {
+      return {data, static_cast<size_t>(size)};
+    }
+    PyErr_Clear();
     throw py::type_error("keys and values must be bytes or str");
   }
-}
+
+  std::vector<py::object> owners_;
+  std::vector<Item> items_;
+};
 
 class PythonCache {
  public:
@@ -55,151 +98,81 @@ class PythonCache {
 
   uint32_t GetEpoch() const { return cache_.GetAllocation().GetEpoch(); }
 
-  // These two throw for any invalid item, so that a batch is refused before it sends anything.
-  Keys ConvertKeys(const py::iterable& key_objects) const {
-    RefuseSingleKey(key_objects);
-    Keys keys;
-    for (const py::handle key : key_objects) {
-      ThrowIfError(cache_.CheckKey(keys.emplace_back(ConvertText(key))));
-    }
-    return keys;
-  }
-
-  Writes ConvertItems(const py::object& items, std::chrono::milliseconds ttl) const {
-    Writes writes;
-    for (const auto& [key_object, value_object] : py::dict(items)) {
-      const auto& [key, value] =
-          writes.emplace_back(ConvertText(key_object), ConvertText(value_object));
-      ThrowIfError(cache_.CheckWrite(key, value, ttl));
-    }
-    return writes;
-  }
-
-  py::list GetMany(uint32_t epoch, const Keys& keys) {
-    py::list values(keys.size());
-    RunOperations(
-        epoch, keys.size(), [&](size_t index) { return cache_.PrepareRead(keys[index]); },
-        [&](size_t index, const services::CacheRead& read) { values[index] = FinishRead(read); });
-    return values;
+  // These three throw for any invalid item, so that a batch is refused before it sends anything.
+  // With `is_single`, the result is the only value instead of a list.
+  Call MakeReads(uint32_t epoch, Items keys, bool is_single) {
+    const std::span items = CheckItems(keys, {});
+    const auto values = std::make_shared<std::vector<std::optional<std::string>>>(items.size());
+    auto job = std::make_unique<services::CacheJob>(
+        GetAllocationId(), epoch, items.size(),
+        [this, items](size_t index) { return cache_.PrepareRead(items[index].key); },
+        [this, target = values->data()](size_t index, const CacheOperation& operation,
+                                        Outcome) -> absl::Status {
+          CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, operation.GetResult());
+          (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
+          target[index] = read.value;
+          return absl::OkStatus();
+        });
+    return {std::move(job), [values, is_single, owner = std::move(keys)]() -> py::object {
+              if (is_single) return TakeValue(values->front());
+              py::list list(values->size());
+              for (size_t index = 0; index < values->size(); ++index) {
+                list[index] = TakeValue((*values)[index]);
+              }
+              return list;
+            }};
   }
 
   // An absent value deletes its key.
-  void WriteMany(uint32_t epoch, const Writes& items, std::chrono::milliseconds ttl = {}) {
-    RunOperations(
-        epoch, items.size(),
-        [&](size_t index) {
-          return cache_.PrepareWrite(items[index].first, items[index].second, ttl);
+  Call MakeWrites(uint32_t epoch, Items writes, std::optional<double> ttl_s) {
+    const std::chrono::milliseconds ttl = ConvertTtl(ttl_s);
+    const std::span items = CheckItems(writes, ttl);
+    auto job = std::make_unique<services::CacheJob>(
+        GetAllocationId(), epoch, items.size(),
+        [this, items, ttl](size_t index) {
+          return cache_.PrepareWrite(items[index].key, items[index].value, ttl);
         },
-        [](size_t, const services::CacheRead&) {});
+        [](size_t, const CacheOperation& operation, Outcome) {
+          return operation.GetResult().status();
+        });
+    return {std::move(job), [owner = std::move(writes)] { return py::none(); }};
   }
 
-  void InvalidateMany(uint32_t epoch, const Keys& keys) {
-    channel_.RunBatch(
-        epoch, keys.size(),
-        [&](Channel& channel, size_t index) {
-          return cache_.SubmitInvalidation(channel, keys[index], index);
+  Call MakeInvalidations(uint32_t epoch, Items keys) {
+    const std::span items = CheckItems(keys, {});
+    auto job = std::make_unique<client::CapsuleJob>(
+        GetAllocationId(), epoch, items.size(),
+        [this, items](Channel& channel, size_t index, uint64_t tag) {
+          return cache_.SubmitInvalidation(channel, items[index].key, tag);
         },
-        [](const Completion& completion) { return ToStatus(completion); });
+        ToStatus);
+    return {std::move(job), [owner = std::move(keys)] { return py::none(); }};
   }
 
-  // An object that uses these three makes no blocking calls.
-  void StartRead(AsyncChannel& channel, py::object future, uint32_t epoch, std::string_view key) {
-    channel.Start(std::move(future), epoch, FindObject(*this),
-                  std::make_unique<Operation>(GetOrThrow(cache_.PrepareRead(key)), this));
-  }
-
-  void StartWrite(AsyncChannel& channel, py::object future, uint32_t epoch, std::string_view key,
-                  std::optional<std::string_view> value, std::optional<double> ttl_s) {
-    channel.Start(std::move(future), epoch, FindObject(*this),
-                  std::make_unique<Operation>(
-                      GetOrThrow(cache_.PrepareWrite(key, value, ConvertTtl(ttl_s))), nullptr));
-  }
-
-  void StartInvalidation(AsyncChannel& async_channel, py::object future, uint32_t epoch,
-                         const std::string& key) {
-    const auto submit = [this, key](Channel& channel, uint64_t tag) {
-      return cache_.SubmitInvalidation(channel, key, tag);
-    };
-    const auto parse = [](const Completion& completion) {
-      ThrowIfError(ToStatus(completion));
-      return py::none();
-    };
-    async_channel.Start(std::move(future), epoch, FindObject(*this),
-                        MakeAsyncOperation(submit, parse));
+  // An object whose calls run on an AsyncChannel makes none of these.
+  py::object RunCall(const Call& call) {
+    channel_.RunJob(*call.job);
+    return call.get_result();
   }
 
   uint64_t GetHitCount() const { return hit_count_; }
   uint64_t GetMissCount() const { return miss_count_; }
 
  private:
-  class Operation final : public AsyncOperation {
-   public:
-    // `reader` is null for a write.
-    Operation(services::CacheOperation steps, PythonCache* reader)
-        : steps_(std::move(steps)), reader_(reader) {}
-
-    uint32_t GetCapsuleCount() const override { return steps_.GetCapsuleCount(); }
-    absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) override {
-      return steps_.SubmitCapsule(channel, index, tag);
-    }
-    py::object HandleCompletion(const Completion& completion) override {
-      if (!steps_.HandleCompletion(completion) || steps_.GetCapsuleCount() > 0) return {};
-      const services::CacheRead result = GetOrThrow(steps_.GetResult());
-      return reader_ == nullptr ? py::none() : reader_->FinishRead(result);
-    }
-
-   private:
-    services::CacheOperation steps_;
-    PythonCache* const reader_;
-  };
-
-  py::object FinishRead(const services::CacheRead& read) {
-    (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
-    return read.value ? py::object(py::bytes(*read.value)) : py::none();
+  // Frees `value`, so that the results of a batch are not in memory twice.
+  static py::object TakeValue(std::optional<std::string>& value) {
+    if (!value) return py::none();
+    return py::bytes(*std::exchange(value, std::nullopt));
   }
 
-  // `prepare` runs without the GIL.
-  void RunOperations(uint32_t epoch, size_t count,
-                     absl::FunctionRef<absl::StatusOr<services::CacheOperation>(size_t)> prepare,
-                     absl::FunctionRef<void(size_t, const services::CacheRead&)> handle_result) {
-    for (size_t index = 0; index < count;) {
-      std::vector<services::CacheOperation> operations;
-      ThrowIfError(channel_.Run([&](Channel&) -> absl::Status {
-        while (operations.size() < std::min(count - index, kMaxGroupSize)) {
-          CAPSULE_ASSIGN_OR_RETURN(auto operation, prepare(index + operations.size()));
-          operations.push_back(std::move(operation));
-        }
-        return absl::OkStatus();
-      }));
-      while (RunStep(epoch, operations)) {
-      }
-      for (const services::CacheOperation& operation : operations) {
-        handle_result(index++, GetOrThrow(operation.GetResult()));
-      }
-    }
-  }
+  AllocationId GetAllocationId() const { return cache_.GetAllocation().GetId(); }
 
-  // Runs the current step of every operation. Returns false when all have ended.
-  bool RunStep(uint32_t epoch, std::vector<services::CacheOperation>& operations) {
-    std::vector<std::pair<services::CacheOperation*, uint32_t>> capsules;
-    for (services::CacheOperation& operation : operations) {
-      for (uint32_t index = 0; index < operation.GetCapsuleCount(); ++index) {
-        capsules.emplace_back(&operation, index);
-      }
+  // The view stays valid when `items` is moved.
+  std::span<const Items::Item> CheckItems(const Items& items, std::chrono::milliseconds ttl) const {
+    for (const auto& [key, value] : items.GetView()) {
+      ThrowIfError(cache_.CheckWrite(key, value, ttl));
     }
-    if (capsules.empty()) return false;
-    channel_.RunBatch(
-        epoch, capsules.size(),
-        [&](Channel& channel, size_t tag) {
-          return capsules[tag].first->SubmitCapsule(channel, capsules[tag].second, tag);
-        },
-        [&](const Completion& completion) {
-          services::CacheOperation& operation = *capsules[completion.tag].first;
-          operation.HandleCompletion(completion);
-          return operation.GetCapsuleCount() > 0 ? absl::OkStatus()
-                                                 : operation.GetResult().status();
-        });
-    return true;
+    return items.GetView();
   }
 
   // Guarded by the lock of channel_.
@@ -209,35 +182,55 @@ class PythonCache {
   std::atomic<uint64_t> miss_count_ = 0;
 };
 
-py::list GetMany(PythonCache& self, const py::iterable& keys) {
-  const uint32_t epoch = self.GetEpoch();
-  return self.GetMany(epoch, self.ConvertKeys(keys));
+// Defines the blocking method `name`, and `_start_` + `name` for asyncio. `make_call` takes the
+// cache, the epoch and the method's arguments.
+template <typename... Arguments, typename... Options>
+void DefineCall(py::class_<PythonCache>& binding, const std::string& name,
+                Call (*make_call)(PythonCache&, uint32_t, Arguments...),
+                const Options&... options) {
+  binding.def(
+      name.c_str(),
+      [make_call](PythonCache& self, Arguments... arguments) {
+        return self.RunCall(make_call(self, self.GetEpoch(), arguments...));
+      },
+      options...);
+  binding.def(("_start_" + name).c_str(),
+              [make_call](PythonCache& self, AsyncChannel& channel, py::object future,
+                          uint32_t epoch, Arguments... arguments) {
+                channel.Start(std::move(future), FindObject(self),
+                              make_call(self, epoch, arguments...));
+              },
+              "channel"_a, "future"_a, "epoch"_a, options...);
 }
 
-void PutMany(PythonCache& self, const py::object& items, std::optional<double> ttl_s) {
-  const uint32_t epoch = self.GetEpoch();
-  const std::chrono::milliseconds ttl = ConvertTtl(ttl_s);
-  self.WriteMany(epoch, self.ConvertItems(items, ttl), ttl);
+Call MakeGet(PythonCache& self, uint32_t epoch, py::handle key) {
+  return self.MakeReads(epoch, Items::FromKey(key), /*is_single=*/true);
 }
 
-void InvalidateMany(PythonCache& self, const py::iterable& keys) {
-  const uint32_t epoch = self.GetEpoch();
-  self.InvalidateMany(epoch, self.ConvertKeys(keys));
+Call MakeGetMany(PythonCache& self, uint32_t epoch, const py::iterable& keys) {
+  return self.MakeReads(epoch, Items::FromKeys(keys), /*is_single=*/false);
 }
 
-// These two return the arguments of each operation of an asyncio batch.
-py::list ListKeys(const PythonCache& self, const py::iterable& keys) {
-  py::list list;
-  for (const std::string& key : self.ConvertKeys(keys)) list.append(py::make_tuple(py::bytes(key)));
-  return list;
+Call MakePut(PythonCache& self, uint32_t epoch, py::handle key, py::handle value,
+             std::optional<double> ttl_s) {
+  return self.MakeWrites(epoch, Items::FromPair(key, value), ttl_s);
 }
 
-py::list ListItems(const PythonCache& self, const py::object& items, std::optional<double> ttl_s) {
-  py::list list;
-  for (const auto& [key, value] : self.ConvertItems(items, ConvertTtl(ttl_s))) {
-    list.append(py::make_tuple(py::bytes(key), py::bytes(value.value_or("")), ttl_s));
-  }
-  return list;
+Call MakePutMany(PythonCache& self, uint32_t epoch, const py::object& items,
+                 std::optional<double> ttl_s) {
+  return self.MakeWrites(epoch, Items::FromMapping(items), ttl_s);
+}
+
+Call MakeDelete(PythonCache& self, uint32_t epoch, py::handle key) {
+  return self.MakeWrites(epoch, Items::FromKey(key), std::nullopt);
+}
+
+Call MakeInvalidate(PythonCache& self, uint32_t epoch, py::handle key) {
+  return self.MakeInvalidations(epoch, Items::FromKey(key));
+}
+
+Call MakeInvalidateMany(PythonCache& self, uint32_t epoch, const py::iterable& keys) {
+  return self.MakeInvalidations(epoch, Items::FromKeys(keys));
 }
 
 }  // namespace
@@ -245,7 +238,8 @@ py::list ListItems(const PythonCache& self, const py::object& items, std::option
 void BindCache(py::module_& module) {
   BindCacheServer(module);
   using Self = PythonCache;
-  py::class_<Self>(module, "Cache", "A key cache that is coherent with its origin.")
+  py::class_<Self> binding(module, "Cache", "A key cache that is coherent with its origin.");
+  binding
       .def(py::init<const Allocation&, double, bool, double>(), py::keep_alive<1, 2>(),
            "allocation"_a, py::kw_only(),
            "admission_probability"_a = services::CacheOptions().admission_probability,
@@ -257,45 +251,21 @@ void BindCache(py::module_& module) {
           },
           "word_count"_a, py::kw_only(), "key_bytes"_a = services::kMaxCacheKeyBytes,
           "value_bytes"_a = services::kMaxCacheValueBytes)
-      .def(
-          "get",
-          [](Self& self, const std::string& key) {
-            return py::object(self.GetMany(self.GetEpoch(), {key})[0]);
-          },
-          "key"_a, "Returns None when the key does not exist.")
-      .def(
-          "put",
-          [](Self& self, const std::string& key, const std::string& value,
-             std::optional<double> ttl_s) {
-            self.WriteMany(self.GetEpoch(), {{key, value}}, ConvertTtl(ttl_s));
-          },
-          "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
-          "The key expires after `ttl` seconds.")
-      .def(
-          "delete",
-          [](Self& self, const std::string& key) {
-            self.WriteMany(self.GetEpoch(), {{key, std::nullopt}});
-          },
-          "key"_a)
-      .def("get_many", GetMany, "keys"_a, "Returns the values in the order of `keys`.")
-      .def("put_many", PutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),
-           "After an error, some of the items may be written.")
-      .def(
-          "invalidate",
-          [](Self& self, const std::string& key) { self.InvalidateMany(self.GetEpoch(), {key}); },
-          "key"_a, "Call after changing `key` directly in the origin's store.")
-      .def("invalidate_many", InvalidateMany, "keys"_a)
-      .def("_convert_keys", ListKeys, "keys"_a)
-      .def("_convert_items", ListItems, "items"_a, "ttl"_a)
       .def("estimate_hit_ratios", &Self::EstimateHitRatios,
            "The origin's estimates by word count, from the reads of clients with `sample_reads`.")
-      .def("_start_read", &Self::StartRead, "channel"_a, "future"_a, "epoch"_a, "key"_a)
-      .def("_start_write", &Self::StartWrite, "channel"_a, "future"_a, "epoch"_a, "key"_a,
-           "value"_a, "ttl"_a)
-      .def("_start_invalidation", &Self::StartInvalidation, "channel"_a, "future"_a, "epoch"_a,
-           "key"_a)
       .def_property_readonly("hit_count", &Self::GetHitCount, "Reads that the switch answered.")
       .def_property_readonly("miss_count", &Self::GetMissCount, "Reads that the origin answered.");
+  DefineCall(binding, "get", MakeGet, "key"_a, "Returns None when the key does not exist.");
+  DefineCall(binding, "get_many", MakeGetMany, "keys"_a,
+             "Returns the values in the order of `keys`.");
+  DefineCall(binding, "put", MakePut, "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
+             "The key expires after `ttl` seconds.");
+  DefineCall(binding, "put_many", MakePutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),
+             "After an error, some of the items may be written.");
+  DefineCall(binding, "delete", MakeDelete, "key"_a);
+  DefineCall(binding, "invalidate", MakeInvalidate, "key"_a,
+             "Call after changing `key` directly in the origin's store.");
+  DefineCall(binding, "invalidate_many", MakeInvalidateMany, "keys"_a);
 }
 
 }  // namespace capsule::python

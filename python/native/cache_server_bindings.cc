@@ -210,7 +210,7 @@ void BindCacheServer(py::module_& module) {
   py::class_<ClosableServer>(module, "CacheServer")
       .def(py::init([](const std::string& address) {
              return std::make_unique<ClosableServer>(
-                 GetOrThrow(services::CacheServer::Start(GetOrThrow(Address::Resolve(address)))));
+                 GetOrThrow(services::CacheServer::Start(ResolveAddress(address))));
            }),
            "address"_a)
       .def_property_readonly(

@@ -89,11 +89,11 @@ class PythonChannel {
     }
     const size_t width = program.argument_count();
     StoredCompletions stored(count);
-    blocking_.RunBatch(
-        epoch, count,
-        [&](Channel& channel, size_t index) {
+    client::CapsuleJob job(
+        allocation.GetId(), epoch, count,
+        [&](Channel& channel, size_t index, uint64_t tag) {
           const Request request{.arguments = std::span(words).subspan(index * width, width),
-                                .tag = index,
+                                .tag = tag,
                                 .idempotent = idempotent};
           return CheckAccepted(channel.Submit(allocation, program, request));
         },
@@ -101,6 +101,7 @@ class PythonChannel {
           stored.Store(completion);
           return absl::OkStatus();
         });
+    blocking_.RunJob(job);
     py::list replies(count);
     for (size_t index = 0; index < count; ++index) replies[index] = MakeReply(stored.Get(index));
     return replies;
@@ -206,14 +207,13 @@ void StartCall(AsyncChannel& async_channel, py::object future, uint32_t epoch,
     return CheckAccepted(channel.Submit(
         allocation, program, {words, payload, tag, idempotent, /*expect_reply=*/true, trace}));
   };
-  const auto parse = [](Completion completion) {
+  const auto parse = [](const Completion& completion) {
     ThrowIfError(ToStatus(completion));
-    completion.tag = 0;
     return MakeReply(completion);
   };
-  async_channel.Start(std::move(future), epoch,
-                      py::make_tuple(FindObject(allocation), FindObject(program)),
-                      MakeAsyncOperation(std::move(submit), parse));
+  async_channel.StartCapsule(std::move(future),
+                             py::make_tuple(FindObject(allocation), FindObject(program)),
+                             allocation, epoch, std::move(submit), parse);
 }
 
 }  // namespace

@@ -3,12 +3,14 @@
 #include "capsule/services/sizing.h"
 #include "client/allocation_lookup.h"
 #include "client/handle_state.h"
+#include "client/notice_queue.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
 namespace {
 
 using namespace pybind11::literals;
+using client::NoticeQueue;
 using Strings = std::vector<std::string>;
 // A handle gets its updates and notices from its client.
 using KeepClientAlive = py::keep_alive<0, 1>;
@@ -43,7 +45,14 @@ py::object RunChange(ClosableClient& self,
 std::unique_ptr<ClosableClient> Connect(const std::string& profile, double timeout) {
   ClientOptions options = GetOrThrow(ClientOptions::FromProfile(profile));
   options.timeout = ConvertToMilliseconds(timeout, "timeout");
-  return std::make_unique<ClosableClient>(GetOrThrow(Client::Connect(std::move(options))));
+  return std::make_unique<ClosableClient>(
+      GetOrThrow(RunWithoutGil([&] { return Client::Connect(std::move(options)); })));
+}
+
+// The client outlives this while other threads are in its calls, but its notices end now.
+void Close(ClosableClient& self) {
+  if (Client* client = self.FindOpenObject()) NoticeQueue::GetQueue(*client).Close();
+  self.Close();
 }
 
 Allocation Create(ClosableClient& self, const py::iterable& tables, const std::string& name,
@@ -178,9 +187,11 @@ py::object TakeSnapshot(ClosableClient& self, const Allocation& allocation, bool
 
 void LoadMemory(ClosableClient& self, const Allocation& allocation, const py::iterable& arrays,
                 const std::string& request_id, std::optional<uint32_t> epoch) {
+  // Another thread can adopt an epoch while `arrays` is converted.
+  const Allocation handle = client::HandleState::DetachHandle(allocation);
   MemoryAccess access;
   for (const py::handle array : arrays) access.load.push_back(ConvertWords(array));
-  AccessMemory(self, allocation, std::move(access), request_id, epoch);
+  AccessMemory(self, handle, std::move(access), request_id, epoch);
 }
 
 void ClearMemory(ClosableClient& self, const Allocation& allocation, const std::string& request_id,
@@ -197,6 +208,16 @@ py::object WaitForNotice(ClosableClient& self, double timeout) {
     return notice.has_value();
   });
   return MakeNotice(notice);
+}
+
+// Readable while the client has a queued notice, and once it is closed.
+struct NoticeDescriptor {
+  std::shared_ptr<const FileDescriptor> descriptor;
+};
+
+NoticeDescriptor OpenNoticeDescriptor(ClosableClient& self) {
+  return {GetOrThrow(
+      self.Run([](Client& client) { return NoticeQueue::GetQueue(client).OpenDescriptor(); }))};
 }
 
 void BindAllocation(py::module_& module) {
@@ -233,9 +254,11 @@ void BindAllocation(py::module_& module) {
 
 void BindClient(py::module_& module) {
   BindAllocation(module);
+  py::class_<NoticeDescriptor>(module, "_NoticeDescriptor")
+      .def("fileno", [](const NoticeDescriptor& self) { return self.descriptor->get(); });
   py::class_<ClosableClient>(module, "Client")
       .def(py::init(&Connect), "profile"_a, "timeout"_a)
-      .def("close", &ClosableClient::Close)
+      .def("close", Close)
       .def("create_allocation", Create, KeepClientAlive(), "tables"_a, py::kw_only(), "name"_a = "",
            "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
@@ -268,6 +291,7 @@ void BindClient(py::module_& module) {
            "Each entry has one word for each row, or none to keep the array.")
       .def("clear_memory", ClearMemory, "allocation"_a, py::kw_only(), "request_id"_a = "",
            "epoch"_a = py::none())
+      .def("_open_notice_descriptor", OpenNoticeDescriptor)
       .def("wait_for_notice", WaitForNotice, "timeout"_a,
            "Takes the oldest queued notice, or returns None after `timeout` seconds.");
 }

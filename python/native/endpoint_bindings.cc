@@ -41,7 +41,7 @@ void Flush(LockedEndpoint& self) {
 }  // namespace
 
 LockedEndpoint::LockedEndpoint(const std::string& address)
-    : endpoint(GetOrThrow(Endpoint::Open(GetOrThrow(Address::Resolve(address))))) {}
+    : endpoint(GetOrThrow(Endpoint::Open(ResolveAddress(address)))) {}
 
 void LockedEndpoint::QueueReply(const std::function<bool(Endpoint&)>& reply) {
   const auto lock = LockMutex(mutex);

@@ -33,16 +33,17 @@ class PythonHeavyHitters {
       }
     }
     uint64_t estimate = 0;
-    channel_.RunBatch(
-        epoch, keys.size(),
-        [&](Channel& channel, size_t index) {
-          return SubmitAdd(channel, keys[index], weights[index], index);
+    client::CapsuleJob job(
+        counter_.GetAllocation().GetId(), epoch, keys.size(),
+        [&](Channel& channel, size_t index, uint64_t tag) {
+          return SubmitAdd(channel, keys[index], weights[index], tag);
         },
         [&estimate](const Completion& completion) -> absl::Status {
           CAPSULE_ASSIGN_OR_RETURN(const auto count, HeavyHitters::ParseReply(completion));
           estimate = count.estimate;
           return absl::OkStatus();
         });
+    channel_.RunJob(job);
     return estimate;
   }
 
@@ -54,8 +55,8 @@ class PythonHeavyHitters {
     const auto parse = [](const Completion& completion) {
       return py::int_(GetOrThrow(HeavyHitters::ParseReply(completion)).estimate);
     };
-    async_channel.Start(std::move(future), epoch, FindObject(*this),
-                        MakeAsyncOperation(submit, parse));
+    async_channel.StartCapsule(std::move(future), FindObject(*this), counter_.GetAllocation(),
+                               epoch, submit, parse);
   }
 
   HeavyHitterReport Read(ClosableClient& closable, bool reset, uint32_t epoch) const {

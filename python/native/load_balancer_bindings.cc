@@ -38,12 +38,12 @@ class PythonLoadBalancer {
   }
 
   void SetBackend(const std::string& text, uint32_t weight) const {
-    const Address address = GetOrThrow(Address::Resolve(text));
+    const Address address = ResolveAddress(text);
     ThrowIfError(RunWithoutGil([&] { return balancer_.SetBackend(address, weight); }));
   }
 
   void RemoveBackend(const std::string& text) const {
-    const Address address = GetOrThrow(Address::Resolve(text));
+    const Address address = ResolveAddress(text);
     ThrowIfError(RunWithoutGil([&] { return balancer_.RemoveBackend(address); }));
   }
 
@@ -59,17 +59,18 @@ class PythonLoadBalancer {
 
   py::list RouteMany(const std::vector<std::pair<uint64_t, std::string>>& packets) {
     std::vector<std::pair<RoutedPacket, std::string>> replies(packets.size());
-    channel_.RunBatch(
-        GetEpoch(), packets.size(),
-        [&](Channel& channel, size_t index) {
+    client::CapsuleJob job(
+        balancer_.GetAllocation().GetId(), GetEpoch(), packets.size(),
+        [&](Channel& channel, size_t index, uint64_t tag) {
           const auto& [flow, payload] = packets[index];
-          return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, index));
+          return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, tag));
         },
         [&](const Completion& completion) -> absl::Status {
           CAPSULE_ASSIGN_OR_RETURN(const RoutedPacket packet, LoadBalancer::ParseReply(completion));
           replies[completion.tag] = {packet, std::string(packet.payload)};
           return absl::OkStatus();
         });
+    channel_.RunJob(job);
     py::list list;
     for (const auto& [packet, payload] : replies) list.append(MakePacket(packet, payload));
     return list;
@@ -84,8 +85,8 @@ class PythonLoadBalancer {
       const RoutedPacket packet = GetOrThrow(LoadBalancer::ParseReply(completion));
       return MakePacket(packet, packet.payload);
     };
-    async_channel.Start(std::move(future), epoch, FindObject(*this),
-                        MakeAsyncOperation(submit, parse));
+    async_channel.StartCapsule(std::move(future), FindObject(*this), balancer_.GetAllocation(),
+                               epoch, submit, parse);
   }
 
  private:

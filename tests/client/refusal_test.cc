@@ -51,6 +51,13 @@ TEST_F(RefusalTest, OneWayCapsulesObtainANewSenderId) {
   EXPECT_EQ(SendOneWay(source_).size(), 1) << "a copy of the refusal must not end the new ID";
 }
 
+TEST_F(RefusalTest, ThrottledCapsuleIsSentAgainOnRequest) {
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {.retry_on_throttle = true}));
+  source_.Reply(source_.ReceiveOne(*channel_), ReplyStatus::kThrottled);
+  source_.Reply(source_.ReceiveOne(*channel_), ReplyStatus::kOk);
+  EXPECT_EQ(AwaitCompletion(*channel_).outcome, Outcome::kReplied);
+}
+
 TEST_F(RefusalTest, OneWayCapsulesFollowARedirect) {
   source_.Redirect(SendOneWay(source_).at(0), destination_);
   EXPECT_TRUE(WaitUntil([&] { return !SendOneWay(destination_).empty(); }));

@@ -94,7 +94,8 @@ class CacheOperation {
   absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) const;
   // Returns true when this completion ends the step.
   bool HandleCompletion(const Completion& completion);
-  // Runs the remaining steps and waits for them.
+  // Runs the remaining steps and waits for them. It sends throttled capsules again, until none has
+  // passed for the channel's timeout.
   void Run(Channel& channel);
 
   // Requires that the operation has ended. A write has no value, and the errors of ParseWrite.
@@ -102,6 +103,7 @@ class CacheOperation {
 
  private:
   friend class Cache;
+  friend class CacheJob;
   CacheOperation(Allocation allocation, std::unique_ptr<CacheSteps> steps);
 
   Allocation allocation_;

@@ -13,32 +13,10 @@ namespace {
 
 using services::Cache;
 
-class CacheCall : public SteppedOperation {
- public:
-  explicit CacheCall(services::CacheOperation steps) : steps_(std::move(steps)) {}
-
-  uint32_t GetCapsuleCount() const override { return steps_.GetCapsuleCount(); }
-  absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) override {
-    return steps_.SubmitCapsule(channel, index, tag);
-  }
-  bool HandleCompletion(const Completion& completion) override {
-    return steps_.HandleCompletion(completion);
-  }
-  absl::Status GetResult(OperationResult& result) override {
-    CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, steps_.GetResult());
-    result.SetWords(read.value.has_value(), read.hit);
-    result.payload = read.value.value_or("");
-    return absl::OkStatus();
-  }
-
- private:
-  services::CacheOperation steps_;
-};
-
 capsule_error* StartCacheSteps(capsule_cache* cache, capsule_channel* channel,
                                absl::StatusOr<services::CacheOperation> steps, uint64_t tag) {
   if (!steps.ok()) return ToError(steps.status());
-  return channel->table.Start(tag, cache->cache, std::make_unique<CacheCall>(*std::move(steps)));
+  return channel->table.Start(tag, cache->cache->GetAllocation().GetId(), *std::move(steps));
 }
 
 capsule_error* StartCacheWrite(capsule_cache* cache, capsule_channel* channel, std::string_view key,

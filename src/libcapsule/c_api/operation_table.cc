@@ -2,14 +2,19 @@
 
 #include <algorithm>
 
+#include "base/status.h"
+
 namespace capsule::c_api {
 namespace {
 
-using SteadyClock = std::chrono::steady_clock;
-
-// Bounds the wait of a capsule that the channel has refused.
-constexpr std::chrono::milliseconds kResubmitInterval{1};
 constexpr std::chrono::hours kMaxPollTimeout{24 * 365};
+
+absl::Status ParseCacheResult(const services::CacheOperation& steps, OperationResult& result) {
+  CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, steps.GetResult());
+  result.SetWords(read.value.has_value(), read.hit);
+  result.payload = read.value.value_or("");
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -18,16 +23,22 @@ absl::Status ToSubmitStatus(bool is_submitted) {
   return absl::ResourceExhaustedError("the channel is full; poll it, and submit again");
 }
 
-capsule_error* OperationTable::Start(uint64_t tag, std::shared_ptr<const void> owner,
-                                     std::unique_ptr<SteppedOperation> steps) {
-  return Start(tag, std::move(owner), nullptr, [&](Channel& channel, uint32_t index) {
-    absl::Status status = steps->SubmitCapsule(channel, 0, index);
-    if (!status.ok()) return status;
-    if (steps->GetCapsuleCount() > 1) waiting_indexes_.push_back(index);
-    operations_[index].steps = std::move(steps);
-    operations_[index].submitted_count = 1;
-    return status;
-  });
+capsule_error* OperationTable::Start(uint64_t tag, AllocationId allocation_id,
+                                     services::CacheOperation steps) {
+  if (driver_.HasBacklog(allocation_id)) return ToError(ToSubmitStatus(false));
+  const uint32_t index = TakeIndex();
+  Operation& operation = operations_[index];
+  operation.tag = tag;
+  operation.steps = std::move(steps);
+  operation.job = std::make_unique<services::CacheJob>(
+      allocation_id, epoch_limit_, 1, [&operation](size_t) { return *std::move(operation.steps); },
+      [&operation](size_t, services::CacheOperation finished, Outcome outcome) {
+        operation.outcome = outcome;
+        return ParseCacheResult(operation.steps.emplace(std::move(finished)), operation.result);
+      });
+  driver_.Start(*operation.job, index);
+  driver_.Advance(Clock::now());
+  return nullptr;
 }
 
 std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanoseconds timeout) {
@@ -40,25 +51,27 @@ std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanosecond
   if (timeout.count() < 0 && free_indexes_.size() == operations_.size()) return {};
   if (timeout.count() < 0 || timeout > kMaxPollTimeout) timeout = kMaxPollTimeout;
 
-  const Channel::TimePoint deadline = SteadyClock::now() + timeout;
-  while (true) {
-    SubmitWaitingCapsules();
-    if (!waiting_indexes_.empty() && timeout > kResubmitInterval) timeout = kResubmitInterval;
-    for (const Completion& completion : channel_->Poll(timeout)) HandleCompletion(completion);
+  TimePoint now = Clock::now();
+  const TimePoint deadline = now + timeout;
+  AdvanceJobs(now);
+  do {
+    const TimePoint wake_time =
+        completions_.empty() ? std::clamp(driver_.next_advance_time(), now, deadline) : now;
+    const std::span<const Completion> completions = channel_->Poll(wake_time - now);
+    now = Clock::now();
+    for (const Completion& completion : completions) {
+      if ((completion.tag & client::JobDriver::kTagBit) != 0) {
+        driver_.HandleCompletion(completion, now);
+      } else {
+        Operation& operation = operations_[completion.tag];
+        AddCompletion(completion.tag, completion.outcome,
+                      operation.parse_result(completion, operation.result));
+      }
+    }
+    AdvanceJobs(now);
     // A further Poll would invalidate the views.
-    if (!completions_.empty()) break;
-    timeout = deadline - SteadyClock::now();
-    if (timeout.count() <= 0) break;
-  }
-  SubmitWaitingCapsules();
+  } while (completions_.empty() && now < deadline);
   return completions_;
-}
-
-std::optional<Channel::TimePoint> OperationTable::GetNextDeadline() const {
-  const std::optional<Channel::TimePoint> deadline = channel_->GetNextDeadline();
-  if (waiting_indexes_.empty()) return deadline;
-  const Channel::TimePoint resubmit_time = SteadyClock::now() + kResubmitInterval;
-  return std::min(deadline.value_or(resubmit_time), resubmit_time);
 }
 
 uint32_t OperationTable::TakeIndex() {
@@ -71,39 +84,22 @@ uint32_t OperationTable::TakeIndex() {
   return index;
 }
 
-void OperationTable::SubmitWaitingCapsules() {
-  std::erase_if(waiting_indexes_, [&](uint32_t index) {
-    Operation& operation = operations_[index];
-    const client::EpochLimit limit(*channel_, operation.epoch_limit);
-    while (operation.submitted_count < operation.steps->GetCapsuleCount()) {
-      if (!operation.steps->SubmitCapsule(*channel_, operation.submitted_count, index).ok()) {
-        return false;
-      }
-      ++operation.submitted_count;
-    }
-    return true;
-  });
+void OperationTable::AdvanceJobs(TimePoint now) {
+  driver_.Advance(now);
+  while (const std::optional<client::JobDriver::JobResult> result = driver_.TakeResult()) {
+    AddCompletion(result->tag, operations_[result->tag].outcome, result->status);
+  }
 }
 
-void OperationTable::HandleCompletion(const Completion& completion) {
-  Operation& operation = operations_[completion.tag];
-  if (operation.steps) {
-    if (!operation.steps->HandleCompletion(completion)) return;
-    if (operation.steps->GetCapsuleCount() > 0) {
-      operation.submitted_count = 0;
-      waiting_indexes_.push_back(completion.tag);
-      return;
-    }
-  }
-  OperationResult& result = operation.result;
-  const absl::Status status = operation.steps ? operation.steps->GetResult(result)
-                                              : operation.parse_result(completion, result);
+void OperationTable::AddCompletion(uint32_t index, Outcome outcome, const absl::Status& status) {
+  Operation& operation = operations_[index];
+  const OperationResult& result = operation.result;
   if (!status.ok()) operation.error = {status.code(), std::string(status.message())};
-  completed_indexes_.push_back(completion.tag);
+  completed_indexes_.push_back(index);
   completions_.push_back({.tag = operation.tag,
                           .error = status.ok() ? nullptr : &operation.error,
                           // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): a literal.
-                          .outcome = GetOutcomeName(completion.outcome).data(),
+                          .outcome = GetOutcomeName(outcome).data(),
                           .results = result.results.data(),
                           .result_count = result.results.size(),
                           .payload = result.payload.data(),

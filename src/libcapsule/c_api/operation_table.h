@@ -8,7 +8,10 @@
 
 #include "c_api/handles.h"
 #include "capsule/channel.h"
+#include "capsule/services/cache.h"
 #include "client/epoch_limit.h"
+#include "client/job_driver.h"
+#include "services/cache_job.h"
 
 namespace capsule::c_api {
 
@@ -27,20 +30,10 @@ struct OperationResult {
 // Sets `result` from the completion of an operation's only capsule.
 using ResultParser = absl::Status (*)(const Completion& completion, OperationResult& result);
 
-// An operation of several capsules, with the interface of services::CacheOperation.
-class SteppedOperation {
- public:
-  virtual ~SteppedOperation() = default;
-
-  virtual uint32_t GetCapsuleCount() const = 0;
-  virtual absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) = 0;
-  virtual bool HandleCompletion(const Completion& completion) = 0;
-  virtual absl::Status GetResult(OperationResult& result) = 0;
-};
-
 class OperationTable {
  public:
-  explicit OperationTable(std::unique_ptr<Channel> channel) : channel_(std::move(channel)) {}
+  explicit OperationTable(std::unique_ptr<Channel> channel)
+      : channel_(std::move(channel)), driver_(*channel_) {}
 
   // Calls `submit(channel, capsule_tag)`, which returns a status. Keeps `owner` until completion.
   template <typename Submit>
@@ -53,50 +46,48 @@ class OperationTable {
       return ToError(status);
     }
     operations_[index].tag = tag;
-    operations_[index].epoch_limit = epoch_limit_;
     operations_[index].owner = std::move(owner);
     operations_[index].parse_result = parse_result;
     return nullptr;
   }
-  // The same for `steps`, which must have a capsule.
-  capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner,
-                       std::unique_ptr<SteppedOperation> steps);
+  // The same for a read or write of a cache, which the driver runs.
+  capsule_error* Start(uint64_t tag, AllocationId allocation_id, services::CacheOperation steps);
 
   // As capsule_channel_set_epoch_limit.
   void set_epoch_limit(uint32_t epoch) { epoch_limit_ = epoch; }
   // As capsule_channel_poll.
   std::span<const capsule_completion> Poll(std::chrono::nanoseconds timeout);
-  std::optional<Channel::TimePoint> GetNextDeadline() const;
+  std::optional<Channel::TimePoint> GetNextDeadline() const { return driver_.GetNextDeadline(); }
   int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
 
  private:
   struct Operation {
     uint64_t tag = 0;
-    uint32_t epoch_limit = client::kNoEpochLimit;
     std::shared_ptr<const void> owner;
     ResultParser parse_result = nullptr;
-    std::unique_ptr<SteppedOperation> steps;
-    // Of the current step.
-    uint32_t submitted_count = 0;
+    std::unique_ptr<services::CacheJob> job;
+    // The job holds it while it is in progress.
+    std::optional<services::CacheOperation> steps;
+    Outcome outcome = Outcome::kTimeout;
     OperationResult result;
     capsule_error error{};
   };
 
   uint32_t TakeIndex();
-  void SubmitWaitingCapsules();
-  void HandleCompletion(const Completion& completion);
+  // Also reports the jobs that have ended.
+  void AdvanceJobs(TimePoint now);
+  void AddCompletion(uint32_t index, Outcome outcome, const absl::Status& status);
 
   uint32_t epoch_limit_ = client::kNoEpochLimit;
   // Indexed by the tags of their capsules. Completions point into them.
   std::deque<Operation> operations_;
   std::vector<uint32_t> free_indexes_;
-  // The operations whose step has capsules that are not submitted yet.
-  std::vector<uint32_t> waiting_indexes_;
   // Those of `completions_`.
   std::vector<uint32_t> completed_indexes_;
   std::vector<capsule_completion> completions_;
-  // Destroyed first, because it points to the operations' programs.
+  // Destroyed before the operations, because it points to their programs.
   std::unique_ptr<Channel> channel_;
+  client::JobDriver driver_;
 };
 
 // For the result of Channel::Submit.

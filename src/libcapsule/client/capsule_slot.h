@@ -79,11 +79,10 @@ struct alignas(64) CapsuleSlot {
     bool trace : 1 = false;
     bool is_background : 1 = false;
     bool retry_on_reply : 1 = false;
+    bool retry_on_throttle : 1 = false;
     // Bypass::kIfUnavailable.
     bool may_bypass : 1 = false;
     bool has_extension : 1 = false;
-    // As in Progress.
-    bool unused : 1 = false;
   };
 
   struct Progress {

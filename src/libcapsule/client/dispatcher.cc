@@ -104,6 +104,9 @@ void Dispatcher::HandleRefusal(uint32_t slot_index, const wire::ReplyView& reply
       return Park(slot_index);
     case ReplyStatus::kAccessDenied:
       return Park(slot_index, /*may_resend_at_once=*/false, previous_status != status);
+    case ReplyStatus::kThrottled:
+      if (slot.options.retry_on_throttle) return Park(slot_index);
+      [[fallthrough]];
     default:
       RecordService(*slot.flow);
       capsules_.CompleteWithoutReply(

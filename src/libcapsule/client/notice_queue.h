@@ -7,7 +7,8 @@
 #include <mutex>
 #include <optional>
 
-#include "capsule/allocation.h"
+#include "base/file.h"
+#include "capsule/client.h"
 
 namespace capsule::client {
 
@@ -15,40 +16,27 @@ namespace capsule::client {
 // queue. The oldest notice is dropped at the limit.
 class NoticeQueue {
  public:
-  void Push(Notice notice) {
-    const std::scoped_lock lock(mutex_);
-    if (notices_.size() == kMaxNoticeCount) notices_.pop_front();
-    notices_.push_back(std::move(notice));
-    changed_.notify_one();
-  }
+  // That of `client`, which this process has not inherited.
+  static NoticeQueue& GetQueue(Client& client);
 
+  void Push(Notice notice);
   // Returns nothing after `timeout`, if there is one, and at once after Close.
-  std::optional<Notice> Pop(std::optional<std::chrono::milliseconds> timeout = {}) {
-    std::unique_lock lock(mutex_);
-    const auto is_ready = [this] { return closed_ || !notices_.empty(); };
-    if (timeout) {
-      changed_.wait_for(lock, *timeout, is_ready);
-    } else {
-      changed_.wait(lock, is_ready);
-    }
-    if (closed_ || notices_.empty()) return std::nullopt;
-    Notice notice = std::move(notices_.front());
-    notices_.pop_front();
-    return notice;
-  }
-
-  void Close() {
-    const std::scoped_lock lock(mutex_);
-    closed_ = true;
-    changed_.notify_all();
-  }
+  std::optional<Notice> Pop(std::optional<std::chrono::milliseconds> timeout = {});
+  void Close();
+  // For an event loop: the descriptor is readable exactly while Pop would not wait.
+  absl::StatusOr<std::shared_ptr<const FileDescriptor>> OpenDescriptor();
 
  private:
   static constexpr size_t kMaxNoticeCount = 65536;
 
+  bool IsReady() const { return closed_ || !notices_.empty(); }
+  void UpdateDescriptor();
+
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Notice> notices_;
+  // An eventfd. Null before OpenDescriptor and after Close.
+  std::shared_ptr<const FileDescriptor> descriptor_;
   bool closed_ = false;
 };
 

@@ -43,6 +43,7 @@ class PendingCapsules {
                                         .trace = request.trace,
                                         .is_background = request.is_background,
                                         .retry_on_reply = request.retry_on_reply,
+                                        .retry_on_throttle = request.retry_on_throttle,
                                         .may_bypass = request.bypass == Bypass::kIfUnavailable};
     slot.tag = request.tag;
     slot.flow = &flow;

@@ -168,7 +168,12 @@ void CacheOwnership::ReleaseSlot(uint32_t slot_index) {
 }
 
 bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag) {
-  return MakeControlSwap(swap).Submit(io_, tag_prefix_ | tag);
+  const CacheCapsule capsule = MakeControlSwap(swap);
+  Request request = capsule.MakeRequest(tag_prefix_ | tag);
+  // Writes wait for these, of which one is pending at a time.
+  request.retry_on_throttle =
+      tag == kOwnerCheckTag || tag == kRestorationTag || tag == kFailureMarkTag;
+  return io_.Submit(*capsule.program, request);
 }
 
 void CacheOwnership::EndStoreWrite(uint32_t slot_index, bool is_late) {

@@ -328,7 +328,8 @@ bool CachePrograms::SubmitRegistration(CapsuleSink& sink, const CacheKey& key,
                      {.arguments = std::span(arguments).first(3 + key_word_count_),
                       .tag = tag,
                       .idempotent = true,
-                      .is_follow_up = true});
+                      .is_follow_up = true,
+                      .retry_on_throttle = true});
 }
 
 bool CachePrograms::SubmitFill(CapsuleSink& sink, const CacheKey& key, Word lease, Word deadline,

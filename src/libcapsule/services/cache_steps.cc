@@ -3,6 +3,12 @@
 #include "client_limits/limits.h"
 
 namespace capsule::services {
+namespace {
+
+// The origin may drop a download while it waits for the client's other transfers.
+constexpr uint8_t kMaxDownloadRestartCount = 3;
+
+}  // namespace
 
 bool CacheSteps::HandleCompletion(const Completion& completion) {
   RecordCompletion(completion);
@@ -11,6 +17,13 @@ bool CacheSteps::HandleCompletion(const Completion& completion) {
   completion_count_ = 0;
   capsule_count_ = FinishStep(completion);
   return true;
+}
+
+bool CacheSteps::IsThrottled(const Completion& completion) const {
+  // A capsule whose repeat is throttled ends at once as kTimeout.
+  return completion.outcome == Outcome::kThrottled ||
+         (completion.outcome == Outcome::kTimeout && completion.status == ReplyStatus::kThrottled &&
+          MakeCapsule(0, {}).idempotent);
 }
 
 PartTransfer::PartTransfer(Word id, size_t value_size, bool is_upload)
@@ -32,6 +45,7 @@ std::optional<size_t> PartTransfer::RecordCompletion(const Completion& completio
     return completion.results[1];
   }
   if (code == kOriginAborted) {
+    is_aborted_ = true;
     status_.Update(absl::UnavailableError(std::string(completion.payload)));
   } else if (completion.outcome != Outcome::kThrottled) {
     status_.Update(MakeOriginError(completion));
@@ -100,6 +114,10 @@ uint32_t ReadSteps::FinishStep(const Completion& completion) {
 
 uint32_t ReadSteps::ContinueDownload() {
   if (const uint32_t count = download_->StartStep()) return count;
+  if (download_->is_aborted() && restart_count_++ < kMaxDownloadRestartCount) {
+    step_ = Step::kRefetch;
+    return 1;
+  }
   if (!download_->status().ok()) return Finish(download_->status());
   return Finish(CacheRead{assembler_.value()});
 }

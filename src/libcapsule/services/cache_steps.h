@@ -20,6 +20,10 @@ class CacheSteps {
   virtual CacheCapsule MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const = 0;
   // Returns true when this completion ends the step.
   bool HandleCompletion(const Completion& completion);
+  // As client::Job::IsThrottled, for a capsule of the current step.
+  bool IsThrottled(const Completion& completion) const;
+  // Whether the capsules of the current step are parts of a large value.
+  virtual bool IsTransferring() const = 0;
   const absl::StatusOr<CacheRead>& result() const { return result_; }
 
  protected:
@@ -57,6 +61,8 @@ class PartTransfer {
   // Returns the capsule count of the next step: 0 after the last part, or after an error.
   uint32_t StartStep();
   const absl::Status& status() const { return status_; }
+  // The origin has dropped the transfer, or has refused to begin it.
+  bool is_aborted() const { return is_aborted_; }
 
  private:
   Word id_;
@@ -66,6 +72,7 @@ class PartTransfer {
   // The parts of the current step.
   std::vector<uint32_t> part_indexes_;
   bool has_progress_ = true;
+  bool is_aborted_ = false;
   absl::Status status_;
 };
 
@@ -80,6 +87,7 @@ class ReadSteps final : public CacheSteps {
         previous_key_hash_(previous_key_hash) {}
 
   CacheCapsule MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const override;
+  bool IsTransferring() const override { return step_ == Step::kDownload; }
 
  private:
   enum class Step : uint8_t { kReadHead, kReadChunks, kRefetch, kDownload };
@@ -94,6 +102,7 @@ class ReadSteps final : public CacheSteps {
   const Admission admission_;
   const Word previous_key_hash_;
   Step step_ = Step::kReadHead;
+  uint8_t restart_count_ = 0;
   // Holds the value, wherever it comes from.
   ChunkAssembler assembler_;
   std::optional<PartTransfer> download_;
@@ -107,6 +116,7 @@ class WriteSteps final : public CacheSteps {
              Word transfer_id);
 
   CacheCapsule MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const override;
+  bool IsTransferring() const override { return upload_.has_value(); }
 
  private:
   void RecordCompletion(const Completion& completion) override;

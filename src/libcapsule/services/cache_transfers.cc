@@ -1,5 +1,7 @@
 #include "services/cache_transfers.h"
 
+#include <algorithm>
+
 #include "client_limits/limits.h"
 
 namespace capsule::services {
@@ -16,6 +18,23 @@ void CacheTransfers::RemoveExpiredTransfers(TimePoint now) {
   RemoveTransfers([now](const Transfer& transfer) { return transfer.expiry_time <= now; });
 }
 
+bool CacheTransfers::RemoveUnrequestedDownloads() {
+  const auto is_unrequested = [](const Transfer& transfer) {
+    return !transfer.is_upload && transfer.missing_count == transfer.is_transferred.size();
+  };
+  std::vector<uint64_t> numbers;
+  for (const auto& [id, transfer] : transfers_) {
+    if (is_unrequested(transfer)) numbers.push_back(transfer.sequence_number);
+  }
+  if (numbers.empty()) return false;
+  const auto median = numbers.begin() + (std::ssize(numbers) - 1) / 2;
+  std::ranges::nth_element(numbers, median);
+  RemoveTransfers([&](const Transfer& transfer) {
+    return is_unrequested(transfer) && transfer.sequence_number <= *median;
+  });
+  return true;
+}
+
 absl::StatusOr<CacheTransfers::Transfer*> CacheTransfers::AddTransfer(Word id, size_t byte_count,
                                                                       bool is_upload,
                                                                       TimePoint now) {
@@ -25,7 +44,9 @@ absl::StatusOr<CacheTransfers::Transfer*> CacheTransfers::AddTransfer(Word id, s
       return transfer.expiry_time <= now || (!transfer.is_upload && transfer.missing_count == 0);
     });
   }
-  if (byte_count_ + byte_count > kMaxTransferBytes) {
+  while (byte_count_ + byte_count > kMaxTransferBytes) {
+    // The caller of SubmitRead never requests one, and any other reader starts again.
+    if (RemoveUnrequestedDownloads()) continue;
     return MakeError(absl::StatusCode::kResourceExhausted,
                      "the origin is transferring {} bytes of large values, and its limit is {}",
                      byte_count_, kMaxTransferBytes);
@@ -33,7 +54,7 @@ absl::StatusOr<CacheTransfers::Transfer*> CacheTransfers::AddTransfer(Word id, s
   byte_count_ += byte_count;
   const size_t part_count = CountParts(byte_count);
   return &(transfers_[id] = {std::string(byte_count, '\0'), std::vector<bool>(part_count),
-                             part_count, is_upload});
+                             part_count, is_upload, TimePoint(), ++added_count_});
 }
 
 absl::StatusOr<Word> CacheTransfers::AddDownload(std::string_view value, Duration timeout,

@@ -11,8 +11,9 @@
 
 namespace capsule::services {
 
-// A transfer ends when its client has sent no part for the client's timeout. New ones are refused
-// beyond kMaxTransferBytes. Not thread-safe.
+// A transfer ends when its client has sent no part for the client's timeout. Beyond
+// kMaxTransferBytes, new ones replace the downloads that no client has begun, or else are refused.
+// Not thread-safe.
 class CacheTransfers {
  public:
   // `generation` makes the IDs differ from those of the other origins of the cache.
@@ -34,14 +35,20 @@ class CacheTransfers {
     size_t missing_count = 0;
     bool is_upload = false;
     TimePoint expiry_time{};
+    // Later transfers have higher numbers.
+    uint64_t sequence_number = 0;
   };
 
   absl::StatusOr<Transfer*> AddTransfer(Word id, size_t byte_count, bool is_upload, TimePoint now);
+  // Removes the older half of the downloads of which no part has been requested. Returns false if
+  // there is none.
+  bool RemoveUnrequestedDownloads();
   void RemoveTransfers(absl::FunctionRef<bool(const Transfer&)> should_remove);
 
   Word next_id_;
   absl::flat_hash_map<Word, Transfer> transfers_;
   size_t byte_count_ = 0;
+  uint64_t added_count_ = 0;
 };
 
 }  // namespace capsule::services

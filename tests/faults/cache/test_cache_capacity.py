@@ -47,18 +47,15 @@ def check_large_read(*tenant_options, submit_count):
     check_promise(output == str(MAX_VALUE_BYTES), f"Get returned {output}")
 
 
-@known_bug("B809", is_deterministic=False)
 def test_submit_reads_of_large_value_leave_transfers_for_get():
     # The origin transfers at most 256 MiB at once.
     check_large_read(submit_count=260)
 
 
-@known_bug("B810", is_deterministic=False)
 def test_get_reads_value_with_more_parts_than_burst():
     check_large_read("--max-rate", 1000, submit_count=0)
 
 
-@known_bug("B804", is_deterministic=False)
 def test_put_many_outlasts_burst():
     store, items = {}, {b"key%d" % index: b"value" for index in range(3000)}
     served = ServedCache(store, "--max-rate", 3000)
@@ -67,7 +64,6 @@ def test_put_many_outlasts_burst():
     assert store == items
 
 
-@known_bug("B805", is_deterministic=False)
 def test_put_many_of_large_values_outlasts_timeout():
     store, items = SlowStore(), {b"key%d" % index: b"v" * 2000 for index in range(4000)}
     served = ServedCache(store)

@@ -18,7 +18,6 @@ from harness import (
     STAGE_WORDS,
     Fleet,
     check_promise,
-    known_bug,
     start_fleet,
     start_process,
     start_python,
@@ -100,7 +99,7 @@ asyncio.new_event_loop().run_until_complete(main())
 
 
 def run_in_new_loop(coroutine):
-    """Unlike asyncio.run, does not wait for the calls that the executor still runs."""
+    """Unlike asyncio.run, leaves the remaining tasks pending."""
     loop = asyncio.new_event_loop()
     try:
         return loop.run_until_complete(coroutine)
@@ -124,7 +123,6 @@ async def check_loss_notices(client, expected_count):
         check_promise(False, f"{error!r} after {notice_count} of {expected_count} loss notices")
 
 
-@known_bug("R1")
 def test_loss_notice_does_not_wait_for_queued_creates():
     fleet = start_fleet(3, allocator_count=1)
     client = aio.Client(fleet.create_tenant("tenant", "--quota-words", 0), timeout=60)
@@ -144,7 +142,6 @@ def test_loss_notice_does_not_wait_for_queued_creates():
     run_in_new_loop(run_scenario())
 
 
-@known_bug("B792")
 def test_busy_loop_gets_queued_loss_notices_in_time():
     fleet = start_fleet(3, allocator_count=1)
     client = aio.Client(fleet.profile, timeout=60)
@@ -164,7 +161,6 @@ def test_busy_loop_gets_queued_loss_notices_in_time():
     run_in_new_loop(run_scenario())
 
 
-@known_bug("B793", is_deterministic=False)
 def test_next_loop_gets_notice_after_cancelled_wait():
     fleet = start_fleet(3, allocator_count=1)
     client = aio.Client(fleet.profile, timeout=60)
@@ -181,7 +177,6 @@ def test_next_loop_gets_notice_after_cancelled_wait():
     run_in_new_loop(check_loss_notices(client, 1))
 
 
-@known_bug("R3", is_deterministic=False)
 def test_calls_to_slow_endpoint_do_not_delay_other_switch():
     fleet = start_fleet(2, allocator_count=1)
     assert start_python(SLOW_ENDPOINT_SOURCE, fleet.profile).stdout.readline()
@@ -203,7 +198,6 @@ def test_calls_to_slow_endpoint_do_not_delay_other_switch():
     run_in_new_loop(run_scenario())
 
 
-@known_bug("B795")
 def test_discarded_channels_with_distinct_timeouts_release_descriptors():
     client = start_fleet(1, allocator_count=1).connect_client(timeout=60)
     allocation = client.create_allocation([capsule.Table(16)])
@@ -220,7 +214,6 @@ def test_discarded_channels_with_distinct_timeouts_release_descriptors():
     run_in_new_loop(run_scenario())
 
 
-@known_bug("B796")
 @pytest.mark.parametrize(
     "expression",
     ["capsule.Client(profile)", "capsule.Endpoint('slow.test:0')"],
@@ -267,3 +260,38 @@ def test_call_that_the_executor_refuses_never_runs(monkeypatch):
         return await client.list_allocations()
 
     assert asyncio.run(create_and_list(start_fleet(1, allocator_count=1).profile)) == []
+
+
+def test_queued_creates_delay_neither_the_executor_nor_other_calls():
+    fleet = start_fleet(1, allocator_count=1)
+    client = aio.Client(fleet.create_tenant("tenant", "--quota-words", 0), timeout=60)
+    tables = [capsule.Table(STAGE_WORDS, STAGE_COUNT)]
+    allocation = client.blocking.create_allocation(tables)
+
+    async def run_scenario():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(max_workers=1))
+        creates = [client.create_allocation(tables, queue_timeout=120) for _ in range(4)]
+        tasks = list(map(asyncio.create_task, creates))
+        await asyncio.sleep(0)
+        async with asyncio.timeout(30):
+            await asyncio.to_thread(int)
+            await client.delete_allocation(allocation)
+            finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finished_tasks.pop().result()
+
+    run_in_new_loop(run_scenario())
+
+
+def test_close_ends_every_wait_for_a_notice():
+    client = aio.Client(start_fleet(1, allocator_count=1).profile, timeout=60)
+
+    async def run_scenario():
+        tasks = [asyncio.create_task(client.wait_for_notice()) for _ in range(3)]
+        await asyncio.sleep(0)
+        tasks.pop().cancel()
+        await client.close()
+        for task in tasks:
+            with pytest.raises(capsule.CapsuleError, match="closed"):
+                await asyncio.wait_for(task, 60)
+
+    asyncio.run(run_scenario())

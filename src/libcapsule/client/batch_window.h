@@ -1,4 +1,4 @@
-// How many capsules of a batch may be pending at once.
+// How many operations of a batch may be in progress at once.
 #pragma once
 
 #include <algorithm>
@@ -6,7 +6,7 @@
 #include "base/timing.h"
 #include "capsule/channel.h"
 
-namespace capsule::python {
+namespace capsule::client {
 
 // A channel follows the capacity of the path to a switch, but not that of an endpoint. This window
 // doubles in each round trip, and shrinks before the queue at an endpoint causes timeouts.
@@ -15,6 +15,7 @@ class BatchWindow {
   explicit BatchWindow(Duration timeout) : timeout_(timeout) {}
 
   size_t size() const { return size_; }
+  void LimitSize(size_t max_size) { size_ = std::clamp<size_t>(max_size, 1, size_); }
 
   void RecordCompletion(Outcome outcome, TimePoint submit_time, TimePoint now) {
     const bool was_alone = size_ == 1 && submit_time >= last_completion_time_;
@@ -45,7 +46,7 @@ class BatchWindow {
   // The queue can double once more before a reply shows its length.
   static constexpr int kQueueingDivisor = 4;
 
-  const Duration timeout_;
+  Duration timeout_;
   size_t size_ = kInitialSize;
   // Of the replies of endpoints.
   Duration min_latency_ = Duration::max();
@@ -56,4 +57,4 @@ class BatchWindow {
   TimePoint endpoint_idle_time_;
 };
 
-}  // namespace capsule::python
+}  // namespace capsule::client

@@ -1,0 +1,272 @@
+#include "client/job_driver.h"
+
+#include "client/epoch_limit.h"
+
+namespace capsule::client {
+namespace {
+
+// Bounds a wait of Run. A longer interval between two calls is a pause of the process.
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(50);
+// For a capsule that waits for the channel or for other transfers.
+constexpr Duration kResubmitInterval = std::chrono::milliseconds(1);
+// The parts in flight for one allocation. A value of 64 KiB or more has 64 of them.
+constexpr uint32_t kMaxTransferWeight = 256;
+constexpr uint32_t kMaxThrottledTransferWeight = 64;
+// Before the higher limit applies again.
+constexpr Duration kMinUnthrottledDuration = std::chrono::milliseconds(100);
+constexpr size_t kMaxWaitingTransferCount = 256;
+// Up to this many queues are kept without a job, which saves their allocation.
+constexpr size_t kMaxIdleQueueCount = 8;
+constexpr int kCapsuleIndexShift = 32;
+
+template <typename Entry>
+uint32_t AddEntry(std::vector<Entry>& entries, std::vector<uint32_t>& free_slots, Entry entry) {
+  if (free_slots.empty()) {
+    entries.push_back(std::move(entry));
+    return entries.size() - 1;
+  }
+  const uint32_t slot = free_slots.back();
+  free_slots.pop_back();
+  entries[slot] = std::move(entry);
+  return slot;
+}
+
+}  // namespace
+
+void JobDriver::Start(Job& job, uint64_t tag, std::function<bool()> is_cancelled) {
+  new_jobs_.push_back({.job = &job,
+                       .tag = tag,
+                       .is_cancelled = std::move(is_cancelled),
+                       .window = BatchWindow(channel_.GetTimeout())});
+}
+
+void JobDriver::Advance(TimePoint now) {
+  UpdateClock(now);
+  // NOLINTNEXTLINE(modernize-loop-convert): a job may append to the vector.
+  for (size_t index = 0; index < new_jobs_.size(); ++index) AddJob(std::move(new_jobs_[index]));
+  new_jobs_.clear();
+  if (queues_.size() > kMaxIdleQueueCount) {
+    absl::erase_if(queues_, [](const auto& entry) { return entry.second.job_count == 0; });
+  }
+  next_advance_time_ = TimePoint::max();
+  for (auto& [allocation_id, queue] : queues_) {
+    if (queue.job_count == 0) continue;
+    StartTransfers(queue);
+    if (now < queue.resume_time) {
+      next_advance_time_ = std::min(next_advance_time_, queue.resume_time);
+      continue;
+    }
+    queue.is_channel_full =
+        !SubmitCapsules(queue.throttled, now) || !SubmitCapsules(queue.unsent, now);
+    if (queue.is_channel_full || !queue.waiting_transfers.empty()) {
+      next_advance_time_ = std::min(next_advance_time_, now + kResubmitInterval);
+    }
+  }
+}
+
+void JobDriver::HandleCompletion(const Completion& completion, TimePoint now) {
+  UpdateClock(now);
+  const CapsuleId id = {static_cast<uint32_t>(completion.tag),
+                        static_cast<uint32_t>((completion.tag & ~kTagBit) >> kCapsuleIndexShift)};
+  const Operation& operation = operations_[id.operation_slot];
+  JobState& state = jobs_[operation.job_slot];
+  Queue& queue = *state.queue;
+  const bool is_throttled = state.job->IsThrottled(operation.index, completion);
+  queue.backoff.RecordCompletion(is_throttled);
+  if (is_throttled && !HasTimedOut(operation)) {
+    if (now >= queue.resume_time) queue.resume_time = now + queue.backoff.EndRound();
+    if (queue.backoff.IsAtMaxDelay()) queue.allows_parallel_transfers = false;
+    return queue.throttled.push_back(id);
+  }
+  if (completion.outcome <= Outcome::kFaulted) state.reply_time = queue.reply_time = running_time_;
+  if (!operation.step.is_transfer) {
+    state.window.RecordCompletion(completion.outcome, operation.submit_time, now);
+  } else if (operation.remaining_count == 1 && queue.resume_time + kMinUnthrottledDuration < now) {
+    queue.allows_parallel_transfers = true;
+  }
+  EndCapsule(id.operation_slot, &completion);
+}
+
+std::optional<JobDriver::JobResult> JobDriver::TakeResult() {
+  if (results_.empty()) return std::nullopt;
+  JobResult result = std::move(results_.front());
+  results_.pop_front();
+  return result;
+}
+
+std::optional<TimePoint> JobDriver::GetNextDeadline() const {
+  const TimePoint deadline =
+      std::min(channel_.GetNextDeadline().value_or(TimePoint::max()),
+               new_jobs_.empty() && results_.empty() ? next_advance_time_ : TimePoint());
+  return deadline == TimePoint::max() ? std::nullopt : std::optional(deadline);
+}
+
+bool JobDriver::HasBacklog(AllocationId allocation_id) const {
+  const auto entry = queues_.find(allocation_id);
+  if (entry == queues_.end() || entry->second.job_count == 0) return false;
+  return entry->second.is_channel_full ||
+         entry->second.waiting_transfers.size() >= kMaxWaitingTransferCount;
+}
+
+absl::Status JobDriver::Run(Job& job, absl::FunctionRef<void()> check_interrupt) {
+  Start(job, 0);
+  TimePoint now = Clock::now();
+  for (TimePoint check_time = now + kMaxPollInterval;;) {
+    Advance(now);
+    if (std::optional<JobResult> result = TakeResult()) return std::move(result->status);
+    const auto completions = channel_.Poll(std::min(next_advance_time_, check_time) - now);
+    now = Clock::now();
+    for (const Completion& completion : completions) HandleCompletion(completion, now);
+    if (now >= check_time) {
+      check_interrupt();
+      now = Clock::now();
+      check_time = now + kMaxPollInterval;
+    }
+  }
+}
+
+void JobDriver::UpdateClock(TimePoint now) {
+  running_time_ += std::min(now - std::exchange(clock_update_time_, now), kMaxPollInterval);
+}
+
+void JobDriver::AddJob(JobState state) {
+  Queue& queue = queues_[state.job->allocation_id()];
+  if (queue.job_count++ == 0) {
+    queue.backoff = {};
+    queue.resume_time = {};
+    queue.allows_parallel_transfers = false;
+  }
+  state.queue = &queue;
+  state.reply_time = running_time_;
+  StartOperations(AddEntry(jobs_, free_job_slots_, std::move(state)));
+}
+
+void JobDriver::StartOperations(uint32_t job_slot) {
+  JobState& state = jobs_[job_slot];
+  while (state.status.ok() && state.started_count < state.job->operation_count() &&
+         state.active_count < state.window.size()) {
+    const size_t index = state.started_count++;
+    const absl::StatusOr<Step> step = state.job->StartOperation(index);
+    if (!step.ok()) {
+      state.status = step.status();
+      break;
+    }
+    ++state.active_count;
+    QueueStep(AddEntry(operations_, free_operation_slots_, {.job_slot = job_slot, .index = index}),
+              *step);
+  }
+  if (state.active_count > 0) return;
+  --state.queue->job_count;
+  results_.push_back({state.tag, std::move(state.status)});
+  state.is_cancelled = nullptr;
+  free_job_slots_.push_back(job_slot);
+}
+
+void JobDriver::QueueStep(uint32_t slot, Step step) {
+  Operation& operation = operations_[slot];
+  operation.step = step;
+  operation.remaining_count = step.capsule_count;
+  if (!step.is_transfer || operation.transfer_weight > 0) return QueueCapsules(slot);
+  JobState& state = jobs_[operation.job_slot];
+  // Each operation that waits holds its value in memory, here or at the endpoint.
+  state.window.LimitSize(2 * kMaxTransferWeight / step.capsule_count);
+  state.queue->waiting_transfers.push_back(slot);
+}
+
+void JobDriver::QueueCapsules(uint32_t slot) {
+  const Operation& operation = operations_[slot];
+  Queue& queue = *jobs_[operation.job_slot].queue;
+  for (uint32_t index = 0; index < operation.step.capsule_count; ++index) {
+    queue.unsent.push_back({slot, index});
+  }
+}
+
+void JobDriver::StartTransfers(Queue& queue) {
+  const uint32_t max_weight =
+      queue.allows_parallel_transfers ? kMaxTransferWeight : kMaxThrottledTransferWeight;
+  while (!queue.waiting_transfers.empty()) {
+    const uint32_t slot = queue.waiting_transfers.front();
+    Operation& operation = operations_[slot];
+    const uint32_t weight = operation.step.capsule_count;
+    if (queue.transfer_weight == 0 || queue.transfer_weight + weight <= max_weight) {
+      queue.waiting_transfers.pop_front();
+      queue.transfer_weight += weight;
+      operation.transfer_weight = weight;
+      QueueCapsules(slot);
+    } else if (HasFailed(jobs_[operation.job_slot]) || HasTimedOut(operation)) {
+      queue.waiting_transfers.pop_front();
+      const Completion completion = {.outcome = Outcome::kUnavailable};
+      for (uint32_t count = 0; count < weight; ++count) EndCapsule(slot, &completion);
+    } else {
+      return;
+    }
+  }
+}
+
+bool JobDriver::SubmitCapsules(std::deque<CapsuleId>& capsules, TimePoint now) {
+  while (!capsules.empty()) {
+    const CapsuleId id = capsules.front();
+    Operation& operation = operations_[id.operation_slot];
+    JobState& state = jobs_[operation.job_slot];
+    if (HasFailed(state)) {
+      capsules.pop_front();
+      EndCapsule(id.operation_slot, nullptr);
+      continue;
+    }
+    const EpochLimit limit(channel_, state.job->epoch());
+    const uint64_t tag =
+        kTagBit | uint64_t{id.capsule_index} << kCapsuleIndexShift | id.operation_slot;
+    absl::Status status =
+        state.job->SubmitCapsule(channel_, operation.index, id.capsule_index, tag);
+    const bool is_full = absl::IsResourceExhausted(status);
+    if (is_full && !HasTimedOut(operation)) return false;
+    capsules.pop_front();
+    operation.submit_time = now;
+    if (status.ok()) continue;
+    if (!is_full) state.status = std::move(status);
+    const Completion completion = {.outcome = Outcome::kUnavailable};
+    EndCapsule(id.operation_slot, &completion);
+  }
+  return true;
+}
+
+void JobDriver::EndCapsule(uint32_t slot, const Completion* completion) {
+  Operation& operation = operations_[slot];
+  JobState& state = jobs_[operation.job_slot];
+  const bool ends_step = --operation.remaining_count == 0;
+  if (completion != nullptr && state.status.ok()) {
+    Completion indexed_completion = *completion;
+    indexed_completion.tag = operation.index;
+    const absl::StatusOr<Step> step = state.job->HandleCompletion(indexed_completion);
+    if (!ends_step) return;
+    if (step.ok() && step->capsule_count > 0) return QueueStep(slot, *step);
+    state.status = step.status();
+  }
+  if (ends_step) EndOperation(slot);
+}
+
+void JobDriver::EndOperation(uint32_t slot) {
+  const uint32_t job_slot = operations_[slot].job_slot;
+  jobs_[job_slot].queue->transfer_weight -= operations_[slot].transfer_weight;
+  --jobs_[job_slot].active_count;
+  free_operation_slots_.push_back(slot);
+  StartOperations(job_slot);
+}
+
+bool JobDriver::HasTimedOut(const Operation& operation) const {
+  const JobState& state = jobs_[operation.job_slot];
+  // Large values take turns, so the replies to the others are progress too.
+  const bool is_large = operation.step.is_transfer || operation.transfer_weight > 0;
+  const Duration reply_time =
+      is_large ? std::max(state.reply_time, state.queue->reply_time) : state.reply_time;
+  return running_time_ - reply_time >= channel_.GetTimeout();
+}
+
+bool JobDriver::HasFailed(JobState& state) {
+  if (state.status.ok() && state.is_cancelled && state.is_cancelled()) {
+    state.status = absl::CancelledError("the call was cancelled");
+  }
+  return !state.status.ok();
+}
+
+}  // namespace capsule::client
