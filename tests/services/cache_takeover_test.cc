@@ -210,6 +210,8 @@ TEST_P(CacheTakeoverTest, StoreReleasesTheKeysOfAKilledOrigin) {
                                *manual.channel);
   ASSERT_EQ(manual.channel->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kReplied);
   const Address address = manual.endpoint->GetAddress();
+  // Its write could otherwise still reach the store. The destructor sends nothing.
+  manual.origin.reset();
   manual.endpoint.reset();
 
   const auto store = std::make_shared<FencingStore>();
