@@ -16,7 +16,7 @@ The last commit with those planners is 6fbea85b.
 | Plan on real block maps | The old trial states did. Each changed the fleet's memory and restored it, and a layout for each displaced allocation costs time for each block |
 | Plan the whole goal on counts for each stage, and reserve it | Chosen. Any free block serves, so counts decide everything. Blocks are chosen when a step starts |
 | Let a move use the room that an earlier one vacates | Not built. The moves would need an order, so one busy allocation would hold up the rest, and the shrinks could not come last |
-| Store plans in the ledger | Not built. A series has up to 2,000 steps, and its finished moves already shorten the next leader's plan. That leaves B1000 |
+| Store plans in the ledger | Not built. A series has up to 1,500 steps, and its finished moves already shorten the next leader's plan. That leaves B1000 |
 
 ## Design
 
@@ -31,8 +31,17 @@ The last commit with those planners is 6fbea85b.
 
 ## Bounded work
 
-The search counts its work in the units of [the leader's meter](bounded-work.md). A search for one move may use 2,000 units to list and 2,000 to choose, one for a series 8,000 each, and
-one call 20,000 in all. Searches for a series that fail are spaced so that they take a tenth of the leader's time.
+The search counts its work in the units of [the leader's meter](bounded-work.md). A search may use 2,000 units to list and 2,000 to choose, the last one for a series 8,000 each, and
+one call 24,000 in all. Searches for a series that fail are spaced so that they take a tenth of the leader's time, so most refusals search only for one move.
+
+`refusal_benchmark` asks for a whole switch beside 30,000 allocations, a third of them elastic. Medians of 101, on a host with a load of over 100:
+
+| Switches | One move | With a series |
+|---|---|---|
+| 48 | 0.02 ms | 1.5 ms |
+| 2,048 | 0.6 to 0.9 ms | 1.8 to 5.0 ms |
+
+The first version gave both searches for a series 8,000 units. With 2,048 switches, the one without shrinks left the other none.
 
 ## The oracle
 
@@ -45,3 +54,12 @@ and every destination of their residents, where no switch both loses and receive
 | `RoomPlanTest.WhateverFitsASmallFleetGetsItsRoomAndNothingElseChangesAnything` | 150, on simulated fleets | The same for queued creates and growths, drains and losses. A refusal changes no version, and moves end |
 
 The first found that the shrinks of equal donors freed one row of blocks too many.
+
+## Next steps
+
+- Rack groups that change their rack are still planned in `group_moves.cc`, which uses `PlanRoom` only for room on one switch. A goal with several demands would replace it (K18, B368).
+  K18 also needs a move group with several destinations.
+- Store a committed plan's reservations with its request, so that a new leader holds them (B1000).
+- Hold a reservation between the move and the two steps of a mixed resize (B1001).
+- A lost allocation preempts a queued request's series only if it then needs at most one move.
+- The refusal rates of [consolidation](consolidation.md) under growth have not been measured again.

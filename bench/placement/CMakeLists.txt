@@ -8,3 +8,6 @@ capsule_add_executable(placement_benchmark
 capsule_add_executable(consolidation_benchmark
   SOURCES consolidation_main.cc
   DEPENDS capsule_placement_comparison CLI11::CLI11)
+capsule_add_executable(refusal_benchmark
+  SOURCES refusal_main.cc
+  DEPENDS capsule_placement)

@@ -8,7 +8,7 @@
 |---|---|---|---|
 | B951 | An elastic table dropped keys for a request that was cancelled or lost its room, or shrank too far | No reservation, and six fixed fractions | The room is reserved, and the first shrink commits the request. That also holds its quota and rack group. Shrinks free the missing blocks |
 | B845 | Surplus kept an allocation lost, blocked a drain and refused a queued create | Moves used only free memory | One plan has both |
-| B846 | 200 small neighbors did the same | A series had at most 64 moves | Work bounds it, at about 2,000 moves |
+| B846 | 200 small neighbors did the same | A series had at most 64 moves | Work bounds it, at about 1,500 moves |
 | B847 | A sibling took a lost shard's switch | The reservation had blocks, but not the shard set | It has both, and a plan may move a sibling |
 | B848 | A sharded create caused 580 moves | Each shard's moves filled the previous shard's switch | One plan for all shards |
 | B849 | Two queued creates undid each other's moves | No reservation | Reservations |
@@ -24,6 +24,9 @@ The ledger now has a deadline of 15 s for each such request.
 
 **Tests.** Those in `tests/faults/placement` were expected failures. `tests/allocator/room_plan_test.cc`, `tests/placement/room_planner_test.cc` and
 `ShardTest.TheRepeatOfAnInterruptedCreateWaitsForTheSwitchesOfItsShards` are new.
+
+**Caused (B1001).** A resize that shrinks one table and grows another may have to move first, and then shrink before it grows. That no longer reclaims surplus on the
+other switch, because a plan cannot hold its room between those two steps. `RoomPlanTest.AResizeThatMustMoveAndThenShrinkBeforeItGrowsReclaimsSurplus` is the expected failure.
 
 **Left (B1000).** A reservation ends with its leader, so after a failover another request can take the room first. A switch of the plan can also fail after the shrink.
 `ShrinkTest.ANewLeaderKeepsTheRoomOfAShrinkForItsRequest` is the expected failure.

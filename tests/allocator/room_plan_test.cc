@@ -255,12 +255,36 @@ TEST(RoomPlanTest, RequestsThatAreNotGrantedCauseABoundedNumberOfMoves) {
   PlanFleet fleet(4);
   fleet.CreateSmallOnes(12, kUnitRows / 2);
   for (uint32_t index = 0; index < 100; ++index) {
-    EXPECT_THAT(fleet.Run(ConfineToRack(MakeUnitCreate(16, {}, 2), index % 4)),
-                FailsWith(StatusCode::kResourceExhausted, "needs a queue timeout"));
+    const auto response = fleet.Run(ConfineToRack(MakeUnitCreate(16, {}, 2), index % 4));
+    if (response.has_change()) {
+      fleet.RunChange(MakeDelete(response.change().allocation()));
+    } else {
+      EXPECT_THAT(response, FailsWith(StatusCode::kResourceExhausted, "needs a queue timeout"));
+    }
     fleet.RunFor(milliseconds(90));
   }
-  EXPECT_LE(fleet.event_counts["consolidation"], 33);
+  EXPECT_LE(fleet.event_counts["consolidation"], 30);
   fleet.RunChange(MakeUnitCreate(16, seconds(5), 3));
+}
+
+TEST(RoomPlanTest, ARetryContinuesALongSeriesThatHasExpired) {
+  PlanFleet fleet(3);
+  fleet.CreateSmallOnes(64, kUnitRows / 8);
+  fleet.draw_store_delay = [] { return milliseconds(5); };
+  EXPECT_THAT(fleet.Run(MakeUnitCreate(16, 66 * kConsolidationInterval)),
+              FailsWith(StatusCode::kResourceExhausted, "queue timeout expired"));
+  ASSERT_GT(fleet.event_counts["consolidation"], 32);
+
+  fleet.RunChange(MakeUnitCreate(16, seconds(5)));
+}
+
+TEST(RoomPlanTest, RetriesWithoutAQueueTimeoutFinishALongSeries) {
+  PlanFleet fleet(3);
+  fleet.CreateSmallOnes(64, kUnitRows / 8);
+  for (int retry_count = 0; !GetStatus(fleet.Run(MakeUnitCreate(16))).ok(); ++retry_count) {
+    ASSERT_LT(retry_count, 64);
+    fleet.RunFor(milliseconds(90));
+  }
 }
 
 TEST(RoomPlanTest, ASiblingMakesRoomForALostShard) {
@@ -274,6 +298,22 @@ TEST(RoomPlanTest, ASiblingMakesRoomForALostShard) {
   fleet.KillSupervisedSwitch(shard.switch_id());
 
   EXPECT_EQ(fleet.WaitUntilServing(shard, 2).switch_id(), 3 - shard.switch_id());
+}
+
+// The expected failure of the known issue B1001.
+TEST(RoomPlanTest, AResizeThatMustMoveAndThenShrinkBeforeItGrowsReclaimsSurplus) {
+  PlanFleet fleet(2);
+  proto::LedgerRequest create = MakeCreate(700'000);
+  auto& tables = *create.mutable_create()->mutable_spec()->mutable_tables();
+  *tables.Add() = proto::Table(tables[0]);
+  tables[1].set_row_count(1000);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  fleet.CreateInRack(0, 450'000);
+  fleet.Populate({{1, 16, 1, 1}});
+
+  const absl::Status status = GetStatus(fleet.Run(MakeResize(allocation, {1000, 1'000'000})));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "no room");
 }
 
 TEST(RoomPlanTest, ADrainThatShardsBlockNamesThem) {

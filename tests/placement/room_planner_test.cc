@@ -195,15 +195,15 @@ TEST(RoomPlannerTest, AFailedPairOfSwitchesIsTheLastChoice) {
   EXPECT_EQ(find_destination(), 2);
 }
 
-TEST(RoomPlannerTest, ASeriesMovesAThousandSmallNeighbors) {
+TEST(RoomPlannerTest, ASeriesMoves1500SmallNeighbors) {
   FleetMemory memory = MakeMemory({3});
-  for (AllocationId id = 1; id <= 3000; ++id) AddResident(memory, 1 + id % 3, id, {1, 1});
+  for (AllocationId id = 1; id <= 4500; ++id) AddResident(memory, 1 + id % 3, id, {1, 1});
   const Goal goal{.demand = {MakeBlockCounts(16), {}}, .max_move_count = UINT32_MAX};
 
   const RoomDecision decision = PlanRoom(memory, goal);
 
   ASSERT_TRUE(decision.plan);
-  EXPECT_EQ(decision.plan->moves.size(), 1000);
+  EXPECT_EQ(decision.plan->moves.size(), 1500);
   CheckPlan(memory, goal, *decision.plan);
 }
 

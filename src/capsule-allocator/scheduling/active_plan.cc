@@ -95,7 +95,7 @@ void ActivePlan::Commit() {
 }
 
 PlanProgress ActivePlan::Advance(const placement::Goal& goal) {
-  return Advance(goal, [this](const placement::Move& move, bool /*is_last*/) {
+  return Advance(goal, [this](const placement::Move& move, size_t /*remaining_count*/) {
     StartPlannedMove(state_, move);
     return true;
   });
@@ -176,7 +176,7 @@ PlanProgress ActivePlan::AdvanceMoves(MoveStarter start_move) {
     if (!room) continue;
     if (!start_move({step.allocation_id, step.source, step.switch_id,
                      placement::FitLayout(room->free_blocks, block_counts, {}).value()},
-                    moves_.size() == 1)) {
+                    moves_.size() - 1)) {
       return MakeWait();
     }
     state_.RemoveReservation(move.reservation_id);

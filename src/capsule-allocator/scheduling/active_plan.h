@@ -42,9 +42,8 @@ struct PlanProgress {
 
 class ActivePlan {
  public:
-  // Starts the move, which is the plan's last if the second argument is true. Returns false if it
-  // must wait.
-  using MoveStarter = absl::FunctionRef<bool(const placement::Move&, bool)>;
+  // Starts the move, which leaves so many more in the plan. Returns false if it must wait.
+  using MoveStarter = absl::FunctionRef<bool(const placement::Move&, size_t)>;
 
   // `plan` is for `goal` and the current memory. See placement::Reservation::is_preemptible.
   ActivePlan(Context& context, LedgerState& state, const placement::Goal& goal,

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
 // A wait ends within this time once the switch that it is for is silent.
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(800);
+// A move takes 20 ms at least, and took up to 56 ms on a busy host.
+constexpr Duration kAdvisedTimePerMove = std::chrono::milliseconds(100);
 // For each unit of work of a search for a series. Searches then take a tenth of the leader's time.
 constexpr Duration kSearchDelayPerWork = std::chrono::nanoseconds(2500);
 
@@ -74,15 +76,10 @@ void RoomMaker::ExpectRepeatedCreates(std::set<uint32_t> tenant_ids) {
   repeat_deadline_ = context_.now + kPendingMoveTimeout;
 }
 
-std::optional<TimePoint> RoomMaker::GetSeriesTime(const PendingChange& change,
-                                                  uint32_t tenant_id) const {
+std::optional<TimePoint> RoomMaker::GetSeriesTime(const PendingChange& change) const {
   if (change.request.has_move()) return std::nullopt;
   if (!MayQueue(change)) return series_search_time_;
-  if (!change.is_queue_head) return std::nullopt;
-  // A series that has begun may go on.
-  return std::max(change.series_search_time, change.charged_move_count > 0
-                                                 ? TimePoint()
-                                                 : budget_.GetAvailableTime(tenant_id));
+  return change.is_queue_head ? std::optional(change.series_search_time) : std::nullopt;
 }
 
 std::optional<AttemptResult> RoomMaker::StartPlan(PendingChange& change, const Record& record,
@@ -90,17 +87,22 @@ std::optional<AttemptResult> RoomMaker::StartPlan(PendingChange& change, const R
                                                   const absl::Status& refusal) {
   const uint32_t tenant_id = record.tenant().id();
   const uint32_t own_move_count = change.request.has_move() ? 0 : 1 - change.moved_neighbor_count;
-  const std::optional<TimePoint> series_time = GetSeriesTime(change, tenant_id);
+  const std::optional<TimePoint> series_time = GetSeriesTime(change);
   const bool searches_series = series_time && context_.now >= *series_time;
-  // No series starts that would outlast the queue timeout.
+  // No series starts that must outlast the queue timeout.
   const uint64_t allowed_move_count = own_move_count + change.queue_time / kConsolidationInterval;
   goal.max_move_count = searches_series ? UINT32_MAX : own_move_count;
   goal.may_await_changes = context_.now < GetReleaseDeadline(change);
   goal.may_await_reservations =
       !MayQueue(change) && context_.now < *change.first_shortage_time + kPendingMoveTimeout;
   placement::RoomDecision decision = DecideRoom(context_, state_, goal);
-  if (decision.plan && decision.plan->moves.size() <= allowed_move_count) {
-    const bool is_series = decision.plan->moves.size() > own_move_count;
+  const size_t move_count = decision.plan ? decision.plan->moves.size() : 0;
+  const bool is_series = move_count > own_move_count;
+  // A series that has begun may go on.
+  const TimePoint budget_time = is_series && change.charged_move_count == 0
+                                    ? budget_.GetAvailableTime(tenant_id, move_count)
+                                    : TimePoint();
+  if (decision.plan && move_count <= allowed_move_count && context_.now >= budget_time) {
     change.plan =
         std::make_unique<ActivePlan>(context_, state_, goal, *std::move(decision.plan), is_series);
     return std::nullopt;
@@ -123,18 +125,27 @@ std::optional<AttemptResult> RoomMaker::StartPlan(PendingChange& change, const R
     result.retry_time = context_.now + kWaitCheckInterval;
     return result;
   }
-  if (!decision.plan) {
-    AttemptResult result = MakeShortage(refusal);
-    if (!searches_series && MayQueue(change)) result.retry_time = series_time;
-    return result;
-  }
-  if (!MayQueue(change)) StartFirstMove(*decision.plan, tenant_id);
-  const size_t move_count = decision.plan->moves.size();
-  return MakeShortage(MakeError(
+  if (decision.plan) return RefuseSeries(change, *decision.plan, tenant_id, budget_time, refusal);
+  AttemptResult result = MakeShortage(refusal);
+  if (!searches_series && MayQueue(change)) result.retry_time = series_time;
+  return result;
+}
+
+AttemptResult RoomMaker::RefuseSeries(const PendingChange& change, const placement::RoomPlan& plan,
+                                      uint32_t tenant_id, TimePoint budget_time,
+                                      const absl::Status& refusal) {
+  const bool has_budget = context_.now >= budget_time;
+  if (has_budget && !MayQueue(change)) StartFirstMove(plan, tenant_id);
+  const Duration timeout = std::ssize(plan.moves) * kAdvisedTimePerMove +
+                           std::max(budget_time, context_.now) - context_.now;
+  AttemptResult result = MakeShortage(MakeError(
       refusal.code(),
-      "{}; moving {} other allocations would make room, which needs a queue timeout of over {} ms",
-      GetMessage(refusal), move_count,
-      move_count * (kConsolidationInterval / std::chrono::milliseconds(1))));
+      "{}; moving {} other allocations would make room, which needs a queue timeout of about {} "
+      "ms{}",
+      GetMessage(refusal), plan.moves.size(), timeout / std::chrono::milliseconds(1),
+      has_budget ? "" : ", because the tenant's refused requests have used up its moves for now"));
+  if (!has_budget && MayQueue(change)) result.retry_time = budget_time;
+  return result;
 }
 
 AttemptResult RoomMaker::WaitForChange(PendingChange& change, AllocationId blocker_id) const {
@@ -146,7 +157,7 @@ AttemptResult RoomMaker::WaitForChange(PendingChange& change, AllocationId block
 }
 
 void RoomMaker::StartFirstMove(const placement::RoomPlan& plan, uint32_t tenant_id) {
-  if (context_.now < budget_.GetAvailableTime(tenant_id) || !pacer_.CanStartMove()) return;
+  if (!pacer_.CanStartMove()) return;
   const placement::Step& step = plan.moves.front();
   const placement::Resident& resident =
       state_.memory().switches().at(step.source).residents.at(step.allocation_id);
@@ -155,20 +166,20 @@ void RoomMaker::StartFirstMove(const placement::RoomPlan& plan, uint32_t tenant_
                                         resident.racks, step.switch_id);
   if (!move.ok()) return;
   pacer_.StartMove(*move);
-  budget_.ChargeMove(tenant_id, context_.now);
+  budget_.ChargeMove(tenant_id, plan.moves.size() - 1, context_.now);
 }
 
 PlanProgress RoomMaker::AdvancePlan(PendingChange& change, const placement::Goal& goal,
                                     uint32_t tenant_id) {
-  return change.plan->Advance(goal, [&](const placement::Move& move, bool is_last) {
-    if (is_last && change.moved_neighbor_count == 0) {
+  return change.plan->Advance(goal, [&](const placement::Move& move, size_t remaining_count) {
+    if (remaining_count == 0 && change.moved_neighbor_count == 0) {
       ++change.moved_neighbor_count;
       StartPlannedMove(state_, move);
       return true;
     }
     if (!pacer_.CanStartMove()) return false;
     pacer_.StartMove(move);
-    budget_.ChargeMove(tenant_id, context_.now);
+    budget_.ChargeMove(tenant_id, remaining_count, context_.now);
     ++change.charged_move_count;
     return true;
   });

@@ -40,10 +40,15 @@ class RoomMaker {
   // Gives `change` a plan. Returns the result of its attempt if there is none.
   std::optional<AttemptResult> StartPlan(PendingChange& change, const Record& record,
                                          placement::Goal& goal, const absl::Status& refusal);
-  // From when `change` may have a series of moves. Absent if it may not.
-  std::optional<TimePoint> GetSeriesTime(const PendingChange& change, uint32_t tenant_id) const;
+  // From when `change` may search for a series of moves. Absent if it may not.
+  std::optional<TimePoint> GetSeriesTime(const PendingChange& change) const;
   AttemptResult WaitForChange(PendingChange& change, AllocationId blocker_id) const;
-  // For a request that cannot wait for `plan`: its first move leaves less for a retry to do.
+  // For a series that `change` cannot wait for, or that its tenant may not begin until
+  // `budget_time`.
+  AttemptResult RefuseSeries(const PendingChange& change, const placement::RoomPlan& plan,
+                             uint32_t tenant_id, TimePoint budget_time,
+                             const absl::Status& refusal);
+  // It leaves less for a retry to do.
   void StartFirstMove(const placement::RoomPlan& plan, uint32_t tenant_id);
   PlanProgress AdvancePlan(PendingChange& change, const placement::Goal& goal, uint32_t tenant_id);
 

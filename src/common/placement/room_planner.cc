@@ -13,10 +13,10 @@ namespace capsule::placement {
 namespace {
 
 // Listing the displacements may take this much work, and choosing among them as much again.
-constexpr uint64_t kMaxSingleMoveWork = 2000;
-constexpr uint64_t kMaxSeriesWork = 8000;
+constexpr uint64_t kMaxShortSearchWork = 2000;
+constexpr uint64_t kMaxLongSearchWork = 8000;
 // No search for moves goes on beyond this work of one PlanRoom.
-constexpr uint64_t kMaxTotalWork = 20'000;
+constexpr uint64_t kMaxTotalWork = 24'000;
 // How many more switches than shards are compared for a series of moves.
 constexpr size_t kSpareTargetCount = 7;
 // A move costs as much as copying this many more blocks.
@@ -52,10 +52,10 @@ class Search {
   }
 
   // After a success the trial state has the plan's steps, so there is no further call.
-  std::optional<RoomPlan> FindPlan(uint32_t max_move_count) {
+  std::optional<RoomPlan> FindPlan(uint32_t max_move_count, uint64_t max_work) {
     max_move_count_ = max_move_count;
     std::vector<std::vector<Option>> options_by_group;
-    StartWorkLimit();
+    StartWorkLimit(max_work);
     for (const auto& [group, targets] : targets_) {
       std::vector<Option> options = ListOptions(targets);
       if (HasEnoughSwitches(options)) options_by_group.push_back(std::move(options));
@@ -63,7 +63,7 @@ class Search {
     std::ranges::stable_sort(options_by_group, {}, [&](const std::vector<Option>& options) {
       return GetRank(options[goal_.shard_count - 1]);
     });
-    StartWorkLimit();
+    StartWorkLimit(max_work);
     for (const bool backtracks : {false, true}) {
       for (const std::vector<Option>& options : options_by_group) {
         if (ChooseOptions(options, 0, backtracks)) return std::move(plan_);
@@ -90,9 +90,8 @@ class Search {
     return goal_.needs_distinct_racks ? host.memory().rack : host.id();
   }
 
-  void StartWorkLimit() {
-    work_.limit = std::min(
-        kMaxTotalWork, work_.count + (max_move_count_ > 1 ? kMaxSeriesWork : kMaxSingleMoveWork));
+  void StartWorkLimit(uint64_t max_work) {
+    work_.limit = std::min(kMaxTotalWork, work_.count + max_work);
   }
 
   static Option MakeOption(const Target& target, Displacement displacement) {
@@ -273,7 +272,11 @@ class Decider {
     Search search(memory_, goal_, {outlook, may_shrink, avoids_risks_}, work_);
     for (const uint32_t move_count : move_counts) {
       if (move_count > goal_.max_move_count) break;
-      if (auto plan = search.FindPlan(move_count)) return plan;
+      // The last search for a series gets most of the work. It also finds one that needs no shrink.
+      const bool is_long = move_count > 1 && may_shrink == may_shrink_;
+      if (auto plan =
+              search.FindPlan(move_count, is_long ? kMaxLongSearchWork : kMaxShortSearchWork))
+        return plan;
     }
     has_avoided_risk_ |= search.has_avoided_risk();
     return std::nullopt;
