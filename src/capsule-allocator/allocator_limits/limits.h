@@ -171,8 +171,8 @@ inline constexpr size_t kMaxPlacementsPerTick = 64;
 inline constexpr size_t kMaxRelocationStepsPerTick = 4;
 // Each move costs its source a share of the packet thread's time.
 inline constexpr size_t kMaxConcurrentDrainMoves = 4;
-// Requests can take the room that the moves make, so one attempt could otherwise go on for ever.
-inline constexpr uint32_t kMaxNeighborMoves = 64;
+// The records of a proto::MoveGroup must fit one transaction.
+inline constexpr size_t kMaxMoveGroupSize = 64;
 // A restarted switch offers its memory again within this time.
 inline constexpr Duration kLostAllocationDelay = std::chrono::milliseconds(200);
 inline constexpr Duration kMinRelocationRetryDelay = std::chrono::milliseconds(500);

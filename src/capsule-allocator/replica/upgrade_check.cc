@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::replica {
 namespace {
 
@@ -12,12 +14,10 @@ namespace {
 using RackGroups =
     std::map<std::pair<uint32_t, std::string>, std::vector<const proto::AllocationRecord*>>;
 
-constexpr size_t kMaxMoveGroupSize = 64;
-
 // As one move group, whose source must be a single switch.
 bool CanChangeRack(const std::vector<const proto::AllocationRecord*>& affinity_group) {
   const uint32_t switch_id = affinity_group.front()->primary().host().switch_id();
-  return affinity_group.size() <= kMaxMoveGroupSize &&
+  return affinity_group.size() <= allocator::kMaxMoveGroupSize &&
          std::ranges::all_of(affinity_group, [switch_id](const proto::AllocationRecord* member) {
            return member->primary().host().switch_id() == switch_id;
          });

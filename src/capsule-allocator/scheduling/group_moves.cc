@@ -16,7 +16,6 @@ namespace {
 using GroupKind = AllocationIndex::GroupKind;
 
 // The records of a proto::MoveGroup must fit one transaction.
-constexpr size_t kMaxMoveGroupSize = 64;
 constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
 static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
 
