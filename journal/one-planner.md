@@ -61,5 +61,4 @@ The first found that the shrinks of equal donors freed one row of blocks too man
   K18 also needs a move group with several destinations.
 - Store a committed plan's reservations with its request, so that a new leader holds them (B1000).
 - Hold a reservation between the move and the two steps of a mixed resize (B1001).
-- A lost allocation preempts a queued request's series only if it then needs at most one move.
 - The refusal rates of [consolidation](consolidation.md) under growth have not been measured again.

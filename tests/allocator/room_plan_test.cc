@@ -267,6 +267,20 @@ TEST(RoomPlanTest, RequestsThatAreNotGrantedCauseABoundedNumberOfMoves) {
   fleet.RunChange(MakeUnitCreate(16, seconds(5), 3));
 }
 
+TEST(RoomPlanTest, NoRequestWaitsForTheRoomThatASeriesHasReserved) {
+  PlanFleet fleet(3);
+  fleet.CreateSmallOnes(64, kUnitRows / 8);
+  const auto call = fleet.Submit(ConfineToRack(MakeUnitCreate(16, seconds(10)), 0));
+  fleet.RunFor(milliseconds(100));
+  const TimePoint start_time = fleet.now();
+
+  EXPECT_THAT(fleet.Run(ConfineToRack(MakeUnitCreate(1, {}, 2), 0)),
+              FailsWith(StatusCode::kResourceExhausted, "no room"));
+
+  EXPECT_LT(fleet.now() - start_time, kPendingReleaseTimeout);
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
 TEST(RoomPlanTest, ARetryContinuesALongSeriesThatHasExpired) {
   PlanFleet fleet(3);
   fleet.CreateSmallOnes(64, kUnitRows / 8);

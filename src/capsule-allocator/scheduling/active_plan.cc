@@ -65,6 +65,7 @@ ActivePlan::ActivePlan(Context& context, LedgerState& state, const placement::Go
   for (placement::Step& step : plan.placements) {
     placement::Reservation reservation{step.switch_id, step.stage_counts};
     reservation.is_preemptible = is_preemptible;
+    reservation.is_for_series = plan.moves.size() > 1;
     if (requester_) reservation.requester_id = requester_->allocation_id;
     if (!requester_ || requester_->switch_id != step.switch_id)
       reservation.shard_set_id = goal.demand.racks.shard_set_id;
@@ -77,6 +78,7 @@ ActivePlan::ActivePlan(Context& context, LedgerState& state, const placement::Go
     placement::Reservation reservation{step.switch_id, step.stage_counts,
                                        GetResident(step).racks.shard_set_id};
     reservation.is_preemptible = is_preemptible;
+    reservation.is_for_series = plan.moves.size() > 1;
     moves_.push_back({std::move(step), state_.AddReservation(std::move(reservation))});
   }
 }

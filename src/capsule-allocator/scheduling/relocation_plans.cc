@@ -46,6 +46,7 @@ RelocationPlans::Result RelocationPlans::Start(const Record& record,
   goal.max_move_count = may_move && !record.has_operation() ? UINT32_MAX : 0;
   goal.may_await_changes = may_wait;
   goal.may_await_reservations = true;
+  goal.may_await_series = true;
   placement::RoomDecision decision = DecideRoom(context_, state_, goal);
   if (decision.awaits_reservations) {
     // It precedes the queued requests.

@@ -79,7 +79,7 @@ std::vector<Neighbor> Target::ListNeighbors(uint32_t min_block_count, bool inclu
   const SwitchMemory& host = host_->memory();
   // A committed reservation counts on the surplus of the residents.
   if (sibling_count_ > 1 ||
-      (SumCounts(host.committed_counts) > 0 && trial_->options().outlook != Outlook::kUnreserved)) {
+      (SumCounts(host.committed_counts) > 0 && trial_->options().outlook <= Outlook::kSettled)) {
     return {};
   }
   const uint32_t max_block_count = trial_->FindMaxRoomCount(host_->id());

@@ -82,10 +82,11 @@ struct SwitchMemory {
   std::vector<AllocationId> shard_set_ids = {};
   // How many residents have each number of blocks.
   absl::btree_map<uint32_t, uint32_t> resident_counts_by_size = {};
-  // What the Reservations need beyond the blocks of their departing residents, and the part of that
-  // which is committed.
+  // What the Reservations need beyond the blocks of their departing residents, and the parts of
+  // that which are committed, and for a series.
   StageCounts reserved_counts{};
   StageCounts committed_counts{};
+  StageCounts series_counts{};
   // The blocks of elastic residents above their minimums, and their retired blocks. Neither has
   // those of a Reservation's departing residents.
   StageCounts surplus_counts{};
@@ -121,6 +122,8 @@ struct Reservation {
   AllocationId requester_id = 0;
   // PreemptReservations may remove it, until it is committed.
   bool is_preemptible = false;
+  // Its plan has several moves, and so may take seconds.
+  bool is_for_series = false;
 };
 
 using ReservationId = uint64_t;

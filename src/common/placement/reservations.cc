@@ -89,6 +89,7 @@ void FleetMemory::IndexReservation(const ReservationEntry& entry, bool is_added)
   const StageCounts counts = SubtractCounts(entry.reservation.block_counts, entry.held_counts);
   UpdateTotal(memory.reserved_counts, counts, is_added);
   if (entry.is_committed) UpdateTotal(memory.committed_counts, counts, is_added);
+  if (entry.reservation.is_for_series) UpdateTotal(memory.series_counts, counts, is_added);
 }
 
 void FleetMemory::IndexReleasableBlocks(SwitchId switch_id, AllocationId allocation_id,

@@ -232,9 +232,11 @@ class Decider {
       avoids_risks_ = false;
       decision = ComparePlans();
     }
-    decision.awaits_reservations = !decision.plan && !decision.blocker_id &&
-                                   goal_.may_await_reservations && memory_.has_reservations() &&
-                                   FindPlan(Outlook::kUnreserved, may_shrink_, {0, 1});
+    decision.awaits_reservations =
+        !decision.plan && !decision.blocker_id && goal_.may_await_reservations &&
+        memory_.has_reservations() &&
+        (goal_.may_await_series ? FindPlan(Outlook::kUnreserved, may_shrink_, {0, 1, UINT32_MAX})
+                                : FindPlan(Outlook::kOnlySeriesReserved, may_shrink_, {0, 1}));
     decision.work_count = work_.count;
     return decision;
   }

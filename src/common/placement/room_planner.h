@@ -40,6 +40,8 @@ struct Goal {
   // Whether the result may be a wait for changes in progress, or for the reservations of others.
   bool may_await_changes = false;
   bool may_await_reservations = false;
+  // The latter includes those of a series of moves.
+  bool may_await_series = false;
 };
 
 // Room for one allocation on one switch.

@@ -22,7 +22,8 @@ TrialSwitch::TrialSwitch(const FleetMemory& memory, SwitchId id, const TrialOpti
   if (options.outlook >= Outlook::kCurrent) Release(memory_->shrinking_counts);
   Take(memory.GetLostCounts(id));
   if (options.outlook >= Outlook::kSettled) Release(memory_->releasing_counts);
-  if (options.outlook != Outlook::kUnreserved) Take(memory_->reserved_counts);
+  if (options.outlook <= Outlook::kSettled) Take(memory_->reserved_counts);
+  if (options.outlook == Outlook::kOnlySeriesReserved) Take(memory_->series_counts);
   if (may_shrink_) surplus_counts_ = memory_->surplus_counts;
   initial_room_count_ = SumCounts(GetRoom());
 }

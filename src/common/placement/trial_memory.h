@@ -24,6 +24,8 @@ enum class Outlook : uint8_t {
   kCurrent,
   // So has every other change.
   kSettled,
+  // And so has every plan but a series, without taking its room.
+  kOnlySeriesReserved,
   // And no plan has a reservation.
   kUnreserved,
 };
