@@ -9,4 +9,4 @@ Exactly one of them then owns each frame. The switch's refusal was rejected as e
 
 **Tests.** `test_capsules_that_a_stalled_agent_has_not_sent_are_answered` and `LinkTest.SendsNoFrameThatItsTenantHasRevoked`.
 
-**Cost.** A locked instruction for each run of frames, on a cache line of its own.
+**Cost.** A locked instruction for each run of frames, on a cache line of its own. On one thread, a run of one frame took 29.1 to 29.8 ns before and 29.5 to 29.7 after.
