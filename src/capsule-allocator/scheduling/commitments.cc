@@ -14,8 +14,8 @@ Commitments::Entry::Entry(Commitments& table, const Record& record, uint64_t add
 }
 
 Commitments::Entry::~Entry() {
-  if ((table_.word_counts_[tenant_id_] -= added_word_count_) == 0)
-    table_.word_counts_.erase(tenant_id_);
+  table_.word_counts_[tenant_id_] -= added_word_count_;
+  if (table_.CountWords(tenant_id_) == 0) table_.word_counts_.erase(tenant_id_);
   for (const Group& group : groups_) table_.groups_.extract(group);
 }
 
