@@ -8,6 +8,6 @@ the old value, the write landed, and hits kept returning the old value.
 **Fix.** `LocalOrigin` lists the origins of the process. None asks its store while another of that allocation has a write, from its acceptance on, because a queued or
 registered write can begin later. That covers a second server and `CacheOrigin` too.
 
-**Test.** `test_store_is_not_asked_to_fence_a_write_of_its_own_process`.
+**Test.** `test_store_is_not_asked_to_fence_a_write_of_its_own_process`. `StoreReleasesTheKeysOfAKilledOrigin` now destroys its killed origin, which had stayed alive in the process with a registered write.
 
 **Cost.** While a replaced store's write hangs, the new origin keeps digests, even if its store could fence that write.

@@ -104,3 +104,16 @@ def test_blocking_batch_stays_in_the_epoch_of_its_call(own_cluster, client):
     with pytest.raises(capsule.StateLostError):
         hitters.add_many(generate_keys())
     assert hitters.add(1) == 1
+
+
+def test_load_stays_in_the_epoch_of_its_call_while_it_reads_its_arrays(own_cluster, client):
+    allocation = client.create_allocation([capsule.Table(1)])
+
+    def generate_arrays():
+        crash_switch(own_cluster, allocation)
+        allocation.adopt_epoch(2)
+        yield [1000]
+
+    with pytest.raises(capsule.StateLostError):
+        client.load_memory(allocation, generate_arrays())
+    assert list(client.take_snapshot(allocation).arrays[0]) == [0]
