@@ -38,6 +38,7 @@ A fault that follows the leadership, such as its load, would still rotate it. A 
 - A new etcd leader answers no read before its first commit, so for it only time is evidence. The former leader, which lost half of its packets and got no entry, reported that as a stall and took over: 3 s without a working leader.
   A stall now counts only while the ledger's leader does not commit either, and only for a replica with working links to a majority.
 - etcd's status has the term of the last applied entry, not Raft's. A leader that never committed therefore passed for one that had, and a campaign with that term would have been ignored.
+- Under a lossy leader the successor's member had often timed out, and etcd lets no candidate be told to campaign. `lost` then took 2.2 s. The other follower now campaigns instead.
 - A relay first replaced the direct path. After a failover on a busy machine, a switch that was merely slow got the dead leader as its relay, and its next change waited 0.2 s. Now the relay carries a second copy.
 - The deposed replica could see the new term before the heartbeat that announced the takeover, and then had no backoff. The simulated judges showed that: 27 takeovers in 10 minutes instead of 10.
 

@@ -153,6 +153,21 @@ TEST_F(LeaderJudgeTest, CampaignsAtOnceAgainstAStoreLeaderThatCommitsNothing) {
   EXPECT_EQ(store_actions_, std::vector{StoreAction::kCampaign});
 }
 
+TEST_F(LeaderJudgeTest, CampaignsOnceForASuccessorWhoseMemberHasLostItsLeader) {
+  proto::ReplicaHeartbeat heartbeat;
+  *heartbeat.mutable_health() = replicas_.at(2).judge.report();
+  heartbeat.mutable_health()->set_takeover_term(leader_.term);
+  const auto get_action = [&](uint32_t id) {
+    replicas_.at(id).judge.HandleHeartbeat(2, heartbeat);
+    return replicas_.at(id).judge.Tick(Observe(id)).store_action;
+  };
+  EXPECT_EQ(get_action(3), StoreAction::kNone);
+  heartbeat.mutable_health()->set_is_member_leaderless(true);
+  EXPECT_EQ(get_action(1), StoreAction::kNone);
+  EXPECT_EQ(get_action(3), StoreAction::kCampaign);
+  EXPECT_EQ(get_action(3), StoreAction::kNone);
+}
+
 TEST_F(LeaderJudgeTest, AMemberThatAloneGetsNoEntriesMovesNothing) {
   Observe(2).store.member->is_leader_stalled = true;
   ExpectNoTakeover();

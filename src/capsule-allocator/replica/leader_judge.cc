@@ -77,7 +77,8 @@ void LeaderJudge::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartb
   other_takeover_tick_ = tick_;
   if (term == own_term_) declining_end_tick_ = tick_ + kDecliningTickCount;
   // After an attempt that fails, this replica may try at once.
-  if (term < leader_.term && std::exchange(deposed_term_, term) != term) StartBackoff();
+  const bool has_succeeded = term < leader_.term && leader_.replica_id == sender_id;
+  if (has_succeeded && std::exchange(deposed_term_, term) != term) StartBackoff();
 }
 
 void LeaderJudge::HandleProbe(uint32_t sender_id, uint64_t number) {
@@ -101,6 +102,8 @@ LeaderJudge::Verdict LeaderJudge::Tick(const Observation& observation) {
   if (!takeover_) StartTakeoverIfDue(observation, verdict);
   if (takeover_) {
     ContinueTakeover(observation, verdict);
+  } else if (IsProxyCampaignDue(observation)) {
+    verdict.store_action = StoreAction::kCampaign;
   } else if (IsColocationDue(observation)) {
     verdict.store_action = StoreAction::kRequestLeadership;
   }
@@ -262,6 +265,22 @@ void LeaderJudge::ContinueTakeover(const Observation& observation, Verdict& verd
   verdict.store_action = can_hand_over ? StoreAction::kRequestLeadership : StoreAction::kCampaign;
 }
 
+// A member that has timed out cannot be told to campaign, and the others refuse its own attempts
+// while they hear a lossy leader now and then. So one of those campaigns instead.
+bool LeaderJudge::IsProxyCampaignDue(const Observation& observation) {
+  const std::optional<store::MemberHealth>& member = observation.store.member;
+  if (!member || !member->has_leader || member->is_leader || own_term_ == leader_.term ||
+      proxy_campaign_term_ == leader_.term || !leader_.replica_id) {
+    return false;
+  }
+  const bool is_needed = std::ranges::any_of(peers_, [this](const auto& entry) {
+    const proto::ReplicaHealth& report = GetReport(entry.first);
+    return report.takeover_term() == leader_.term && report.is_member_leaderless();
+  });
+  if (is_needed) proxy_campaign_term_ = leader_.term;
+  return is_needed;
+}
+
 bool LeaderJudge::IsOtherTakingOver() const {
   return other_takeover_tick_ && tick_ - *other_takeover_tick_ <= kTicksPerRank;
 }
@@ -281,7 +300,8 @@ bool LeaderJudge::IsColocationDue(const Observation& observation) {
       HasSlowDisk(own_id_)) {
     return false;
   }
-  return ++colocation_tick_count_ % kFirstColocationTickCount == 0 &&
+  ++colocation_tick_count_;
+  return colocation_tick_count_ % kFirstColocationTickCount == 0 &&
          std::has_single_bit(colocation_tick_count_ / kFirstColocationTickCount) &&
          !member->is_leader;
 }

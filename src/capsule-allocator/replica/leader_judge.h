@@ -125,6 +125,7 @@ class LeaderJudge {
   int64_t CountGraceTicks() const;
   void StartTakeoverIfDue(const Observation& observation, Verdict& verdict);
   void ContinueTakeover(const Observation& observation, Verdict& verdict);
+  bool IsProxyCampaignDue(const Observation& observation);
   bool IsOtherTakingOver() const;
   // A fault that follows the leadership, such as its load, then moves it ever more rarely.
   void StartBackoff();
@@ -151,6 +152,8 @@ class LeaderJudge {
   // The last that this replica has led, and the last whose takeover has started a backoff.
   uint64_t own_term_ = 0;
   uint64_t deposed_term_ = 0;
+  // The last in which IsProxyCampaignDue() was true.
+  uint64_t proxy_campaign_term_ = 0;
   int64_t backoff_tick_count_ = 0;
   int64_t backoff_end_tick_ = 0;
   int64_t declining_end_tick_ = 0;

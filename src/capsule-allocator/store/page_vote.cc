@@ -77,7 +77,7 @@ class Vote : public std::enable_shared_from_this<Vote> {
   }
 
   // `endpoint_index` is for the result.
-  void ScheduleHash(ConfirmRevision confirm_revision, size_t endpoint_index) {
+  void ScheduleHash(const ConfirmRevision& confirm_revision, size_t endpoint_index) {
     hash_timer_.expires_after(kHashInterval);
     hash_timer_.async_wait([=, self = shared_from_this()](const asio::error_code&) {
       if (!self->callback_ || self->responses_.size() > 1) return;
