@@ -44,7 +44,20 @@ A fault that follows the leadership, such as its load, would still rotate it. A 
 
 ## Results
 
-RESULTS
+35 single faults of the leader, each with the power loss of a switch, on a shared machine at load averages of 30 to 200. Seconds until `lost`, and of the slowest change:
+
+| Fault | Before, one run | After, three runs |
+|---|---|---|
+| Large packets dropped | 7.5 and 6.6, when the fault ended | 1.4 and 0.7 |
+| No TCP to the switches | 5.5 and 5.5 | 1.4 and 0.2 |
+| etcd's ports cut | 3.8 and 2.8 | 1.4 and 1.0 |
+| Half of its packets lost | 3.7 and 0.6 | 1.4 to 2.6, and up to 2.0 |
+| 80% lost, in either direction | Up to 1.9 and 1.7 | Up to 2.2 and 2.1 |
+| The other 29 | Up to 1.7 and 2.0 | Up to 1.7 and 1.0 |
+| Syncs of 150 ms, in a separate run | 2.8 to 3.0, by the tester | 1.3 |
+
+Those runs preceded the campaign of the other follower. With it, 23 of 24 trials with 50% or 80% loss had `lost` within 1.8 s, and one took 3.2 s. That is [B991](bugs/B991-late-notice-under-a-lossy-leader.md).
+The same 35 faults on a follower delayed no notice. Seven fleets with 14 busy loops on two cores had no takeover and no new ledger leader in 60 s, although changes took up to 3.9 s. An eighth did not start within 40 s.
 
 ## Cost
 

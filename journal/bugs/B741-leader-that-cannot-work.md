@@ -9,7 +9,7 @@
 | B744 | The leader has no TCP to the switches | `lost` after 5 s | Only a `Configure` carries an exclusion, and the leader stepped down after 4.5 s |
 | J28, L5 | The same for one switch of 2,048 | Its changes wait for 145 s | The fix of B652 made that time grow with the fleet |
 
-**Fix.** A follower takes over from a leader with faulty links, a slow disk or stalled commits, and relays the commands that a switch does not confirm. [The design](../leader-judge.md) has the rules and their cost.
+**Fix.** A follower takes over from a leader with faulty links, a slow disk or stalled commits, and relays the commands that a switch does not confirm. [The design](../leader-judge.md) has the rules and their cost. [B991](B991-late-notice-under-a-lossy-leader.md) remains.
 
 **Tests.** `test_notice_with_impaired_leader.py`, `LeaderJudgeTest`, and `CommandRelayTest`.
 Three tests had required the step-down that is now gone. Their replacements require the change to succeed sooner than that could:

@@ -8,6 +8,7 @@ from cli_runner import NOTICE_TIMEOUT_S
 from harness import (
     add_filter_rules,
     check_promise,
+    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -76,6 +77,14 @@ def test_leader_whose_link_drops_large_packets_does_not_delay_the_notice(is_only
     watched = WatchedAllocation()
     stall_large_entry(watched, is_only_raft)
     time.sleep(0.5)
+
+    watched.check_notice_after_kill("s1")
+
+
+@known_bug("B991", is_deterministic=False)
+def test_leader_that_loses_half_of_its_packets_does_not_delay_the_notice():
+    watched = WatchedAllocation()
+    add_filter_rules(f"ip saddr {watched.fleet.get_ip(watched.leader)} numgen random mod 2 0 drop")
 
     watched.check_notice_after_kill("s1")
 

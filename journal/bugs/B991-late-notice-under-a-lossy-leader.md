@@ -1,0 +1,9 @@
+# B991: `lost` is sometimes late while the leader loses half of its packets (open)
+
+**Found** while measuring [the takeover](../leader-judge.md). It is what remains of B741.
+
+**Symptom.** One of 24 trials had `lost` after 3.2 s and a change of 2.2 s, at a load average near 100. Its logs were not kept.
+
+**Candidates.** A successor needs 2 s without loss on its link to the other follower, which had been the lossy one in the trial before. It also waits longer while its own ticks are late, and after a failed attempt.
+
+**Test.** `test_leader_that_loses_half_of_its_packets_does_not_delay_the_notice` is an expected failure that usually passes.
