@@ -59,7 +59,7 @@ Reading the code found three more: the expiry of allocations, that of tokens, an
 
 ## The next walls
 
-- A takeover visits every record and stored result: 145 ms at 100,000 allocations (B950). Followers could keep those indexes too.
+- A takeover visited every record and stored result: 145 ms at 100,000 allocations. [Followers now keep those indexes](bugs/B950-takeover-visits-every-record.md), but not those of the tenants.
 - Some events are bounded only by a switch's 10,240 allocations: a traffic report, a failure, and a complete `Configure`. Ten failures in one tick add up.
 - The count covers records, attempts and trial states, not the residents that the planner reads. A search for a neighbor or an eviction still reads all
   residents of a switch that has both a large one and thousands of small ones, and a rack group's plan reads all its members.

@@ -70,14 +70,6 @@ class LargeFleet : public RunningFleet {
     });
   }
 
-  void KillFullSwitches() {
-    for (SwitchId id = 1; id <= kFullSwitchCount; ++id) KillSupervisedSwitch(id);
-  }
-
-  const proto::Allocation bystander;
-  std::vector<proto::Allocation> allocations;
-
- private:
   void SetDraining(SwitchId id, bool is_draining) {
     proto::LedgerRequest request =
         MakeSwitchChange(is_draining ? proto::ChangeSwitchRequest::ACTION_DRAIN
@@ -86,6 +78,13 @@ class LargeFleet : public RunningFleet {
     request.mutable_change_switch()->set_skip_fill(true);
     EXPECT_OK(GetStatus(Run(request)));
   }
+
+  void KillFullSwitches() {
+    for (SwitchId id = 1; id <= kFullSwitchCount; ++id) KillSupervisedSwitch(id);
+  }
+
+  const proto::Allocation bystander;
+  std::vector<proto::Allocation> allocations;
 };
 
 proto::LedgerRequest MakeLargeTenantSuspension() {
@@ -223,13 +222,64 @@ TEST(BoundedWorkTest, RequestsWithoutRoomWaitBesideManyElasticAllocations) {
     EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kResourceExhausted, "no room"));
 }
 
-// An expected failure for the known issue B950.
 TEST(BoundedWorkTest, ATakeoverVisitsFewRecords) {
   LargeFleet fleet;
   fleet.max_takeover_work = 0;
   fleet.KillReplica(*fleet.FindLeader());
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fleet.max_takeover_work, kMaxEventWork), "max_takeover_work");
+  EXPECT_LE(fleet.max_takeover_work, kMaxEventWork);
+}
+
+TEST(BoundedWorkTest, ATakeoverIndexesNoResultThatItsReplicaHasFollowed) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(1);
+  std::vector<proto::LedgerRequest> updates;
+  std::vector<uint64_t> revisions;
+  for (int index = 0; index < 1000; ++index) {
+    proto::LedgerRequest& update = updates.emplace_back(MakeUpdate(allocation));
+    update.mutable_update()->set_metadata(std::to_string(index));
+    revisions.push_back(fleet.RunChange(update).allocation().revision());
+  }
+  fleet.max_takeover_work = 0;
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  EXPECT_LT(fleet.max_takeover_work, updates.size() / 10);
+  for (size_t index = 0; index < updates.size(); ++index) {
+    ASSERT_EQ(fleet.RunChange(updates[index]).allocation().revision(), revisions[index]);
+  }
+}
+
+// An expected failure for the known issue B1016.
+TEST(BoundedWorkTest, ATakeoverVisitsFewTenants) {
+  constexpr uint32_t kTenantCount = 1000;
+  RunningFleet fleet;
+  for (uint32_t tenant_id = 1; tenant_id <= kTenantCount; ++tenant_id)
+    fleet.Create(1, 1, tenant_id);
+  fleet.max_takeover_work = 0;
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fleet.max_takeover_work, kTenantCount), "max_takeover_work");
+}
+
+TEST(BoundedWorkTest, ATakeoverRepeatsTheNoticesOfAMassLossInSlices) {
+  LargeFleet fleet;
+  for (SwitchId id = kFullSwitchCount + 1; id <= 2 * kFullSwitchCount; ++id) {
+    fleet.SetDraining(id, true);
+  }
+  // With a delay, no follower gets a transaction from its watch.
+  fleet.draw_store_delay = nullptr;
+  fleet.KillFullSwitches();
+  fleet.RunFor(seconds(2));
+  for (const proto::Allocation& allocation : fleet.allocations) {
+    fleet.watched_allocations.at(allocation.id()) = allocation;
+  }
+  fleet.max_takeover_work = 0;
+  fleet.KillReplica(*fleet.FindLeader());
+  fleet.RunFor(milliseconds(1500));
+  EXPECT_LE(fleet.max_takeover_work, kMaxEventWork);
+  EXPECT_TRUE(fleet.AreAllWatched([](const proto::Allocation& allocation) {
+    return allocation.state() == proto::ALLOCATION_STATE_LOST;
+  }));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "authority/authority.h"
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "allocator_limits/limits.h"
@@ -29,6 +30,7 @@ struct Authority::State {
     has_replayed_reports = false;
     context.effects.store_watch.emplace();
     follower = std::make_unique<Follower>(context, kReadDelayAfterTerm);
+    results.emplace(context, follower->ledger());
     while (!context.unanswered_handles.empty())
       RespondNotLeader(*context.unanswered_handles.begin());
   }
@@ -57,6 +59,8 @@ struct Authority::State {
   // Exactly one of these two is null.
   std::unique_ptr<Follower> follower = std::make_unique<Follower>(context, Duration::zero());
   std::unique_ptr<Leader> leader;
+  // Of `follower`.
+  std::optional<ResultStore> results{std::in_place, context, follower->ledger()};
   TimePoint next_isolation_step_down;
   // By replica ID.
   std::map<uint32_t, TimePoint> member_start_times;
@@ -116,10 +120,11 @@ void Authority::HandleStoreResult(TimePoint now, const StoreResult& result) {
     if (GetConfirmation() != confirmation) state_->AnnounceHead();
   } else if (const auto head = state_->election.HandleStoreResult(result)) {
     state_->follower->BeginTerm(*head);
-    state_->leader = std::make_unique<Leader>(state_->context, std::move(state_->follower));
+    state_->leader = std::make_unique<Leader>(state_->context, std::move(state_->follower),
+                                              *std::move(state_->results));
     state_->AnnounceHead();
   } else {
-    state_->follower->HandleStoreResult(result);
+    if (state_->follower->HandleStoreResult(result)) state_->results->Follow(*state_->follower);
     return;
   }
   if (const auto& resignation = state_->leader->resignation())

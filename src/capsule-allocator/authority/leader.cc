@@ -15,12 +15,12 @@ constexpr size_t kLookupsPerAdvancedId = 6;
 
 }  // namespace
 
-Leader::Leader(Context& context, std::unique_ptr<Follower> follower)
+Leader::Leader(Context& context, std::unique_ptr<Follower> follower, ResultStore results)
     : context_(context),
       follower_(std::move(follower)),
       monitor_(context, ledger_, publisher_, state_),
       barrier_(context, ledger_, publisher_, state_, monitor_),
-      requests_(context, ledger_, barrier_),
+      requests_(context, ledger_, barrier_, std::move(results)),
       detector_(context, ledger_, state_),
       lifecycle_(context, state_, requests_),
       usage_(context, ledger_, state_),
@@ -160,19 +160,22 @@ void Leader::FinishLoad() {
   if (follower_->status().ok() && !follower_->IsCurrent()) return;
   absl::StatusOr<LedgerSnapshot> snapshot =
       follower_->status().ok() ? follower_->Finish() : follower_->status();
-  const std::vector<RecordPointer> records = state_.allocations().ListRecords();
   if (const absl::Status status =
-          snapshot.ok() ? requests_.Load(*snapshot, records) : snapshot.status();
+          snapshot.ok() ? requests_.Load(*snapshot, *follower_) : snapshot.status();
       !status.ok()) {
     resignation_ = {GetMessage(status), kDamagedLedgerBackoff};
     return;
   }
   context_.RecordEvent("leader_elected", "allocator {} leads in term {}, with {} allocations",
-                       context_.options.replica_id, ledger_.head().term(), records.size());
+                       context_.options.replica_id, ledger_.head().term(),
+                       state_.allocations().ids().size());
   publisher_.ApplyFleet(snapshot->fleet);
   follower_->AnnounceRecentChanges();
   state_.BeginTerm(*snapshot);
-  scheduler_.room_maker().ExpectRepeatedCreates(WakeIncompleteShardSets(state_, records));
+  TakeoverIndex& index = state_.takeover_index();
+  switch_jobs_.RepeatLossNotices(index.TakeLostIds());
+  const auto shards = state_.allocations().FindAll(index.ListIncompleteShardIds());
+  scheduler_.room_maker().ExpectRepeatedCreates(WakeIncompleteShardSets(state_, shards));
   usage_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();

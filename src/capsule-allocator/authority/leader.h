@@ -31,8 +31,8 @@ class Leader {
     Duration campaign_backoff{};
   };
 
-  // `follower` has begun the term.
-  Leader(Context& context, std::unique_ptr<Follower> follower);
+  // `follower` has begun the term, and `results` has followed it.
+  Leader(Context& context, std::unique_ptr<Follower> follower, ResultStore results);
 
   void Tick();
   // Requires IsReady().

@@ -42,6 +42,16 @@ void SwitchJobs::StartJobs() {
   }
 }
 
+void SwitchJobs::RepeatLossNotices(AllocationIdSet ids) {
+  jobs_.StartWithoutWrites([this, ids = std::move(ids), id = AllocationId{0}]() mutable {
+    for (size_t count = 0; count < kNoticesPerStep; ++count) {
+      if (!AdvanceCursor(ids, id)) return Step::kDone;
+      state_.RepeatLossNotice(id);
+    }
+    return Step::kContinue;
+  });
+}
+
 Step SwitchJobs::AnnounceLosses() {
   if (state_.IsHalted()) return Step::kWait;
   for (size_t count = 0; !failed_cursors_.empty(); ++count) {

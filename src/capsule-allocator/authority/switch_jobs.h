@@ -23,6 +23,8 @@ class SwitchJobs {
 
   // Starts the jobs that the state has asked for since the last call.
   void StartJobs();
+  // For a new leader, whose predecessor may have committed the losses of `ids` without a notice.
+  void RepeatLossNotices(AllocationIdSet ids);
 
  private:
   // Round robin between tenants, so that no tenant's loss waits for all the records of another.

@@ -8,15 +8,6 @@
 namespace capsule::allocator {
 namespace {
 
-template <typename Set>
-void UpdateSet(Set& set, const typename Set::value_type& element, bool is_added) {
-  if (is_added) {
-    set.insert(element);
-  } else {
-    set.erase(element);
-  }
-}
-
 void UpdateCounts(AllocationIndex::Usage& usage, uint64_t word_count, bool is_added) {
   usage.allocation_count += is_added ? 1 : -1;
   usage.word_count += is_added ? word_count : -word_count;
@@ -79,13 +70,6 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
 RecordPointer AllocationIndex::Find(AllocationId id) const {
   work_.AddLookups(1);
   return FindOrEmpty(records_, id);
-}
-
-std::vector<RecordPointer> AllocationIndex::ListRecords() const {
-  std::vector<RecordPointer> records;
-  records.reserve(ids_.size());
-  for (const AllocationId id : ids_) records.push_back(Find(id));
-  return records;
 }
 
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {

@@ -20,6 +20,15 @@ namespace capsule::allocator {
 
 using AllocationIdSet = absl::btree_set<AllocationId>;
 
+template <typename Set>
+void UpdateSet(Set& set, const typename Set::value_type& element, bool is_added) {
+  if (is_added) {
+    set.insert(element);
+  } else {
+    set.erase(element);
+  }
+}
+
 // Round robin: up to `max_count` distinct IDs that follow `cursor`, which advances to the last one.
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
                                       size_t max_count);
@@ -62,6 +71,15 @@ class AllocationIndex {
 
   // Null for an unknown ID.
   RecordPointer Find(AllocationId id) const;
+  // Omits the unknown IDs.
+  template <typename Ids>
+  std::vector<RecordPointer> FindAll(const Ids& ids) const {
+    std::vector<RecordPointer> records;
+    for (const AllocationId id : ids) {
+      if (RecordPointer record = Find(id)) records.push_back(std::move(record));
+    }
+    return records;
+  }
 
   // The next Replace invalidates these references.
   const Usage& GetTenantUsage(uint32_t tenant_id) const;
@@ -69,7 +87,6 @@ class AllocationIndex {
   const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
                                   const std::string& name) const;
 
-  std::vector<RecordPointer> ListRecords() const;
   // Of all tenants.
   uint64_t spec_byte_count() const { return spec_byte_count_; }
   const AllocationIdSet& ids() const { return ids_; }

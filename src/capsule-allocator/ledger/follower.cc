@@ -170,6 +170,12 @@ absl::Status Follower::ApplyWrites(Writes writes) {
   head_ = std::move(head);
   state_.ApplyCommitted(std::move(records));
   for (auto& [key, value] : writes) {
+    if (const std::optional<uint64_t> number = ParseResultPageKey(key)) {
+      UpdateSet(result_page_numbers_, *number, value.has_value());
+      if (value) min_written_page_number_ = std::min(min_written_page_number_, *number);
+    } else if (!ParseAllocationKey(key) && !ParseSwitchKey(key)) {
+      UpdateSet(snapshot_keys_, key, value.has_value());
+    }
     if (value) {
       records_[std::move(key)] = *std::move(value);
     } else {
@@ -201,11 +207,9 @@ absl::StatusOr<LedgerSnapshot> Follower::Finish() {
   SetOutdated({});
   phase_ = Phase::kFinished;
   std::vector<KeyValue> entries;
-  for (auto& [key, value] : std::exchange(records_, {})) {
-    if (!ParseAllocationKey(key) && !ParseSwitchKey(key))
-      entries.push_back({key, std::move(value)});
-  }
-  std::ranges::sort(entries, {}, &KeyValue::key);
+  entries.reserve(snapshot_keys_.size());
+  for (const std::string& key : snapshot_keys_)
+    entries.push_back({key, std::move(records_.at(key))});
   return ParseLedger(entries);
 }
 

@@ -6,11 +6,13 @@
 // missing or foreign transaction is never applied, and causes another read.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "ledger/ledger_state.h"
@@ -34,11 +36,21 @@ class Follower {
   bool IsCurrent() const;
   // Why the last read has found no valid ledger. OK if it has, or has not finished.
   const absl::Status& status() const { return status_; }
-  // Requires IsCurrent(). Stops following, and returns the records that state() lacks.
+  // Requires IsCurrent(). Stops following, and returns the records that neither state() nor
+  // result_page_numbers() has.
   absl::StatusOr<LedgerSnapshot> Finish();
   // Repeats the last leader's newest changes in the first batch for the watchers. That leader may
   // not have sent them, and their digests would make every replica list all allocations.
   void AnnounceRecentChanges();
+
+  const absl::btree_set<uint64_t>& result_page_numbers() const { return result_page_numbers_; }
+  const std::string& GetResultPage(uint64_t number) const {
+    return records_.at(GetResultPageKey(number));
+  }
+  // The lowest number of a result page that was written since the last call, or UINT64_MAX.
+  uint64_t TakeMinWrittenPageNumber() {
+    return std::exchange(min_written_page_number_, UINT64_MAX);
+  }
 
   // The Leader continues with these.
   Ledger& ledger() { return ledger_; }
@@ -84,8 +96,12 @@ class Follower {
   // Of the read or the watch.
   uint64_t call_id_ = 0;
   absl::Status status_;
-  // By key, as of `revision_`.
+  // By key, as of `revision_`. Finish() keeps them, because freeing them would delay the takeover.
   absl::flat_hash_map<std::string, std::string> records_;
+  // The keys of `records_` that Finish() returns.
+  absl::btree_set<std::string> snapshot_keys_;
+  absl::btree_set<uint64_t> result_page_numbers_;
+  uint64_t min_written_page_number_ = UINT64_MAX;
   int64_t revision_ = 0;
   // Among `records_`.
   proto::LedgerHead head_;

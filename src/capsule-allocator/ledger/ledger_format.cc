@@ -97,6 +97,10 @@ std::optional<AllocationId> ParseAllocationKey(std::string_view key) {
   return ParseKey<AllocationId>(key, kAllocationPrefix, 16);
 }
 
+std::optional<uint64_t> ParseResultPageKey(std::string_view key) {
+  return ParseKey<uint64_t>(key, kResultPrefix, 16);
+}
+
 absl::Status ParseRecord(std::string_view key, const std::string& value,
                          google::protobuf::MessageLite& record) {
   if (record.ParseFromString(value)) return absl::OkStatus();

@@ -32,6 +32,7 @@ std::string GetUsagePageKey(uint32_t page_number);
 // No value for a key of another kind.
 std::optional<SwitchId> ParseSwitchKey(std::string_view key);
 std::optional<AllocationId> ParseAllocationKey(std::string_view key);
+std::optional<uint64_t> ParseResultPageKey(std::string_view key);
 
 // DATA_LOSS for a damaged value.
 absl::Status ParseRecord(std::string_view key, const std::string& value,

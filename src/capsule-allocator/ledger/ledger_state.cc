@@ -66,31 +66,38 @@ void LedgerState::ApplyCommitted(CommittedRecords records) {
     if (record) CheckRecord(*record);
     context_.work.AddWrite(0);
     const RecordPointer previous = allocations_.Replace(id, record);
-    if (record) GrantBlocks(*record);
+    takeover_index_.Replace(previous.get(), record.get());
+    if (record) {
+      GrantBlocks(*record);
+      UpdateAllocationTraffic(*record);
+    } else {
+      allocation_traffic_.erase(id);
+    }
     publisher_.UpdatePlacements(previous.get(), record.get());
   }
 }
 
 void LedgerState::BeginTerm(const LedgerSnapshot& snapshot) {
   fleet_ = snapshot.fleet;
-  const std::vector<RecordPointer> records = allocations_.ListRecords();
-  policies_.Load(snapshot, records);
+  term_start_time_ = context_.now;
+  context_.work.AddLookups(takeover_index_.policies().size());
+  policies_.Load(snapshot, takeover_index_.policies());
+  for (const auto& [key, policy] : takeover_index_.policies()) {
+    changed_tenant_ids_.push_back(key.first);
+  }
   publisher_.BeginTerm();
-  allocation_traffic_.reserve(records.size());
-  for (const RecordPointer& record : records) {
-    RecordChange(*record);
+  for (const auto& [key, count] : takeover_index_.primary_counts()) {
+    const proto::SwitchRecord* host = FindSwitch(key.first);
+    if (host == nullptr || host->generation() != key.second) AddFailedSwitch(key.first);
+  }
+  for (const auto& [key, count] : takeover_index_.revoked_counts()) {
+    backlog_switch_ids_.insert(key.first);
+  }
+  for (const RecordPointer& record : allocations_.FindAll(takeover_index_.busy_ids())) {
     // The last leader may have committed a loss or a deletion and never announced it. Watchers
     // should not wait for a list to learn of those.
     if (record->state() != proto::ALLOCATION_STATE_SERVING) publisher_.Announce(*record);
-    if (record->has_primary() && !IsLive(record->primary())) {
-      AddFailedSwitch(record->primary().host().switch_id());
-    }
-    if (IsBusy(*record)) {
-      Wake(record->id());
-    } else {
-      for (const proto::Residency& residency : record->revoked())
-        backlog_switch_ids_.insert(residency.host().switch_id());
-    }
+    Wake(record->id());
   }
   publisher_.FinishTransaction();
 }
@@ -162,7 +169,8 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
   write.key = GetAllocationKey(id);
   if (record) {
     write.value = record->SerializeAsString();
-    RecordChange(*record);
+    changed_tenant_ids_.push_back(record->tenant().id());
+    UpdateAllocationTraffic(*record);
   } else {
     allocation_traffic_.erase(id);
     const uint32_t tenant_id = previous->tenant().id();
@@ -181,8 +189,7 @@ void LedgerState::ReplaceAllocation(AllocationId id, const RecordPointer& record
   });
 }
 
-void LedgerState::RecordChange(const Record& record) {
-  changed_tenant_ids_.push_back(record.tenant().id());
+void LedgerState::UpdateAllocationTraffic(const Record& record) {
   AllocationTraffic& entry = allocation_traffic_[record.id()];
   const bool suspends_ttl =
       !record.operation().request_key().empty() || record.tenant().suspended();
@@ -373,6 +380,8 @@ void LedgerState::RecordTraffic(const proto::Report& report) {
     auto& [primary_generation, is_moving, suspends_ttl, traffic] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
+    // An earlier leader may have restarted the idle time without a write.
+    traffic.activity_time = std::max(traffic.activity_time, term_start_time_);
     traffic.AddAllocationSample(context_.now, generation, sample);
     if (!is_moving && std::pair(traffic.packets_per_s, traffic.core_share) != previous_load) {
       memory_.SetLoad(switch_id, entry->first, traffic.packets_per_s.value_or(0),

@@ -17,6 +17,7 @@
 #include "ledger/policy_table.h"
 #include "ledger/publisher.h"
 #include "ledger/switch_failures.h"
+#include "ledger/takeover_index.h"
 #include "ledger/traffic.h"
 #include "placement/fleet_memory.h"
 
@@ -39,6 +40,8 @@ class LedgerState {
   void ApplyCommitted(CommittedRecords records);
   // `snapshot` has the other records. Wakes every allocation that has work left.
   void BeginTerm(const LedgerSnapshot& snapshot);
+  // It describes the records as of BeginTerm() from then on.
+  TakeoverIndex& takeover_index() { return takeover_index_; }
 
   // Each of these appends `mutation`, with its own write added, to the ledger.
   void StoreFleet(proto::FleetRecord record, Mutation mutation = {});
@@ -62,6 +65,8 @@ class LedgerState {
   void RecordLoss(AllocationId id);
   // Tells the watchers of an unrecorded loss. Returns false until the switch's record is committed.
   bool AnnounceLoss(AllocationId id);
+  // Repeats the notice of an allocation that is lost, unless a commit is about to announce it.
+  void RepeatLossNotice(AllocationId id);
   // The switches that have failed since the last call.
   std::set<SwitchId> TakeFailedSwitchIds() { return std::exchange(new_failed_switch_ids_, {}); }
   // From such a failure to FinishLosses(). The failed switches get no allocation meanwhile.
@@ -209,7 +214,7 @@ class LedgerState {
   // Whether every leader derives the same revision for the unrecorded loss of `record`.
   bool IsLossDerived(const Record& record) const;
   Record DeriveLoss(const Record& record) const;
-  void RecordChange(const Record& record);
+  void UpdateAllocationTraffic(const Record& record);
   // Return the number of blocks released or granted.
   size_t ReleaseBlocks(const Record& record);
   size_t GrantBlocks(const Record& record);
@@ -232,6 +237,8 @@ class LedgerState {
   std::map<uint32_t, size_t> switch_counts_by_cell_;
   std::multiset<std::string> switch_addresses_;
   AllocationIndex allocations_{context_.work};
+  TakeoverIndex takeover_index_;
+  TimePoint term_start_time_;
   // The blocks of exactly the live residencies.
   placement::FleetMemory memory_;
   FailedMoves failed_moves_{memory_};

@@ -62,6 +62,13 @@ bool LedgerState::AnnounceLoss(AllocationId id) {
   return true;
 }
 
+void LedgerState::RepeatLossNotice(AllocationId id) {
+  const RecordPointer record = allocations_.Find(id);
+  if (!record || record->state() != proto::ALLOCATION_STATE_LOST || !IsCommitted(id)) return;
+  context_.work.AddNotice();
+  publisher_.Announce(*record);
+}
+
 void LedgerState::AddFailedSwitch(SwitchId switch_id) {
   new_failed_switch_ids_.insert(switch_id);
   failed_switch_ids_.insert(switch_id);

@@ -5,13 +5,11 @@
 namespace capsule::allocator {
 
 void PolicyTable::Load(const LedgerSnapshot& snapshot,
-                       const std::vector<RecordPointer>& allocations) {
+                       const TakeoverIndex::Policies& record_policies) {
   for (const proto::TenantPolicy& policy : snapshot.policies) {
     entries_[policy.tenant().id()] = {policy, policy.revision()};
   }
-  for (const RecordPointer& record : allocations) {
-    Observe(record->tenant(), record->tenant_revision(), 0);
-  }
+  for (const auto& [key, policy] : record_policies) Observe(policy.tenant, key.second, 0);
 }
 
 void PolicyTable::Observe(const proto::LedgerRequest& request) {

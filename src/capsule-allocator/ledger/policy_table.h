@@ -7,6 +7,7 @@
 #include "ledger/ledger.h"
 #include "ledger/ledger_format.h"
 #include "ledger/records.h"
+#include "ledger/takeover_index.h"
 
 namespace capsule::allocator {
 
@@ -14,7 +15,7 @@ class PolicyTable {
  public:
   PolicyTable(const Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
 
-  void Load(const LedgerSnapshot& snapshot, const std::vector<RecordPointer>& allocations);
+  void Load(const LedgerSnapshot& snapshot, const TakeoverIndex::Policies& record_policies);
 
   // Remembers the policy of `request` for this term, if it is the newest.
   void Observe(const proto::LedgerRequest& request);

@@ -45,22 +45,23 @@ proto::LedgerResponse DescribeMemoryHistory(const Record& record) {
 
 bool IsTombstone(const proto::RequestResult& result) { return result.request_digest() == 0; }
 
-RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
+RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier,
+                       ResultStore results)
     : context_(context),
       ledger_(ledger),
       barrier_(barrier),
-      results_(context, ledger),
+      results_(std::move(results)),
       evictions_(context, ledger) {}
 
-absl::Status RequestLog::Load(LedgerSnapshot& snapshot,
-                              const std::vector<RecordPointer>& allocations) {
-  for (const RecordPointer& record : allocations) {
+absl::Status RequestLog::Load(const LedgerSnapshot& snapshot, Follower& follower) {
+  TakeoverIndex& index = follower.state().takeover_index();
+  inherited_ids_ = index.TakeIds();
+  for (const RecordPointer& record : follower.state().allocations().FindAll(index.busy_ids())) {
     const std::string& key = record->operation().request_key();
     if (!key.empty()) in_progress_[key].identity = IdentifyOperation(*record);
-    memory_changes_[record->id()].is_incomplete = true;
   }
   CAPSULE_RETURN_IF_ERROR(evictions_.Load(snapshot.eviction_lists));
-  return results_.Load(std::move(snapshot.result_pages));
+  return results_.Load(follower);
 }
 
 void RequestLog::Tick() {
@@ -173,7 +174,7 @@ absl::StatusOr<uint32_t> RequestLog::BindToEpoch(const RequestIdentity& identity
 }
 
 void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
-  int64_t& max_time_ms = memory_changes_[identity.allocation_id].max_time_ms;
+  int64_t& max_time_ms = memory_change_times_ms_[identity.allocation_id];
   max_time_ms = std::max(max_time_ms, identity.time_ms);
 }
 
@@ -189,12 +190,11 @@ std::optional<proto::LedgerResponse> RequestLog::FindMemoryHistory(const Request
 }
 
 int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
-  const auto found = memory_changes_.find(record.id());
-  if (found == memory_changes_.end()) return 0;
-  const MemoryChanges& changes = found->second;
-  if (!changes.is_incomplete) return changes.max_time_ms;
+  const auto found = memory_change_times_ms_.find(record.id());
+  const int64_t max_time_ms = found == memory_change_times_ms_.end() ? 0 : found->second;
+  if (!inherited_ids_.contains(record.id())) return max_time_ms;
   // No replica has accepted a later request time.
-  return std::max({changes.max_time_ms, record.operation().request_time_ms(),
+  return std::max({max_time_ms, record.operation().request_time_ms(),
                    context_.options.get_fleet_time_ms() + replica::kMaxClockLeadMs});
 }
 
@@ -211,7 +211,8 @@ void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
                      DescribeMemoryHistory(record)),
         mutation);
   }
-  memory_changes_.erase(id);
+  memory_change_times_ms_.erase(id);
+  inherited_ids_.erase(id);
 }
 
 void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline) {

@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -50,10 +51,10 @@ proto::LedgerResponse DecodeResult(const proto::RequestResult& result);
 
 class RequestLog {
  public:
-  RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier);
+  RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier, ResultStore results);
 
-  // Takes the result pages out of `snapshot`, and notes the operations in progress.
-  absl::Status Load(LedgerSnapshot& snapshot, const std::vector<RecordPointer>& allocations);
+  // Completes the results, and notes the operations in progress. `follower` returned `snapshot`.
+  absl::Status Load(const LedgerSnapshot& snapshot, Follower& follower);
 
   void Tick();
 
@@ -127,11 +128,6 @@ class RequestLog {
     // The later copies, with the time at which their front ends stop waiting.
     absl::btree_map<RequestHandle, TimePoint> copy_deadlines = {};
   };
-  struct MemoryChanges {
-    int64_t max_time_ms = 0;
-    // An earlier leader  has owned the allocation, and may have authorized more.
-    bool is_incomplete = false;
-  };
 
   void StoreDeadline(const RequestIdentity& identity, const std::string& entry_key,
                      TimePoint deadline);
@@ -158,7 +154,10 @@ class RequestLog {
   EvictionStore evictions_;
   // Nothing depends on the order of the hash maps.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
-  absl::flat_hash_map<AllocationId, MemoryChanges> memory_changes_;
+  // The latest request time of a clear or load that this leader has authorized.
+  absl::flat_hash_map<AllocationId, int64_t> memory_change_times_ms_;
+  // An earlier leader has owned these allocations, and may have authorized more.
+  absl::flat_hash_set<AllocationId> inherited_ids_;
   // The request key of every element of any `copy_deadlines`.
   absl::btree_map<std::pair<TimePoint, RequestHandle>, std::string> copy_keys_;
 };

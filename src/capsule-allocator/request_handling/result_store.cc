@@ -26,18 +26,53 @@ bool IsResultKey(const std::string& key) {
 
 }  // namespace
 
-absl::Status ResultStore::Load(std::vector<std::string> pages) {
-  entry_numbers_.reserve(pages.size() * 10);
-  proto::ResultPage page;
-  for (const std::string& bytes : pages) {
-    if (!page.ParseFromString(bytes)) {
+void ResultStore::Follow(Follower& follower) {
+  is_damaged_ = is_damaged_ || (!IndexNewPages(follower) && !IndexAllPages(follower));
+}
+
+absl::Status ResultStore::Load(Follower& follower) {
+  if (std::exchange(is_damaged_, false) || !IndexNewPages(follower)) {
+    if (!IndexAllPages(follower)) {
       return absl::DataLossError(
           "a page of request results is damaged; restore the store from a backup");
     }
+  }
+  return absl::OkStatus();
+}
+
+// A leader appends to the newest page, starts a later one, and drops the oldest.
+bool ResultStore::IndexNewPages(Follower& follower) {
+  const absl::btree_set<uint64_t>& numbers = follower.result_page_numbers();
+  const uint64_t min_written_number = follower.TakeMinWrittenPageNumber();
+  proto::ResultPage page;
+  auto next = numbers.begin();
+  if (!pages_.empty()) {
+    const uint64_t newest_number = pages_.back().number;
+    if (min_written_number < newest_number || !numbers.contains(newest_number)) return false;
+    if (min_written_number == newest_number) {
+      const std::string& bytes = follower.GetResultPage(newest_number);
+      if (!bytes.starts_with(newest_page_) ||
+          !page.ParseFromString(bytes.substr(newest_page_.size()))) {
+        return false;
+      }
+      for (const proto::RequestResult& result : page.results()) IndexResult(result);
+      newest_page_ = bytes;
+    }
+    for (Mutation ignored; pages_.front().number < *numbers.begin();) DropOldestPage(ignored);
+    next = numbers.upper_bound(newest_number);
+  }
+  for (; next != numbers.end(); ++next) {
+    newest_page_ = follower.GetResultPage(*next);
+    if (!page.ParseFromString(newest_page_)) return false;
     IndexPage(page);
   }
-  if (!pages.empty()) newest_page_ = std::move(pages.back());
-  return absl::OkStatus();
+  return pages_.size() == numbers.size();
+}
+
+bool ResultStore::IndexAllPages(Follower& follower) {
+  for (Mutation ignored; !pages_.empty();) DropOldestPage(ignored);
+  max_time_ms_ = 0;
+  return IndexNewPages(follower);
 }
 
 void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
@@ -130,6 +165,7 @@ void ResultStore::IndexPage(const proto::ResultPage& page) {
 }
 
 void ResultStore::IndexResult(const proto::RequestResult& result) {
+  context_.work.AddLookups(1);
   const uint64_t number = first_entry_number_ + entries_.size();
   Entry& entry = entries_.emplace_back(
       Entry{result.SerializeAsString(), result.request_key(), result.request_time_ms()});

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "allocator_limits/limits.h"
-#include "ledger/ledger.h"
+#include "ledger/follower.h"
 
 namespace capsule::allocator {
 
@@ -23,8 +23,10 @@ class ResultStore {
  public:
   ResultStore(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
 
-  // Takes the stored pages, oldest first. DATA_LOSS if one is damaged.
-  absl::Status Load(std::vector<std::string> pages);
+  // Until the term begins: indexes the pages that `follower` has received since the last call.
+  void Follow(Follower& follower);
+  // The last such call. DATA_LOSS if a page is damaged.
+  absl::Status Load(Follower& follower);
 
   // Adds the write of the result's page to `mutation`. It replaces an earlier result of its key.
   void Add(const proto::RequestResult& result, Mutation& mutation);
@@ -53,11 +55,16 @@ class ResultStore {
     int64_t time_ms = 0;
     // `added_byte_count_` when the entry was indexed.
     uint64_t byte_offset = 0;
-    // The end of its retry window. That of a loaded entry counts from the load.
+    // The end of its retry window. That of an earlier leader's entry counts from its indexing.
     TimePoint expiry_time = {};
   };
 
   static proto::RequestResult ParseResult(const Entry& entry);
+  // Returns false, and leaves the index incomplete, if a page is damaged or the pages do not
+  // continue those of the index.
+  bool IndexNewPages(Follower& follower);
+  // The same with an empty index.
+  bool IndexAllPages(Follower& follower);
   void StartPage();
   void IndexPage(const proto::ResultPage& page);
   // `result` is in the newest page.
@@ -71,6 +78,8 @@ class ResultStore {
 
   Context& context_;
   Ledger& ledger_;
+  // Follow() has stopped at a damaged page.
+  bool is_damaged_ = false;
   std::deque<Page> pages_;
   // The sum over `pages_`.
   size_t byte_count_ = 0;
