@@ -13,7 +13,10 @@ constexpr int64_t kMs = 1'000'000;
 
 class NoticeCheckerTest : public testing::Test {
  protected:
-  NoticeCheckerTest() { checker_.RecordAllocation({.id = 1, .revision = 1, .switch_id = 5}, 0); }
+  NoticeCheckerTest() {
+    checker_.RecordAllocation({.id = 1, .revision = 1, .switch_id = 5}, 0);
+    checker_.RecordHandles(1, /*epoch=*/1);
+  }
   void Notify(NoticeKind kind, int64_t time_ms) {
     checker_.RecordNotice({kind, 1, kind == NoticeKind::kLost ? 2U : 1U}, time_ms * kMs);
   }
@@ -41,6 +44,7 @@ TEST_F(NoticeCheckerTest, FollowsALossWithoutARecordedFault) {
     checker_.RecordAllocation(info, time_ms * kMs);
     return checker_.ComputeVerdict(true);
   };
+  checker_.RecordHandles(1, /*epoch=*/2);
   EXPECT_EQ(record(2, AllocationState::kServing, 0).unnotified_count, 0);
   EXPECT_EQ(record(3, AllocationState::kLost, 1000).unnotified_count, 0);
   checker_.RecordHandles(1, /*epoch=*/1);
@@ -66,6 +70,16 @@ TEST_F(NoticeCheckerTest, RejectsAMissingNoticeOfAnExternalFault) {
   EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
 }
 
+TEST_F(NoticeCheckerTest, RequiresNoNoticeAfterACreateWithAnUnknownOutcome) {
+  checker_.RecordAllocation({.id = 2, .revision = 1, .switch_id = 6}, 0);
+  checker_.BeginSwitchFault({6}, true, 1000 * kMs);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  checker_.RecordHandles(2, /*epoch=*/2);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  checker_.RecordHandles(2, /*epoch=*/1);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("no notice")));
+}
+
 TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {
   checker_.BeginSwitchFault({5}, true, 1000 * kMs);
   Notify(NoticeKind::kUnreachable, 1400);
@@ -85,6 +99,7 @@ TEST_F(NoticeCheckerTest, RejectsMissingAndLateNotices) {
 TEST_F(NoticeCheckerTest, RequiresANoticeForEveryClient) {
   NoticeChecker checker(2);
   checker.RecordAllocation({.id = 1, .revision = 1, .switch_id = 5}, 0);
+  checker.RecordHandles(1, /*epoch=*/1);
   checker.BeginSwitchFault({5}, true, 1000 * kMs);
   checker.RecordNotice({NoticeKind::kLost, 1, 2}, 1100 * kMs, 0);
   EXPECT_THAT(checker.ComputeVerdict(false).violations, ElementsAre(HasSubstr("no notice")));
@@ -117,6 +132,7 @@ TEST_F(NoticeCheckerTest, AcceptsPauseWithOrWithoutLoss) {
 
 TEST_F(NoticeCheckerTest, RequiresNoNoticeAfterLeaveOrCompletedMove) {
   checker_.RecordAllocation({.id = 2, .revision = 1, .switch_id = 5}, 0);
+  checker_.RecordHandles(2, /*epoch=*/1);
   checker_.BeginSwitchFault({5}, true, 1000 * kMs);
   checker_.RecordLeave(1, 1500 * kMs);
   checker_.RecordAllocation({.id = 2, .revision = 2, .switch_id = 6}, 1001 * kMs);
@@ -136,6 +152,7 @@ TEST_F(NoticeCheckerTest, AcceptsLossAfterAMoveThatOnlyARedirectShows) {
 
 TEST_F(NoticeCheckerTest, RequiresNoticeFromTheCrashOfADestinationThatItLearnsOfLater) {
   checker_.RecordAllocation({.id = 2, .revision = 1, .switch_id = 5}, 0);
+  checker_.RecordHandles(2, /*epoch=*/1);
   checker_.BeginSwitchFault({6}, true, 1000 * kMs);
   checker_.RecordRedirect(1, 6, 2500 * kMs);
   checker_.RecordAllocation({.id = 2, .revision = 3, .switch_id = 6}, 2500 * kMs);

@@ -181,6 +181,7 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
     }
   }
   for (const Exposure& exposure : history.exposures) {
+    if (exposure.epoch < history.first_handle_epoch.value_or(UINT32_MAX)) continue;
     const std::optional<int64_t> notice_ns = FindNoticeTime(history, exposure);
     const int64_t delay_ns = std::min(notice_ns.value_or(INT64_MAX), history.leave_ns) -
                              std::max<int64_t>(exposure.start_ns, 0);
