@@ -6,5 +6,10 @@
 
 **Test.** `NoticeCheckerTest.RejectsAMissingNoticeOfAnExternalFault`.
 
-**Still open.** The run with 2,048 switches was not repeated, so the explanation of the 169, allocations without a handle, is not confirmed. In [the runs of B874](B874-violations-after-a-quarter-fails.md),
-with 256 switches and about 500 losses each, no notice was missing. Few of their creates can have had an unknown outcome.
+**The explanation, tested.** The 169 were taken to be allocations without a handle. In a run with 16 switches, twelve were paused for 45 s under 50 creates/s, of which 42 failed or ended with an unknown outcome.
+Then a quarter lost power with the leader. A temporary print applied the count of that time: 5 lost allocations had no notice, and none of them had a handle. None with a handle lacked its notice.
+So the mechanism is real, and owes nobody a notice. The run with 2,048 switches was not repeated, so it remains unproven that all 169 were of this kind. In
+[the runs of B874](B874-violations-after-a-quarter-fails.md), with 256 switches and about 500 losses each, no notice was missing.
+
+**B1017.** The same run failed with five violations of P5, because the check of the benchmark's own faults still expected notices for allocations without a handle. It now has the same condition.
+Test: `NoticeCheckerTest.RequiresNoNoticeAfterACreateWithAnUnknownOutcome`.

@@ -56,7 +56,10 @@ void Relocator::Tick() {
   std::erase_if(drains_, [&](const auto& entry) {
     return !state_.draining_switch_ids().contains(entry.first);
   });
-  for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
+  std::vector<SwitchId> switch_ids(state_.draining_switch_ids().begin(),
+                                   state_.draining_switch_ids().end());
+  std::ranges::rotate(switch_ids, std::ranges::upper_bound(switch_ids, last_drained_switch_id_));
+  for (const SwitchId switch_id : switch_ids) DrainSwitch(switch_id);
   EraseEndedSearches();
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
@@ -122,9 +125,13 @@ bool Relocator::CanStartDrainMove(SwitchId switch_id) const {
 
 void Relocator::DrainSwitch(SwitchId switch_id) {
   const AllocationIndex& index = state_.allocations();
-  for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
-                                           drains_[switch_id].cursor, kMaxConcurrentDrainMoves)) {
+  AllocationId cursor = drains_[switch_id].cursor;
+  for (const AllocationId id :
+       TakeNextIds(index.GetSwitchUsage(switch_id).ids, cursor, kMaxConcurrentDrainMoves)) {
     if (!CanStartDrainMove(switch_id) || slice_.IsOver()) return;
+    // The next tick continues after the last allocation and switch that were tried.
+    drains_[switch_id].cursor = id;
+    last_drained_switch_id_ = switch_id;
     const RecordPointer record = index.Find(id);
     if (record && IsChangingInPlace(*record)) skipped_switch_ids_[id] = switch_id;
     Relocate(id);

@@ -142,6 +142,7 @@ class Relocator {
   // The lowest number of unplaced allocations since that loss.
   size_t min_unplaced_count_ = 0;
   std::map<SwitchId, Drain> drains_;
+  SwitchId last_drained_switch_id_ = 0;
   // The draining switch of each allocation that was busy in its turn. It moves before its next
   // change.
   std::map<AllocationId, SwitchId> skipped_switch_ids_;

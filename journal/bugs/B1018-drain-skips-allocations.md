@@ -1,0 +1,10 @@
+# B1018: a drain never tried some allocations
+
+**Found** by the simulator with short slices, before any release: "allocation 121 needs a switch and switch 2 has room", for seeds 13000000, 13000002 and 13000016.
+
+**Cause.** Each tick advanced the drain's cursor by four allocations, although the slice could end after the first. If that one had no room and the switch's count
+shared a factor with four, the same allocations were skipped in every round. The first draining switch could likewise take every slice from the others.
+
+**Fix.** The cursor advances with each attempt, and the next tick starts with the next switch.
+
+**Test.** `ShortSliceSeeds/SimulationTest`, which fails without the fix.
