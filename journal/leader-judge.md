@@ -67,3 +67,8 @@ The same 35 faults on a follower delayed no notice. Seven fleets with 14 busy lo
 - A path that drops only packets above 1,500 bytes is noticed only when a commit stalls.
 
 The step-down for a stalled switch and `Replica::ColocateStoreLeader` are gone. Their last commit is e9a1a410.
+
+## Not done
+
+- The replacement of an etcd leader that has never committed has no test. One was dropped, because it reached that case in only a third of its runs. In those the takeover took 1.1 to 1.3 s.
+- A leader whose member stops for 0.4 s of every 0.5 s still pulls etcd's leadership back, at intervals that double: a tester counted 9 and 11 etcd elections in 12 s.

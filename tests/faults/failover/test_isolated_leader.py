@@ -51,16 +51,24 @@ def test_leader_that_stops_hearing_the_switches_gives_way_before_it_times_out():
 def test_successor_that_cannot_command_a_switch_changes_its_allocations(is_killed):
     fleet = start_fleet()
     leader = fleet.wait_for_leader()
-    successor = next(node for node in fleet.allocators if node != leader)
-    api = fleet.connect_api(successor)
+    followers = [node for node in fleet.allocators if node != leader]
+    api = fleet.connect_api(followers[0])
     allocation = api.create_allocation(rack=0)
-    add_filter_rules(
-        f"ip saddr {fleet.get_ip(successor)} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop"
-    )
+    # Either follower may become the successor.
+    for node in followers:
+        add_filter_rules(
+            f"ip saddr {fleet.get_ip(node)} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop"
+        )
 
     (fleet.kill if is_killed else fleet.terminate)(leader)
+    wait_until(lambda: get_leader(api) in followers)
+    fleet.start(leader)
+    wait_until(
+        lambda: "the store is ready" in fleet.read_log(leader).split("allocator starting")[-1]
+    )
 
     resize = api.try_call(
         "ResizeAllocation", timeout_s=4, allocation_id=allocation.id, row_counts=[32]
     )
     check_promise(resize.ok, f"the resize got {resize}")
+    check_promise(get_leader(api) != leader, "the resize needed another election")
