@@ -63,7 +63,7 @@ func StartCacheServer(address string) (*CacheServer, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return &CacheServer{handle: handle, calls: newCallLimiter(0),
+	return &CacheServer{handle: handle, calls: newServiceCallLimiter(),
 		address: C.GoString(C.capsule_cache_server_get_address(handle))}, nil
 }
 

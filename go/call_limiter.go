@@ -2,6 +2,7 @@ package capsule
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
@@ -10,6 +11,7 @@ import (
 const (
 	maxProcessCallCount = 4096
 	maxLimiterCallCount = 256
+	maxServiceCallCount = maxProcessCallCount / 2
 	// As the default of ClientOptions.Timeout.
 	defaultCallTimeout = 10 * time.Second
 )
@@ -30,6 +32,12 @@ func newCallLimiter(timeout time.Duration) callLimiter {
 		timeout = defaultCallTimeout
 	}
 	return callLimiter{make(chan struct{}, maxLimiterCallCount), timeout}
+}
+
+// newServiceCallLimiter is for calls that can take seconds on a healthy fleet, and have no timeout
+// option. Only the context ends their wait for a slot.
+func newServiceCallLimiter() callLimiter {
+	return callLimiter{make(chan struct{}, maxServiceCallCount), math.MaxInt64}
 }
 
 // runBlocking returns the result of call, or the error of ctx if that ends first. The caller reads

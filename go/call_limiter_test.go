@@ -3,6 +3,7 @@ package capsule
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 )
@@ -37,5 +38,31 @@ func TestAbandonedCallsKeepTheirSlotsUntilTheyReturn(t *testing.T) {
 	close(release)
 	if err := limiter.runBlocking(context.Background(), succeed); err != nil {
 		t.Errorf("a call after the others had ended returned %v", err)
+	}
+}
+
+func TestServerRunsHundredsOfSlowCallsAtOnce(t *testing.T) {
+	const callCount = 700
+	server, err := StartCacheServer("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	var started sync.WaitGroup
+	started.Add(callCount)
+	results := make(chan error, callCount)
+	for index := 0; index < callCount; index++ {
+		go func() {
+			results <- server.calls.runBlocking(context.Background(), func() error {
+				started.Done()
+				started.Wait()
+				return nil
+			})
+		}()
+	}
+	for index := 0; index < callCount; index++ {
+		if err := <-results; err != nil {
+			t.Fatal(err)
+		}
 	}
 }

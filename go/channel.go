@@ -76,7 +76,7 @@ func OpenChannel(options ChannelOptions) (*Channel, error) {
 	if err != nil {
 		return nil, err
 	}
-	channel := &Channel{calls: newCallLimiter(0), pending: map[C.uint64_t]*operation{}}
+	channel := &Channel{calls: newServiceCallLimiter(), pending: map[C.uint64_t]*operation{}}
 	if channel.mailbox, err = newMailbox[*operation](); err != nil {
 		return nil, err
 	}
