@@ -8,3 +8,6 @@ shared a factor with four, the same allocations were skipped in every round. The
 **Fix.** The cursor advances with each attempt, and the next tick starts with the next switch.
 
 **Test.** `ShortSliceSeeds/SimulationTest`, which fails without the fix.
+
+**Still open: B1019.** With seed 13000007, the drain of an elastic allocation never ends although another switch has room. Letting the search for room run whenever its attempt
+had begun within the slice did not help, and was undone. The cause is unknown.

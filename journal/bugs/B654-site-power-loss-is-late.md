@@ -10,3 +10,8 @@ The last allocations wait for moves of neighbors, of which the leader runs one a
 **Tried.** [B653](B653-mass-loss-stalls-the-leader.md) ended the elections. Placing the largest allocations first saves 0.5 simulated seconds.
 
 **Next.** Repeat it on hosts without steal, and profile the leader. Move several neighbors at once.
+
+**After the bounded work.** `liveness_bench --switches 2048` tells all 7,697 allocations after 1.38 simulated seconds and serves them after 2.77. The ledger's thread needs 0.8 s of
+a busy host's core until the last notice, and 3.2 s more until all serve. Simulated time omits that. So the leader's work alone does not explain a `lost` after 8 s, but could use up the
+0.6 s of margin, and half a core would double it. That neither confirms nor refutes steal as the cause. A run of real processes at this size, or of B655 and B469, was not tried: the
+only machine had a load average of 70 to 200.
