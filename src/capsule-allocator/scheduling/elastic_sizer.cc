@@ -138,7 +138,9 @@ void ElasticSizer::ApplyShare(Visit& visit, size_t index) {
     return;
   }
   const RecordPointer record = state_.allocations().Find(input.id);
-  const bool is_share_current = record && AcceptsPlacements(state_, cursor_) &&
+  // A lost allocation can still hold revoked blocks of the switch.
+  const bool is_share_current = record && record->has_primary() &&
+                                AcceptsPlacements(state_, cursor_) &&
                                 state_.memory().HasResident(cursor_, input.id) &&
                                 CountWords(record->spec().tables()) == word_count &&
                                 record->spec().desired_word_count() == spec.desired_word_count();
