@@ -7,4 +7,4 @@ its share was current. The growth then looked up switch 0.
 
 **Fix.** That check requires a primary.
 
-**Test.** That seed aborts without the fix.
+**Test.** That seed is among the `ShortSliceSeeds`, and aborts without the fix.

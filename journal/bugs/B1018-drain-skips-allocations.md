@@ -9,5 +9,5 @@ shared a factor with four, the same allocations were skipped in every round. The
 
 **Test.** `ShortSliceSeeds/SimulationTest`, which fails without the fix.
 
-**Still open: B1019.** With seed 13000007, the drain of an elastic allocation never ends although another switch has room. Letting the search for room run whenever its attempt
-had begun within the slice did not help, and was undone. The cause is unknown.
+**B1019** had the same source. With seed 13000007, the drain of an elastic allocation never ended. The drain and the search for room shared one slice, which the drain had
+always used up. A second check of that slice did not help. Each now has its own, and that seed is a test.

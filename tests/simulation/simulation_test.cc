@@ -34,7 +34,9 @@ INSTANTIATE_TEST_SUITE_P(FencingSeeds, SimulationTest,
 INSTANTIATE_TEST_SUITE_P(ShortSliceSeeds, SimulationTest,
                          testing::Values<int>(kFirstShortSliceSeed + kFirstShardSeed,
                                               kFirstShortSliceSeed + kFirstShardSeed + 4,
-                                              kFirstShortSliceSeed + kFirstElasticSeed));
+                                              kFirstShortSliceSeed + kFirstElasticSeed,
+                                              kFirstShortSliceSeed + kFirstElasticSeed + 7,
+                                              kFirstShortSliceSeed + kFirstElasticSeed + 403));
 
 class ConsolidationSimulationTest : public testing::TestWithParam<int> {};
 

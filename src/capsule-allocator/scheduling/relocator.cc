@@ -128,7 +128,7 @@ void Relocator::DrainSwitch(SwitchId switch_id) {
   AllocationId cursor = drains_[switch_id].cursor;
   for (const AllocationId id :
        TakeNextIds(index.GetSwitchUsage(switch_id).ids, cursor, kMaxConcurrentDrainMoves)) {
-    if (!CanStartDrainMove(switch_id) || slice_.IsOver()) return;
+    if (!CanStartDrainMove(switch_id) || drain_slice_.IsOver()) return;
     // The next tick continues after the last allocation and switch that were tried.
     drains_[switch_id].cursor = id;
     last_drained_switch_id_ = switch_id;

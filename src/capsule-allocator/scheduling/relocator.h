@@ -150,6 +150,8 @@ class Relocator {
   AllocationId search_cursor_ = 0;
   RelocationPlans plans_{context_, state_};
   WorkSlice slice_{context_.options, context_.work};
+  // A drain must not use up `slice_`, or the search for its allocation would never start.
+  WorkSlice drain_slice_{context_.options, context_.work};
   // By tenant ID and name: those that no rack had room for since the last cleanup.
   std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
   // What is left of this tick's work.
