@@ -231,6 +231,40 @@ TEST_F(LaneChannelTest, CapsuleThatNeedsUdpTakesItAndLaterOnesReturn) {
   EXPECT_THAT(AwaitCapsule().arguments, ElementsAre(2));
 }
 
+// B1041. The switch refuses the first 4 capsules for at least 1.2 timeouts.
+TEST_F(LaneChannelTest, CapsulesWaitForAFullEndpointWhileItAnswersOthers) {
+  OpenChannel({.timeout = 2s});
+  program_ = Program::Assemble(".argument key\nforward 0").value();
+  constexpr Word kRefusedCount = 4;
+  for (Word index = 0; index < kRefusedCount; ++index) Submit(index);
+  const TimePoint end_time = Clock::now() + 2400ms;
+  while (channel_->GetPendingCount() > 0) {
+    const bool is_full = Clock::now() < end_time;
+    if (is_full) Submit(kRefusedCount);
+    for (const LaneRequest& request : lane_->ReadCapsules()) {
+      const bool is_refused = is_full && request.arguments[0] < kRefusedCount;
+      lane_->Reply(request, is_refused ? ReplyStatus::kBusy : ReplyStatus::kOk, {},
+                   wire::kEndpointFlag);
+    }
+    for (const Completion& completion : channel_->Poll(10ms))
+      ASSERT_EQ(completion.outcome, Outcome::kEndpointReplied);
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+TEST_F(LaneChannelTest, CapsulesForAFullEndpointExpireIfItAnswersNone) {
+  OpenChannel({.timeout = 2s});
+  program_ = Program::Assemble(".argument key\nforward 0").value();
+  for (Word index = 0; index < 200; ++index) Submit(index);
+  ASSERT_TRUE(WaitUntil([&] {
+    for (const LaneRequest& request : lane_->ReadCapsules())
+      lane_->Reply(request, ReplyStatus::kBusy, {}, wire::kEndpointFlag);
+    for (const Completion& completion : channel_->Poll(10ms))
+      EXPECT_EQ(completion.outcome, Outcome::kUnavailable);
+    return channel_->GetPendingCount() == 0;
+  }));
+}
+
 TEST_F(LaneChannelTest, IdempotentCapsuleIsRepeatedOnlyOnceTheSwitchHasHandledIt) {
   Submit(1, {.idempotent = true});
   EXPECT_TRUE(channel_->Poll(100ms).empty());

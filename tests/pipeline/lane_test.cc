@@ -277,7 +277,9 @@ TEST_F(PipelineLaneTest, AFullEndpointOnAnotherHostHoldsUpALaneBrieflyAndCausesU
   EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
   AdvanceTime(LaneTable::kMaxEndpointWait / 2);
   EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
-  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kBusy);
+  const wire::ReplyHeader refusal = channel_.ReceiveOnlyFrame().reply;
+  EXPECT_EQ(refusal.status, ReplyStatus::kBusy);
+  EXPECT_EQ(refusal.flags, wire::kEndpointFlag);
   EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kBusy);
   EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(executed_count + 1));
   AdvanceTime(LaneTable::kRelayedEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));

@@ -181,18 +181,21 @@ wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::Caps
       return FrameResult::kMalformed;
     }
     ReplyStatus status = CheckServing(*request.target, entry->bounds);
+    uint8_t refusal_flags = 0;
     if (status == ReplyStatus::kOk && known->summary.has_forward &&
         (now_ >= entry->endpoint_check_time || lane.has_expired)) [[unlikely]] {
       const auto verdict = CheckEndpoints(*entry, lane, (header.flags() & lane::kOneWayFlag) != 0);
       if (!verdict) return FrameResult::kBlocked;
       status = *verdict;
+      // The channel tells a full endpoint from a paused allocation by this flag.
+      if (status == ReplyStatus::kBusy) refusal_flags = wire::kEndpointFlag;
     }
     ParsedProgram program{&known->program(), &known->summary};
     if (status == ReplyStatus::kOk) status = CheckCapsule(*request.header, &program, *entry);
     if (status == ReplyStatus::kOk) [[likely]] {
       StartCapsule(request, program, *entry, lane.peer(), origin, /*has_repeats=*/false);
     } else {
-      AnswerUnexecuted(*request.header, status, *entry, lane.peer());
+      AnswerUnexecuted(*request.header, status, *entry, lane.peer(), refusal_flags);
     }
   } else if (const AllocationEntry* denied = allocations_.Find(request.target->allocation_id);
              denied != nullptr && denied->bounds.tenant_id == lane.tenant_id &&

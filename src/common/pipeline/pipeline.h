@@ -274,7 +274,7 @@ class Pipeline {
   // In these, `entry` is null for a request that is not authenticated.
   void AnswerUnauthenticated(const wire::RequestView& request, ReplyStatus status, Address client);
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
-                        AllocationEntry& entry, Address client);
+                        AllocationEntry& entry, Address client, uint8_t flags = 0);
   // For a capsule whose datagram the sender table has not admitted.
   void AnswerUnadmitted(const wire::RequestView& request, AllocationEntry* entry, Address client);
   // Sends what the first copy of the capsule caused. Returns whether that includes a reply.

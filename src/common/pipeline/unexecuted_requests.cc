@@ -65,12 +65,13 @@ void Pipeline::AnswerUnauthenticated(const wire::RequestView& request, ReplyStat
 }
 
 void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
-                                AllocationEntry& entry, Address client) {
+                                AllocationEntry& entry, Address client, uint8_t flags) {
   const auto counter = GetCounter(status);
   if (header.IsCapsule() || (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {
     Count(&entry, counter);
   }
   wire::ReplyHeader reply = MakeReplyHeader(header, status);
+  reply.flags |= flags;
   // Without a lease the epoch may have been superseded, so the switch does not state one.
   if (status != ReplyStatus::kNoLease) {
     reply.epoch = entry.bounds.epoch;

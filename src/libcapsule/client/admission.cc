@@ -54,9 +54,31 @@ void Admission::RecordShortage(Flow& flow, TimePoint now) const {
 void Admission::Hold(uint32_t slot_index) {
   Flow& flow = *capsules_[slot_index].flow;
   held_slots_[&flow].push_back(slot_index);
+  RecordHeldCapsule(flow);
+}
+
+void Admission::HoldRefusedCapsule(uint32_t slot_index, TimePoint now) {
+  Flow& flow = *capsules_[slot_index].flow;
+  held_slots_[&flow].push_front(slot_index);
+  RecordHeldCapsule(flow);
+  flow.credits.RecordFullEndpoint(flow.CountInFlight(), now);
+}
+
+void Admission::RecordHeldCapsule(Flow& flow) {
   ++flow.held_count;
   next_deadline_ = std::min(next_deadline_, flow.credits.GetIntervalEnd());
   capsules_.ScheduleWork(next_deadline_);
+}
+
+bool Admission::ExpireHeldCapsule(uint32_t slot_index, TimePoint now) {
+  CapsuleSlot& slot = capsules_[slot_index];
+  if (slot.progress.has_start_time) {
+    const TimePoint start_time =
+        std::max(slot.start_time.Expand(now), slot.flow->credits.reply_time());
+    slot.start_time = CompactTime(start_time);
+    if (now >= start_time + capsules_.options().timeout) slot.flow->timeout_time = now;
+  }
+  return capsules_.ExpireQueuedCapsule(slot_index, now);
 }
 
 void Admission::ReleaseHeldCapsules(TimePoint now) {
@@ -67,7 +89,7 @@ void Admission::ReleaseHeldCapsules(TimePoint now) {
     // Without a switch they reach no endpoint's queue, or they bypass it in order to reach one.
     const bool releases_all = !flow->IsCurrent() || !flow->route.IsSwitchAvailable();
     for (; !slot_indexes.empty(); slot_indexes.pop_front()) {
-      if (!capsules_.ExpireQueuedCapsule(slot_indexes.front(), now)) {
+      if (!ExpireHeldCapsule(slot_indexes.front(), now)) {
         if (!releases_all && flow->CountInFlight() >= flow->credits.limit()) break;
         dispatcher_.Dispatch(slot_indexes.front());
       }

@@ -28,6 +28,9 @@ class Admission {
 
   // Keeps the capsule until its flow has a credit. Its timeout runs only if others time out.
   void Hold(uint32_t slot_index);
+  // The same for one that a full endpoint has refused, and of which no attempt may have executed.
+  // It precedes the others, and each reply to its flow restarts its timeout.
+  void HoldRefusedCapsule(uint32_t slot_index, TimePoint now);
   bool HasHeldCapsules() const { return !held_slots_.empty(); }
   // Dispatches the held capsules that have a credit.
   void ReleaseHeldCapsules(TimePoint now);
@@ -38,11 +41,14 @@ class Admission {
   bool HasFreeSlot(Flow& flow, bool is_follow_up) const;
   // Records that a capsule of `flow` finds no credit.
   void RecordShortage(Flow& flow, TimePoint now) const;
+  void RecordHeldCapsule(Flow& flow);
+  // Completes the capsule if it has waited too long, and returns whether it did.
+  bool ExpireHeldCapsule(uint32_t slot_index, TimePoint now);
 
   PendingCapsules& capsules_;
   const FlowTable& flows_;
   Dispatcher& dispatcher_;
-  // Oldest first, and never empty.
+  // In the order of their release, and never empty.
   absl::flat_hash_map<Flow*, std::deque<uint32_t>> held_slots_;
   TimePoint next_deadline_ = TimePoint::max();
 };

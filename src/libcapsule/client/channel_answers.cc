@@ -27,6 +27,11 @@ void Channel::Impl::HandleRefusal(uint32_t slot_index, const wire::ReplyView& re
     if (header.status != ReplyStatus::kUnknownSender) ++capsules_.counters().duplicate_replies;
   } else if (is_in_lane && header.status == ReplyStatus::kNeedsUdp) {
     lanes_.HandleUdpRequest(slot_index, now);
+  } else if (is_in_lane && header.status == ReplyStatus::kBusy &&
+             (header.flags & wire::kEndpointFlag) != 0 && slot.progress.unanswered_count == 0) {
+    lanes_.CancelAttempt(slot);
+    slot.progress.status = ReplyStatus::kBusy;
+    admission_.HoldRefusedCapsule(slot_index, now);
   } else if (header.status < ReplyStatus::kDuplicate) {
     is_in_lane ? lanes_.EndAttempt(slot)
                : datagrams_.EndAnsweredAttempt(slot, header, source.address, now);

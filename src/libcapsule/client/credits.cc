@@ -51,6 +51,11 @@ void Credits::RecordOverdueCapsule(const Usage& usage, TimePoint now) {
   limit_ = kMinCredits;
 }
 
+void Credits::RecordFullEndpoint(uint32_t in_flight_count, TimePoint now) {
+  limit_ = std::min(limit_, std::max(in_flight_count, kMinCredits));
+  endpoint_reply_time_ = now;
+}
+
 bool Credits::IsSilent(TimePoint last_poll_time, TimePoint now) {
   if (!std::exchange(has_checked_silence_, true)) reply_time_ = std::max(reply_time_, now);
   return last_poll_time >= reply_time_ + kMinSilenceDuration;

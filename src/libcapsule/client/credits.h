@@ -43,6 +43,7 @@ class Credits {
 
   uint32_t limit() const { return limit_; }
   bool is_congested() const { return is_congested_; }
+  TimePoint reply_time() const { return reply_time_; }
   // When Update is due.
   TimePoint GetIntervalEnd() const { return interval_end_time_; }
 
@@ -74,6 +75,9 @@ class Credits {
   // A switch that answers probes has left a capsule unread for the path's timeout, or unanswered
   // for the capsule's. Behind such a queue no reply may come in time to show it.
   void RecordOverdueCapsule(const Usage& usage, TimePoint now);
+  // A switch has refused a capsule for an endpoint that still reads, but has room for no more than
+  // the other `in_flight_count`.
+  void RecordFullEndpoint(uint32_t in_flight_count, TimePoint now);
   // No capsule is pending, so none is in a queue. In overload that happens whenever one poll reads
   // the replies of all credits, so a congestion with a recent shortage lasts.
   void RecordEmptyPath() {
@@ -136,7 +140,8 @@ class Credits {
   // The replies since `hold_start_time_`, while capsules have been held at each Update.
   uint32_t hold_reply_count_ = 0;
   std::optional<TimePoint> hold_start_time_;
-  // Of the last reply that an endpoint did not defer, or of the start of the shortage.
+  // Of the last reply that an endpoint did not defer, of the last RecordFullEndpoint, or of the
+  // start of the shortage.
   TimePoint endpoint_reply_time_;
   // Of the last two intervals with such a reply: how long the capsules in flight take at that
   // interval's rate, or 0 without a shortage.

@@ -201,13 +201,18 @@ void LaneTransport::HandleUdpRequest(uint32_t slot_index, TimePoint now) {
   TakeBackAttempt(slot_index);
 }
 
-void LaneTransport::TakeBackAttempt(uint32_t slot_index) {
-  CapsuleSlot& slot = capsules_[slot_index];
+void LaneTransport::CancelAttempt(CapsuleSlot& slot) {
   EndAttempt(slot);
   // No answer to it can follow, so the next attempt may have its number.
-  if (--slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk)
-    slot.progress.has_start_time = false;
+  --slot.progress.attempt_count;
   --capsules_.counters().sent;
+}
+
+void LaneTransport::TakeBackAttempt(uint32_t slot_index) {
+  CapsuleSlot& slot = capsules_[slot_index];
+  CancelAttempt(slot);
+  if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk)
+    slot.progress.has_start_time = false;
   dispatcher_.Dispatch(slot_index);
 }
 

@@ -125,6 +125,8 @@ class LaneTransport {
     --attempt_count_;
     old_attempt_count_ -= slot.check_number != check_number_ ? 1 : 0;
   }
+  // Ends an attempt that the switch has not executed and never will, as if it had not been sent.
+  void CancelAttempt(CapsuleSlot& slot);
   // The switch has refused the attempt with ReplyStatus::kNeedsUdp.
   void HandleUdpRequest(uint32_t slot_index, TimePoint now);
   bool HasAttempts() const { return attempt_count_ > 0; }
