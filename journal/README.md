@@ -44,6 +44,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Tenants that sleep](sleeping-tenants.md)
 - [Carrying on without the switch](switch-bypass.md)
 - [Timing the Python package and the command line](client-python.md)
+- [One driver for every binding](job-driver.md)
 - [The C API and the Go package](c-api-and-go.md)
 
 ## The ledger and placement
@@ -61,6 +62,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The steps of a resize at full size](resize-steps.md)
 - [Storms of resizes](resize-storms.md)
 - [Placement: block size, switch choice and the one neighbor move](placement.md)
+- [One planner](one-planner.md)
 - [Batched cache reads against Valkey and memcached](peers.md)
 - [Sharded allocations](sharded-allocations.md)
 - [Consolidation: spare switches for large requests](consolidation.md)
@@ -90,6 +92,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [Liveness on a thread of its own](liveness-thread.md)
 - [Telling a crash from silence](crash-and-silence.md)
 - [A switch on an overloaded host](overloaded-hosts.md)
+- [Replacing a leader that cannot work](leader-judge.md)
 - [The node message bus](message-bus.md)
 
 ## The store
