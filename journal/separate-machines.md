@@ -130,6 +130,16 @@ Three alternating runs on 32 idle vCPUs, of 5569e67e and fdfd6570, with up to 2.
 
 So local lanes lost nothing, and the p99 through agents is 0.2 to 1 ms worse. It misses the target of 3 ms.
 
+After the fixes of B882 to B1023, three alternating runs of 5569e67e and e5de49ea, with up to 0.2% steal and no wrong answer:
+
+| Case | 5569e67e | New |
+|---|---|---|
+| Saturation on local lanes, M/s | 24.2, 25.6, 25.3 | 24.5, 25.9, 26.4 |
+| p99 at 4.8 M/s through agents, ms | 3.0, 2.1, 2.4 | 2.8, 2.8, 3.2 |
+| p99 of a resize in that case, ms | 65, 41, 31 | 80, 49, 67 |
+
+The gap through agents is as before. Resizes were slower in all three pairs, which was not investigated.
+
 ## What stands in the way
 
 The tail at 14.4 M/s belongs to a few hosts whose capsules are refused although their network is idle. By reading, the cause is a hot tenant's endpoint, whose ring holds 1,000 to 2,000 forwards for a round trip of 15 ms (B902).
