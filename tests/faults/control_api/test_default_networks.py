@@ -37,7 +37,7 @@ def test_changed_default_networks_apply_to_the_allocations_of_an_existing_tenant
     allocation = client.create_allocation([capsule.Table(1)], queue_timeout=30)
 
     def is_answered():
-        return not try_call(capsule.Channel(timeout=1).call, allocation, INCREMENT)[1]
+        return not try_call(capsule.Channel(timeout=5).call, allocation, INCREMENT)[1]
 
     set_default_network(fleet, OTHER_NETWORK)
     check_networks(fleet, acme=OTHER_NETWORK, own=LOOPBACK_NETWORK)

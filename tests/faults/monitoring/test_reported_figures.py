@@ -86,8 +86,9 @@ def test_recovery_counts_as_few_elections():
 
     # Only a view from after the recovery has this event.
     wait_until(lambda: "every allocation has a new epoch" in fetch_text(fleet, "/api/fleet"), 60)
-    count = read_counter("terms")
-    check_promise(count <= initial_count + MAX_ELECTION_COUNT, f"the count is {count:.0f}")
+    max_count = initial_count + MAX_ELECTION_COUNT
+    is_excessive = poll_until(lambda: read_counter("terms") > max_count, 15, 0.2)
+    check_promise(not is_excessive, f"the count is {read_counter('terms'):.0f}")
     assert read_counter("commits") < 1_000_000
 
 

@@ -77,8 +77,9 @@ def test_rack_add_returns_for_a_rack_with_a_previous_switch():
     upgrade_allocators_and_first_switch(fleet)
     fleet.run_cli("rack", "drain", 2, timeout_s=60)
 
-    switches = fleet.run_cli("rack", "add", 2, timeout_s=60)["switches"]
+    addition = run_in_background(fleet.run_cli, "rack", "add", 2, timeout_s=5)
 
+    switches = addition.result(timeout=8)["switches"]
     assert [(entry["draining"], entry["filling"]) for entry in switches] == [(False, False)]
 
 
