@@ -42,7 +42,7 @@ class LoadShedder {
                                            TimePoint now) {
     // With 0, it is the first attempt of a call whose request ID an earlier call may have used.
     if (previous_attempts.value_or("0") != "0") return "";
-    const absl::Status status = CheckCapacity(now);
+    absl::Status status = CheckCapacity(now);
     if (!status.ok() && !previous_attempts) return status;
     return GetMessage(status);
   }
