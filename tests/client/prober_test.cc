@@ -49,6 +49,14 @@ TEST_F(ProberTest, SilenceIsUnreachableAndNotLost) {
   EXPECT_GT(refresh_count, 0);
 }
 
+// B1042
+TEST_F(ProberTest, NoQueueDelayOutlivesTheProber) {
+  Route& route = *registry.List().at(0)->GetRoute();
+  route.SetPathDelay({.timeout_us = 100'000, .queue_delay_us = 50'000});
+  prober.reset();
+  EXPECT_FALSE(route.GetPathDelay().HasQueue());
+}
+
 TEST_F(ProberTest, RestartedSwitchIsUnreachable) {
   const Notice notice = AwaitNotice(source, ReplyStatus::kUnknownAllocation);
   EXPECT_EQ(notice.kind, NoticeKind::kUnreachable);

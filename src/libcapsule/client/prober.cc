@@ -86,8 +86,15 @@ class Prober::Impl {
       paths_.FinishRound();
       ReportRound();
     }
-    // Handles outlive the prober, and nothing else would end their silence.
-    for (const auto& tracker : registry_.List()) tracker->ClearSilence();
+    // Handles outlive the prober, and nothing else would end their silence or their queue delay,
+    // behind which a read bypasses only a switch that misses probes.
+    for (const auto& tracker : registry_.List()) {
+      tracker->ClearSilence();
+      Route& route = *tracker->GetRoute();
+      PathDelay delay = route.GetPathDelay();
+      delay.queue_delay_us = 0;
+      route.SetPathDelay(delay);
+    }
   }
 
   void PrepareRound() {

@@ -1,12 +1,14 @@
 """The libraries beside a program's signals, children, other libraries and resource limits."""
 
 import os
+import queue
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
-from harness import BINARY_DIRECTORY, Fleet, check_promise, start_fleet, start_python
+from harness import BINARY_DIRECTORY, Fleet, check_promise, known_bug, start_fleet, start_python
 from harness.go_programs import build_go_program
 
 import capsule
@@ -195,3 +197,19 @@ def test_expired_go_calls_hold_bounded_thread_count():
     environment = os.environ | {"CAPSULE_PROFILE": fleet.profile}
     thread_count = int(subprocess.check_output([build_go_program(GO_SOURCE)], env=environment))
     check_promise(thread_count < 500, f"600 expired calls hold {thread_count} threads")
+
+
+@known_bug("B1043")
+def test_child_of_notice_callback_has_sigterm_unblocked():
+    source = "import signal; print(signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []))"
+    fleet, outputs = start_fleet(1, allocator_count=1), queue.Queue()
+
+    def run_child(_notice):
+        outputs.put(subprocess.check_output([sys.executable, "-c", source], text=True))
+
+    with capsule.Client(fleet.profile, timeout=60, on_notice=run_child) as client:
+        allocation = client.create_allocation([capsule.Table(row_count=16)])
+        operator = fleet.connect_client(timeout=60)
+        operator.delete_allocation(operator.open_allocation(allocation.id))
+        output = outputs.get(timeout=60)
+    check_promise(output == "False\n", "the child has SIGTERM blocked")
