@@ -163,7 +163,10 @@ TEST(HeavyHitterReportTest, LightKeyDisplacesNoHeavyKeyBetweenTheSlicesOfAGrowth
 }
 
 TEST(HeavyHitterReportTest, ListsStringKeysWholeAfterAResize) {
-  SimulatedSwitch simulated(HeavyHitters::MakeTables(50000, 3, 104).value());
+  std::vector<TableSpec> tables = HeavyHitters::MakeTables(50000, 3, 104).value();
+  // With a random hash secret, two keys can share a candidate row, which lists only one of them.
+  tables[1].name = "sketch:000102030405060708090a0b0c0d0e0f";
+  SimulatedSwitch simulated(tables);
   const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
   const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
   const std::vector<std::string> keys = {"", "a", std::string("a\0", 2), std::string(104, '\xff')};
