@@ -190,9 +190,15 @@ def test_heavy_hitters_count_every_key_of_a_throttled_batch(
 
 def test_heavy_hitters_take_string_keys_with_a_weight_each(client: capsule.Client) -> None:
     word_count = capsule.HeavyHitters.get_word_count(0.001, key_bytes=16)
-    allocation = client.create_allocation(
-        capsule.HeavyHitters.make_tables(word_count, key_bytes=16)
+    tables = capsule.HeavyHitters.make_tables(word_count, key_bytes=16)
+    # With a random hash secret, two keys can share a candidate row, which lists only one of them.
+    tables[1] = capsule.Table(
+        tables[1].row_count,
+        policy=tables[1].policy,
+        array_count=tables[1].array_count,
+        name="sketch:000102030405060708090a0b0c0d0e0f",
     )
+    allocation = client.create_allocation(tables)
     hitters = capsule.HeavyHitters(allocation, timeout=TIMEOUT_S)
     hitters.add_many([bytes(16), "é", 7, "é"], [100, 20, 1, 30])
     for keys, weights in [([1, 2], [1]), ([1, "k" * 17], 1), ([1, 2], [1, 2**32])]:
