@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Fails if ctest skipped a test, or ran none with one of the given name prefixes.
+"""Fails if a test failed or was skipped, or if ctest ran none with one of the given name prefixes.
 
 Some tests skip themselves where the kernel refuses ptrace or a network namespace. That suits a
 developer's machine, but in CI it would leave the promises unchecked. A few history scenarios may
@@ -19,6 +19,14 @@ REQUIRED_CPU_FLAGS = {
     "ModelTest.GroupsEqualSerialExecutionWithAvx512": AVX512_FLAGS,
 }
 MAX_INCONCLUSIVE_COUNT = 8
+MAX_OUTPUT_LENGTH = 7000
+
+
+def shorten_output(output: str) -> str:
+    """Keeps both ends: pytest reports the cause before the logs, and GoogleTest after them."""
+    if len(output) <= MAX_OUTPUT_LENGTH:
+        return output
+    return f"{output[: MAX_OUTPUT_LENGTH // 2]}\n[...]\n{output[-MAX_OUTPUT_LENGTH // 2 :]}"
 
 
 def main() -> None:
@@ -43,6 +51,9 @@ def main() -> None:
             print(f"{name} was inconclusive: repeat it on an idle machine")
         elif skip_by_output is not None and REQUIRED_CPU_FLAGS.get(name, set()) - cpu_flags:
             print(f"{name} needs another processor")
+        elif case.attrib["status"] == "fail":
+            output = shorten_output(case.findtext("system-out", ""))
+            errors.append(f"{output}{name} failed")
         elif case.attrib["status"] != "run":
             errors.append(f"{name} did not run")
     if inconclusive_count > MAX_INCONCLUSIVE_COUNT:

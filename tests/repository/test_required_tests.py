@@ -19,6 +19,7 @@ VECTOR_TEST = "ModelTest.GroupsEqualSerialExecutionWithAvx"
     [
         ({}, "Passed.", ""),
         ({}, "Renamed.", "no test name starts with Renamed."),
+        ({"Failed.a": "echo cause && exit 1"}, "Passed.", "cause\nFailed.a failed"),
         ({"ByCode.a": "exit 77"}, "Passed.", "ByCode.a did not run"),
         ({"ByOutput.a": "echo SKIPPED"}, "Passed.", "ByOutput.a did not run"),
         ({f"{VECTOR_TEST}512": "echo SKIPPED"}, "Passed.", ""),
@@ -32,11 +33,11 @@ VECTOR_TEST = "ModelTest.GroupsEqualSerialExecutionWithAvx"
         ),
     ],
 )
-def test_fails_for_a_skipped_or_missing_test(tmp_path, commands, prefix, expected_error):
+def test_fails_for_a_failed_skipped_or_missing_test(tmp_path, commands, prefix, expected_error):
     tests = ({"Passed.a": "true"} | commands).items()
     text = "".join(TEST_TEMPLATE.format(name=name, command=command) for name, command in tests)
     (tmp_path / "CTestTestfile.cmake").write_text(text)
-    subprocess.run(["ctest", "--test-dir", tmp_path, "--output-junit", "results.xml"], check=True)
+    subprocess.run(["ctest", "--test-dir", tmp_path, "--output-junit", "results.xml"])
     (tmp_path / "cpuinfo").write_text("flags : avx2 bmi1 bmi2")
     command = [SCRIPT, tmp_path / "results.xml", prefix, "--cpuinfo", tmp_path / "cpuinfo"]
     result = subprocess.run(command, capture_output=True, text=True)
