@@ -1,6 +1,7 @@
 #include "agent/agent.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
@@ -9,6 +10,7 @@
 
 #include "base/descriptor_limit.h"
 #include "lane/unix_socket.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::agent {
 namespace {
@@ -38,12 +40,8 @@ Value GetSocketOption(const FileDescriptor& socket, int name) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(const Options& options) {
-  const std::filesystem::path directory = options.socket_path.parent_path();
-  if (mkdir(directory.c_str(), 0755) == 0) chmod(directory.c_str(), 0755);
-  FileDescriptor listener = lane::ListenAt(options.socket_path);
-  if (!listener.is_open())
-    return MakeErrnoError("cannot listen at {}", options.socket_path.string());
-  std::unique_ptr<Agent> agent(new Agent(std::move(listener), options));
+  std::unique_ptr<Agent> agent(new Agent(options));
+  CAPSULE_RETURN_IF_ERROR(agent->listener_.status());
   while (agent->threads_.size() < options.thread_count) {
     auto thread =
         relay::RelayThread::Start(relay::Relay::Kind::kAgent, options.busy_poll_duration,
@@ -54,19 +52,21 @@ absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(const Options& options) {
   return agent;
 }
 
-Agent::Agent(FileDescriptor listener, const Options& options)
-    : options_(options), listener_(std::move(listener)), max_lane_count_(GetMaxLaneCount()) {}
-
-Agent::~Agent() { unlink(options_.socket_path.c_str()); }
+Agent::Agent(const Options& options)
+    : options_(options),
+      listener_(options.socket_path, /*creates_directory=*/true),
+      max_lane_count_(GetMaxLaneCount()) {}
 
 void Agent::Run(const std::stop_token& stop_token) {
   const FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
   const std::stop_callback callback(stop_token, [&] { eventfd_write(stop_event.get(), 1); });
   while (!stop_token.stop_requested()) {
-    std::vector<pollfd> requests = {{listener_.get(), POLLIN, 0}, {stop_event.get(), POLLIN, 0}};
+    CheckSocketPath();
+    std::vector<pollfd> requests = {{listener_.socket().get(), POLLIN, 0},
+                                    {stop_event.get(), POLLIN, 0}};
     for (const PendingClient& pending : pending_clients_)
       requests.push_back({pending.client.connection.get(), POLLIN, 0});
-    poll(requests.data(), requests.size(), /*timeout=*/-1);
+    wire::WaitForEvents(requests, lane::PathListener::kCheckInterval);
     const pollfd* request = requests.data() + 2;
     std::erase_if(pending_clients_, [&](PendingClient& pending) {
       if (request++->revents == 0) return false;
@@ -77,13 +77,22 @@ void Agent::Run(const std::stop_token& stop_token) {
   }
 }
 
+void Agent::CheckSocketPath() {
+  if (!listener_.CheckPath(Clock::now())) return;
+  if (listener_.status().ok()) {
+    spdlog::warn("the socket {} was removed; listening there again", options_.socket_path.string());
+  } else {
+    spdlog::warn("{}; this agent gets no new lanes meanwhile", GetMessage(listener_.status()));
+  }
+}
+
 void Agent::AcceptClient() {
   absl::erase_if(reservations_, [](const auto& entry) { return entry.second.expired(); });
   size_t total_count = 0;
   for (const auto& [owner, reservation] : reservations_) total_count += reservation.use_count();
   FileDescriptor connection(
       total_count < max_lane_count_
-          ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)
+          ? accept4(listener_.socket().get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)
           : -1);
   if (!connection.is_open()) return std::this_thread::sleep_for(kAcceptRetryInterval);
   // An accepted Unix socket belongs to the network namespace of its peer.

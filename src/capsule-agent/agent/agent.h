@@ -11,6 +11,7 @@
 
 #include "agent/link_log.h"
 #include "agent/link_quota.h"
+#include "lane/path_listener.h"
 #include "lane/socket_directory.h"
 #include "relay/reach_proof.h"
 #include "relay/relay_thread.h"
@@ -30,8 +31,6 @@ class Agent {
 
   // Creates the directory of the socket if it is missing. Fails if another agent listens there.
   static absl::StatusOr<std::unique_ptr<Agent>> Open(const Options& options);
-  // Removes the socket.
-  ~Agent();
 
   void Run(const std::stop_token& stop_token);
 
@@ -44,8 +43,9 @@ class Agent {
     Owner owner;
   };
 
-  Agent(FileDescriptor listener, const Options& options);
+  explicit Agent(const Options& options);
 
+  void CheckSocketPath();
   void AcceptClient();
   void HandleRequest(PendingClient pending);
   // Whether the connections of `owner` and of its user are within their shares.
@@ -53,7 +53,7 @@ class Agent {
   void Discard(relay::LaneClient client);
 
   const Options options_;
-  const FileDescriptor listener_;
+  lane::PathListener listener_;
   const size_t max_lane_count_;
   const relay::ReachSecretSource secret_source_;
   // Each connection holds a reference to the entry of its owner, until its files are closed.

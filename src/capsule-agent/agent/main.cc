@@ -6,6 +6,7 @@
 
 #include "agent/agent.h"
 #include "base/process.h"
+#include "base/scheduling.h"
 #include "base/status.h"
 #include "fleet/logging.h"
 
@@ -15,8 +16,7 @@ namespace {
 uint32_t CountDefaultThreads() {
   constexpr size_t kCoresPerThread = 8;
   constexpr size_t kMaxThreadCount = 4;
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
-                            kMaxThreadCount);
+  return std::clamp<size_t>(capsule::CountAvailableCores() / kCoresPerThread, 1, kMaxThreadCount);
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ int main(int argc, char** argv) {
   options.thread_count = CountDefaultThreads();
   app.add_option("--threads", options.thread_count,
                  "Threads among which the switches are divided (default: one for every 8 "
-                 "cores, from 1 to 4)")
+                 "cores that it may run on, from 1 to 4)")
       ->check(CLI::Range(1, 64));
   uint32_t busy_poll_us = options.busy_poll_duration / std::chrono::microseconds(1);
   app.add_option("--busy-poll-us", busy_poll_us, "As for capsule-switch")

@@ -26,11 +26,6 @@ constexpr size_t kLowPriorityMessageCount = wire::Outbox::kMaxDestinations;
 // A third of the normal weight. SCHED_IDLE would deny a tenant its rate on a busy machine.
 constexpr int kLowPriorityNiceIncrement = 5;
 
-uint32_t CountAvailableCores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
-
 // Of the calling thread, and of those that it starts. A refusal only costs the neighbors latency.
 void LowerPriority() {
   const sched_param parameters = {};

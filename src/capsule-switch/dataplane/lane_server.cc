@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sodium/randombytes.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/descriptor_limit.h"
@@ -51,8 +52,8 @@ LaneServer::LaneServer(wire::UdpSocket& socket, Address public_address, Notifier
       socket_name_(GenerateRandomValue<uint64_t>()),
       ticket_key_(GenerateRandomValue<lane::Key>()),
       listener_(lane::Listen(socket_name_)),
-      mountable_path_(lane::GetSwitchSocketPath(socket.local_address())),
-      mountable_listener_(lane::ListenAt(mountable_path_)),
+      mountable_listener_(lane::GetSwitchSocketPath(socket.local_address()),
+                          /*creates_directory=*/false),
       offers_(kOfferQueueSize),
       challenges_(max_lane_count_),
       new_lanes_(max_lane_count_),
@@ -63,7 +64,6 @@ LaneServer::~LaneServer() {
   is_stopping_ = true;
   wakeup_.Notify();
   setup_thread_.join();
-  if (mountable_listener_.is_open()) unlink(mountable_path_.c_str());
 }
 
 void LaneServer::SendOffer(lane::OfferRequest request) {
@@ -88,15 +88,17 @@ uint64_t LaneServer::SignTicket(const lane::Ticket& ticket) const {
 void LaneServer::RunSetup() {
   pthread_setname_np(pthread_self(), "lane-setup");
   std::vector<pollfd> requests;
+  if (!mountable_listener_.status().ok()) LogMountableListener();
   while (!is_stopping_) {
-    requests = {{}, {listener_.get(), POLLIN, 0}, {mountable_listener_.get(), POLLIN, 0}};
+    if (mountable_listener_.CheckPath(Clock::now())) LogMountableListener();
+    requests = {{}, {listener_.get(), POLLIN, 0}, {mountable_listener_.socket().get(), POLLIN, 0}};
     for (const FileDescriptor& connection : pending_connections_) {
       requests.push_back({connection.get(), POLLIN, 0});
     }
     for (const auto& lane : lingering_lanes_) {
       requests.push_back({lane->resources.connection.get(), 0, 0});
     }
-    wakeup_.Wait(requests);
+    wakeup_.Wait(requests, lane::PathListener::kCheckInterval);
 
     const pollfd* request = requests.data() + 3;
     std::erase_if(pending_connections_, [&](FileDescriptor& connection) {
@@ -113,7 +115,7 @@ void LaneServer::RunSetup() {
       socket_.SendDatagram({challenge->first, std::as_bytes(std::span(&challenge->second, 1))});
     while (const std::optional<lane::OfferRequest> offer = offers_.TryPop()) IssueOffer(*offer);
     if (requests[1].revents != 0) AcceptConnections(listener_);
-    if (requests[2].revents != 0) AcceptConnections(mountable_listener_);
+    if (requests[2].revents != 0) AcceptConnections(mountable_listener_.socket());
     while (std::unique_ptr<Lane> lane = closed_lanes_.TryPop().value_or(nullptr)) {
       // The tenant of a held lane got no close frame, and learns of the end by the connection.
       if (!lane->is_held && lane->resources.mapping.CountResidentBytes() > kMaxAbandonedBytes) {
@@ -122,6 +124,15 @@ void LaneServer::RunSetup() {
         Discard({std::move(lane)});
       }
     }
+  }
+}
+
+void LaneServer::LogMountableListener() const {
+  if (const absl::Status& status = mountable_listener_.status(); status.ok()) {
+    spdlog::info("listening for the lanes of containers at {}",
+                 lane::GetSwitchSocketPath(socket_.local_address()).string());
+  } else {
+    spdlog::info("{}; containers get no direct lanes meanwhile", GetMessage(status));
   }
 }
 

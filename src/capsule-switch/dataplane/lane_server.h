@@ -16,6 +16,7 @@
 #include "dataplane/lane.h"
 #include "dataplane/notifier.h"
 #include "dataplane/spsc_queue.h"
+#include "lane/path_listener.h"
 #include "relay/release_queue.h"
 #include "wire/udp_socket.h"
 
@@ -61,6 +62,7 @@ class LaneServer {
 
   uint64_t SignTicket(const lane::Ticket& ticket) const;
   void RunSetup();
+  void LogMountableListener() const;
   void IssueOffer(lane::OfferRequest request);
   void AcceptConnections(const FileDescriptor& listener);
   void HandleClaim(FileDescriptor connection);
@@ -81,9 +83,8 @@ class LaneServer {
   const uint64_t socket_name_;
   const lane::Key ticket_key_;
   const FileDescriptor listener_;
-  // For containers. Closed unless the socket directory exists and is writable.
-  const std::filesystem::path mountable_path_;
-  const FileDescriptor mountable_listener_;
+  // For containers, once the socket directory exists and is writable. The set-up thread's.
+  lane::PathListener mountable_listener_;
   SpscQueue<lane::OfferRequest> offers_;
   SpscQueue<std::pair<Address, lane::AddressChallenge>> challenges_;
   SpscQueue<std::unique_ptr<Lane>> new_lanes_;

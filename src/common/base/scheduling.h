@@ -17,6 +17,12 @@
 
 namespace capsule {
 
+// The number of cores that the calling thread may run on.
+inline uint32_t CountAvailableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
 // Asks for turns of `time_slice`, at least 100 us, when the calling thread competes for a core. The
 // default is about 3 ms. The thread's share of the core stays the same. It needs no privilege, and
 // has no effect before Linux 6.12 or under a real-time policy. New threads inherit it.

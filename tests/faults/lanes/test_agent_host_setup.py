@@ -1,6 +1,7 @@
 """The socket directory and the agent's threads follow the host's set-up."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -8,7 +9,6 @@ import pytest
 from harness import (
     BINARY_DIRECTORY,
     check_promise,
-    known_bug,
     poll_until,
     start_fleet,
     start_process,
@@ -32,7 +32,6 @@ def start_agent(*command_prefix):
     return agent
 
 
-@known_bug("B867")
 def test_switch_that_starts_before_the_socket_directory_exists_gets_its_socket(socket_directory):
     fleet = start_fleet(1, allocator_count=1)
 
@@ -40,26 +39,37 @@ def test_switch_that_starts_before_the_socket_directory_exists_gets_its_socket(s
 
     assert socket_directory.is_dir()
     path = socket_directory / f"switch-{fleet.get_ip('s1')}:{DATA_PORT}"
-    check_promise(poll_until(path.is_socket, 5), f"{path.name} is missing after 5 s")
+    check_promise(poll_until(path.is_socket, 60), f"{path.name} is missing after 60 s")
 
 
-@known_bug("B868")
 def test_exit_of_an_agent_keeps_the_socket_of_its_successor(socket_directory):
     path = socket_directory / "agent"
     old_agent = start_agent()
+    # Otherwise it would restore its socket if the new agent started slowly.
+    old_agent.send_signal(signal.SIGSTOP)
     path.unlink()
     new_agent = start_agent()
     assert path.is_socket()
+    inode = path.stat().st_ino
 
+    old_agent.send_signal(signal.SIGCONT)
     old_agent.terminate()
     old_agent.wait(60)
 
     assert new_agent.poll() is None
-    check_promise(poll_until(path.is_socket, 5), "the running agent has no socket after 5 s")
+    check_promise(path.is_socket() and path.stat().st_ino == inode, "the socket was removed")
+
+
+def test_agent_restores_its_removed_socket_and_logs_that(socket_directory):
+    agent = start_agent()
+
+    (socket_directory / "agent").unlink()
+
+    wait_until((socket_directory / "agent").is_socket, 60)
+    assert "was removed; listening there again" in agent.stdout.readline()
 
 
 # The symptom needs a host with at least 16 cores.
-@known_bug("B869", is_deterministic=False)
 def test_agent_that_is_pinned_to_one_core_starts_one_relay_thread(socket_directory):
     agent = start_agent("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
 
