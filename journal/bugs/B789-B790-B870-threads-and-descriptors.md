@@ -24,4 +24,4 @@ Only the five functions that change no existing object catch it. No other except
 **Tests.** `test_resource_limits.py` fails each call that starts a thread or opens a descriptor in turn, in C++, C, Go, Python and asyncio, and each allocation of those five functions.
 Also `test_host_process.py`, `test_balancer_routes_in_new_epoch_at_thread_limit` and `tests/base/thread_test.cc`.
 
-**Cost.** One more descriptor for each endpoint with lanes. A child that a store starts inherits the blocked signals. Go's runtime still aborts if it gets no thread itself.
+**Cost.** One more descriptor for each endpoint with lanes. A child that a store started inherited the blocked signals, until the fix of B1043. Go's runtime still aborts if it gets no thread itself.

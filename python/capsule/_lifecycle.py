@@ -68,7 +68,8 @@ class Client(_native.Client):
                 return
             try:
                 if notice is not None:
-                    on_notice(notice)
+                    with _native._ProgramSignalScope():
+                        on_notice(notice)
             except Exception:  # A failing callback must not suppress later notices.
                 traceback.print_exc()
 

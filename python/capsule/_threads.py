@@ -6,24 +6,22 @@ import signal
 import threading
 from collections.abc import Callable
 
+from capsule import _native
 from capsule.errors import make_error
-
-_FAULT_SIGNALS = {
-    signal.SIGBUS,
-    signal.SIGFPE,
-    signal.SIGILL,
-    signal.SIGSEGV,
-    signal.SIGSYS,
-    signal.SIGTRAP,
-}
 
 
 def start_daemon_thread(function: Callable[[], None]) -> threading.Thread:
-    """Like the native threads, it blocks every signal but those of its own faults."""
-    thread = threading.Thread(target=function, daemon=True)
+    """Like the native threads, it blocks signals except in a `_ProgramSignalScope`."""
+    inherited_mask = _native._get_inherited_signal_mask()
+
+    def run_function() -> None:
+        _native._set_inherited_signal_mask(inherited_mask)
+        function()
+
+    thread = threading.Thread(target=run_function, daemon=True)
     blocked_signals = signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULT_SIGNALS)
+        _native._block_asynchronous_signals()
         thread.start()
     except RuntimeError as error:
         raise make_error("resource_exhausted", f"cannot start a thread: {error}") from error

@@ -1,4 +1,5 @@
 // Allocation and Client.
+#include "base/signal_mask.h"
 #include "capsule/services/shards.h"
 #include "capsule/services/sizing.h"
 #include "client/allocation_lookup.h"
@@ -220,6 +221,22 @@ NoticeDescriptor OpenNoticeDescriptor(ClosableClient& self) {
       self.Run([](Client& client) { return NoticeQueue::GetQueue(client).OpenDescriptor(); }))};
 }
 
+// The `with` statement of a ProgramSignalScope.
+struct ProgramSignalContext {
+  std::optional<ProgramSignalScope> scope;
+};
+
+void BindSignalMasks(py::module_& module) {
+  module.def("_block_asynchronous_signals", BlockAsynchronousSignals);
+  module.def("_get_inherited_signal_mask", GetInheritedSignalMask);
+  module.def("_set_inherited_signal_mask", SetInheritedSignalMask);
+  py::class_<ProgramSignalContext>(module, "_ProgramSignalScope")
+      .def(py::init())
+      .def("__enter__",
+           [](ProgramSignalContext& self) { RunWithoutGil([&] { self.scope.emplace(); }); })
+      .def("__exit__", [](ProgramSignalContext& self, const py::args&) { self.scope.reset(); });
+}
+
 void BindAllocation(py::module_& module) {
   py::class_<Allocation>(module, "Allocation", "A handle that follows resizes and moves.")
       .def_property_readonly("id", &Allocation::GetId)
@@ -253,6 +270,7 @@ void BindAllocation(py::module_& module) {
 }  // namespace
 
 void BindClient(py::module_& module) {
+  BindSignalMasks(module);
   BindAllocation(module);
   py::class_<NoticeDescriptor>(module, "_NoticeDescriptor")
       .def("fileno", [](const NoticeDescriptor& self) { return self.descriptor->get(); });

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <csignal>
 #include <future>
 
 #include "capsule/channel.h"
@@ -201,6 +202,21 @@ TEST_F(ClientClusterTest, SynchronousCallFromACallbackFailsInsteadOfDeadlocking)
   client().DeleteAllocationAsync(
       1, {}, [&](const auto&) { status.set_value(client().ListAllocations().status()); });
   EXPECT_TRUE(absl::IsFailedPrecondition(status.get_future().get()));
+}
+
+TEST_F(ClientClusterTest, CallbacksOnTheRpcThreadHaveTheSignalMaskOfTheProgram) {
+  const auto is_term_blocked = [] {
+    sigset_t signals;
+    pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+    return sigismember(&signals, SIGTERM) == 1;
+  };
+  ASSERT_FALSE(is_term_blocked());
+  std::array<std::promise<bool>, 2> results;
+  client().DeleteAllocationAsync(1, {},
+                                 [&](const auto&) { results[0].set_value(is_term_blocked()); });
+  Create().RequestUpdate({.metadata = "a"},
+                         [&](const auto&) { results[1].set_value(is_term_blocked()); });
+  for (std::promise<bool>& result : results) EXPECT_FALSE(result.get_future().get());
 }
 
 class ClientTimeoutTest : public ClusterTest {};

@@ -2,12 +2,12 @@
 
 #include <link.h>
 
-#include <csignal>
 #include <memory>
 #include <span>
 #include <system_error>
 
 #include "base/check.h"
+#include "base/signal_mask.h"
 #include "base/status.h"
 
 namespace capsule {
@@ -18,11 +18,13 @@ constexpr size_t kSmallStackBytes = 512 << 10;
 struct ThreadTask {
   const char* name;
   absl::AnyInvocable<void()> body;
+  SignalMask inherited_mask;
 };
 
 void* RunThreadTask(void* argument) {
   const std::unique_ptr<ThreadTask> task(static_cast<ThreadTask*>(argument));
   pthread_setname_np(pthread_self(), task->name);
+  SetInheritedSignalMask(task->inherited_mask);
   task->body();
   return nullptr;
 }
@@ -40,34 +42,23 @@ size_t CountThreadLocalBytes() {
   return byte_count;
 }
 
-// A fault with its signal blocked would end the process without the program's handler.
-sigset_t MakeAsynchronousSignalSet() {
-  sigset_t signals;
-  sigfillset(&signals);
-  for (const int number : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) {
-    sigdelset(&signals, number);
-  }
-  return signals;
-}
-
 }  // namespace
 
 absl::StatusOr<Thread> Thread::Start(const char* name, absl::AnyInvocable<void()> body,
                                      Stack stack) {
   // Only the objects that are loaded with the program count.
   static const size_t kThreadLocalBytes = CountThreadLocalBytes();
-  auto task = std::make_unique<ThreadTask>(ThreadTask{name, std::move(body)});
+  auto task =
+      std::make_unique<ThreadTask>(ThreadTask{name, std::move(body), GetInheritedSignalMask()});
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
   if (stack == Stack::kSmall) {
     pthread_attr_setstacksize(&attributes, kSmallStackBytes + kThreadLocalBytes);
   }
-  const sigset_t signals = MakeAsynchronousSignalSet();
-  sigset_t previous_signals;
-  pthread_sigmask(SIG_SETMASK, &signals, &previous_signals);
+  const SignalMask previous_mask = BlockAsynchronousSignals();
   pthread_t handle{};
   const int error = pthread_create(&handle, &attributes, RunThreadTask, task.get());
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  ExchangeSignalMask(previous_mask);
   pthread_attr_destroy(&attributes);
   if (error != 0) {
     return MakeError(absl::StatusCode::kResourceExhausted,

@@ -20,8 +20,8 @@ class Thread {
     kDefault,
   };
 
-  // The thread blocks every signal but those of its own faults. `name` is a literal of at most 15
-  // characters.
+  // The thread blocks every signal but those of its own faults, except in a ProgramSignalScope.
+  // `name` is a literal of at most 15 characters.
   static absl::StatusOr<Thread> Start(const char* name, absl::AnyInvocable<void()> body,
                                       Stack stack = Stack::kSmall);
 

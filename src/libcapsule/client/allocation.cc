@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "client/allocation_tracker.h"
+#include "client/program_callback.h"
 
 namespace capsule {
 namespace {
@@ -83,7 +84,8 @@ bool Allocation::ConfirmRecord(TimePoint time) const {
 void Allocation::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const {
   if (IsInherited()) return callback(MakeInheritedError("Allocation"));
   const client::UpdateFunction update_function = tracker_->GetUpdateFunction();
-  if (update_function) return update_function(GetId(), update, std::move(callback));
+  if (update_function)
+    return update_function(GetId(), update, client::WrapProgramCallback(std::move(callback)));
   callback(absl::FailedPreconditionError(
       "the allocation handle has no Client; get it from Client::OpenAllocation"));
 }

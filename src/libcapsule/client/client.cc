@@ -13,6 +13,7 @@ namespace capsule {
 namespace {
 
 using client::ConvertResponse;
+using client::WrapProgramCallback;
 
 uint32_t ClampMilliseconds(std::chrono::milliseconds duration) {
   return std::clamp<int64_t>(duration.count(), 0, std::numeric_limits<uint32_t>::max());
@@ -138,6 +139,8 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
                            ResolveAllocators(options.allocator_addresses));
   options.timeout = std::min(options.timeout, client::kMaxClientDuration);
   options.probe_interval = std::min(options.probe_interval, client::kMaxClientDuration);
+  options.on_notice = WrapProgramCallback(std::move(options.on_notice));
+  options.on_slow_call = WrapProgramCallback(std::move(options.on_slow_call));
   const absl::StatusOr<rpc::TlsContext> tls_context =
       rpc::CreateClientTlsContext({options.ca_certificate_pem, "", ""});
   if (!tls_context.ok()) {
@@ -186,12 +189,12 @@ void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions
   request.set_tenant(options.tenant);
   *request.mutable_spec() = client::ToProto(spec);
   request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
-  impl_->CallChange(
-      rpc::kCreateAllocation, request, options,
-      [this, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
-        if (change.ok()) change->allocation = impl_->Open(change->info);
-        callback(std::move(change));
-      });
+  impl_->CallChange(rpc::kCreateAllocation, request, options,
+                    [this, callback = WrapProgramCallback(std::move(callback))](
+                        absl::StatusOr<AllocationChange> change) {
+                      if (change.ok()) change->allocation = impl_->Open(change->info);
+                      callback(std::move(change));
+                    });
 }
 
 void Client::ResizeAllocationAsync(AllocationId id, const std::vector<uint32_t>& row_counts,
@@ -199,14 +202,16 @@ void Client::ResizeAllocationAsync(AllocationId id, const std::vector<uint32_t>&
   auto request = MakeRequest<proto::ResizeAllocationRequest>(id, options);
   request.mutable_row_counts()->Add(row_counts.begin(), row_counts.end());
   request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
-  impl_->CallChange(rpc::kResizeAllocation, request, options, std::move(callback));
+  impl_->CallChange(rpc::kResizeAllocation, request, options,
+                    WrapProgramCallback(std::move(callback)));
 }
 
 void Client::MoveAllocationAsync(AllocationId id, std::optional<SwitchId> switch_id,
                                  const CallOptions& options, ChangeCallback callback) {
   auto request = MakeRequest<proto::MoveAllocationRequest>(id, options);
   if (switch_id) request.set_switch_id(*switch_id);
-  impl_->CallChange(rpc::kMoveAllocation, request, options, std::move(callback));
+  impl_->CallChange(rpc::kMoveAllocation, request, options,
+                    WrapProgramCallback(std::move(callback)));
 }
 
 void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& update,
@@ -230,19 +235,21 @@ void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& upda
   }
   request.set_rotate_token(update.rotate_token);
   request.set_previous_token_ttl_ms(ClampMilliseconds(update.previous_token_ttl));
-  impl_->CallChange(rpc::kUpdateAllocation, request, options, std::move(callback));
+  impl_->CallChange(rpc::kUpdateAllocation, request, options,
+                    WrapProgramCallback(std::move(callback)));
 }
 
 void Client::DeleteAllocationAsync(AllocationId id, const CallOptions& options,
                                    ChangeCallback callback) {
-  impl_->CallChange(
-      rpc::kDeleteAllocation, MakeRequest<proto::DeleteAllocationRequest>(id, options), options,
-      [this, id, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
-        if (const auto tracker = impl_->registry.Find(id); tracker && change.ok()) {
-          tracker->MarkDeleted();
-        }
-        callback(std::move(change));
-      });
+  impl_->CallChange(rpc::kDeleteAllocation,
+                    MakeRequest<proto::DeleteAllocationRequest>(id, options), options,
+                    [this, id, callback = WrapProgramCallback(std::move(callback))](
+                        absl::StatusOr<AllocationChange> change) {
+                      if (const auto tracker = impl_->registry.Find(id); tracker && change.ok()) {
+                        tracker->MarkDeleted();
+                      }
+                      callback(std::move(change));
+                    });
 }
 
 void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
@@ -259,8 +266,8 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
                             (access.snapshot && (access.clear || !access.load.empty())));
   impl_->loop.Call(
       rpc::kAccessMemory, std::move(request), {},
-      [&loop = impl_->loop, id,
-       callback = std::move(callback)](absl::StatusOr<proto::AccessMemoryResult> result) {
+      [&loop = impl_->loop, id, callback = WrapProgramCallback(std::move(callback))](
+          absl::StatusOr<proto::AccessMemoryResult> result) {
         if (!result.ok() || result->hold_id() == 0) return callback(ConvertResponse(result));
         auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
         release.set_epoch(result->epoch());
@@ -373,12 +380,13 @@ absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOp
 void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,
                               const CallOptions& options) {
   impl_->loop.owner().AbortIfInherited("Client");
-  auto subscriber = [options, callback = std::move(callback)](const AllocationInfo& info) {
-    if ((options.tenant.empty() || info.tenant == options.tenant) &&
-        info.tenant.starts_with(options.tenant_prefix)) {
-      callback(info);
-    }
-  };
+  auto subscriber =
+      [options, callback = WrapProgramCallback(std::move(callback))](const AllocationInfo& info) {
+        if ((options.tenant.empty() || info.tenant == options.tenant) &&
+            info.tenant.starts_with(options.tenant_prefix)) {
+          callback(info);
+        }
+      };
   impl_->loop.RunAfter({},
                        [this, subscriber = std::move(subscriber),
                         prefix = options.tenant.empty() ? options.tenant_prefix : options.tenant] {

@@ -14,6 +14,7 @@
 #include "client/client_link.h"
 #include "client/notice_queue.h"
 #include "client/prober.h"
+#include "client/program_callback.h"
 #include "client/proto_conversion.h"
 #include "client/rpc_loop.h"
 #include "client/watcher.h"
@@ -36,7 +37,8 @@ struct Client::Impl {
     }
     auto promise = std::make_shared<std::promise<absl::StatusOr<Result>>>();
     auto future = promise->get_future();
-    start([promise](absl::StatusOr<Result> result) { promise->set_value(std::move(result)); });
+    start(client::LibraryCallback<absl::StatusOr<Result>>{
+        [promise](absl::StatusOr<Result> result) { promise->set_value(std::move(result)); }});
     return future.get();
   }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "capsule/client.h"
+#include "client/program_callback.h"
 
 namespace capsule::client {
 
@@ -24,7 +25,8 @@ class ClientLink {
     }
     client_->UpdateAllocationAsync(
         id, update, {},
-        [callback = std::move(callback)](const auto& change) { callback(change.status()); });
+        LibraryCallback<absl::StatusOr<AllocationChange>>{
+            [callback = std::move(callback)](const auto& change) { callback(change.status()); }});
   }
 
   // Runs `action` unless the client is closed, which waits for it.

@@ -32,9 +32,9 @@ void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
   proto::PutTenantRequest request;
   *request.mutable_tenant() = client::ToProto(tenant);
   request.set_rotate_credential(rotate_credential);
-  impl_->loop.Call(
-      rpc::kPutTenant, request, {},
-      [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
+  impl_->loop.Call(rpc::kPutTenant, request, {},
+                   [callback = client::WrapProgramCallback(std::move(callback))](
+                       const auto& result) { callback(ConvertResponse(result)); });
 }
 
 absl::StatusOr<TenantCredential> Client::PutTenant(const TenantInfo& tenant,
@@ -48,16 +48,17 @@ void Client::DeleteTenantAsync(const std::string& name,
                                std::function<void(absl::Status)> callback) {
   proto::DeleteTenantRequest request;
   request.set_name(name);
-  impl_->loop.Call(
-      rpc::kDeleteTenant, request, {},
-      [callback = std::move(callback)](const auto& result) { callback(result.status()); });
+  impl_->loop.Call(rpc::kDeleteTenant, request, {},
+                   [callback = client::WrapProgramCallback(std::move(callback))](
+                       const auto& result) { callback(result.status()); });
 }
 
 absl::Status Client::DeleteTenant(const std::string& name) {
   const auto start = [&](const Callback<bool>& callback) {
-    DeleteTenantAsync(name, [callback](const absl::Status& status) {
-      status.ok() ? callback(true) : callback(status);
-    });
+    DeleteTenantAsync(name,
+                      client::LibraryCallback<absl::Status>{[callback](const absl::Status& status) {
+                        status.ok() ? callback(true) : callback(status);
+                      }});
   };
   return impl_->Await<bool>(start).status();
 }

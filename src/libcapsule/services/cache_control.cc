@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
+#include "client/program_callback.h"
 #include "client_limits/limits.h"
 #include "security/crypto.h"
 #include "services/tables.h"
@@ -69,7 +70,8 @@ class SocketTakeoverIo final : public TakeoverIo {
     std::future<absl::Status> result = promise->get_future();
     allocation_.RequestUpdate(
         {.marks_managed = true, .origin = change},
-        [promise](const absl::Status& status) { promise->set_value(status); });
+        client::LibraryCallback<absl::Status>{
+            [promise](const absl::Status& status) { promise->set_value(status); }});
     if (result.wait_until(deadline) != std::future_status::ready) {
       return absl::UnavailableError("no allocator has answered");
     }

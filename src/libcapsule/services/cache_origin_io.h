@@ -7,6 +7,7 @@
 #include "base/polling_clock.h"
 #include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
+#include "client/program_callback.h"
 #include "services/cache_overload_policy.h"
 #include "services/cache_protocol.h"
 #include "services/local_origin.h"
@@ -104,7 +105,7 @@ class SocketOriginIo : public OriginIo {
   bool HasLocalPeerWithWrites() const final { return local_origin_.HasPeerWithWrites(); }
   bool ConfirmRecord(TimePoint time) final { return allocation_.ConfirmRecord(time); }
   void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) final {
-    allocation_.RequestUpdate(update, std::move(callback));
+    allocation_.RequestUpdate(update, client::LibraryCallback<absl::Status>{std::move(callback)});
   }
 
  protected:

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/fork.h"
+#include "base/signal_mask.h"
 
 namespace capsule::services {
 namespace {
@@ -18,6 +19,14 @@ struct StoreLockTable {
 constinit ForkSafeMutex store_lock_table_mutex;
 // Never destroyed: a server may have static storage duration.
 constinit StoreLockTable* store_lock_table = nullptr;
+
+// The destructor of a store is the program's code, and any thread of the library may run it.
+std::shared_ptr<CacheStore> ReleaseInProgramSignalScope(const std::shared_ptr<CacheStore>& store) {
+  return {store.get(), [reference = store](CacheStore*) mutable {
+            const ProgramSignalScope scope;
+            reference.reset();
+          }};
+}
 
 }  // namespace
 
@@ -38,7 +47,7 @@ LockedStores AttachStoreLocks(const std::vector<std::shared_ptr<CacheStore>>& st
     }
     std::shared_ptr<std::timed_mutex> mutex = mutexes[key].lock();
     if (mutex == nullptr) mutexes[key] = mutex = std::make_shared<std::timed_mutex>();
-    locked_stores.push_back({store, std::move(mutex)});
+    locked_stores.push_back({ReleaseInProgramSignalScope(store), std::move(mutex)});
   }
   return locked_stores;
 }

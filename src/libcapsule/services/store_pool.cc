@@ -1,5 +1,6 @@
 #include "services/store_pool.h"
 
+#include "base/signal_mask.h"
 #include "base/status.h"
 #include "client_limits/limits.h"
 
@@ -108,6 +109,7 @@ void StorePool::RunJobs(size_t thread_index) {
     {
       const LockedStore& store = job->stores[thread_index];
       const std::scoped_lock store_lock(std::adopt_lock, *store.mutex);
+      const ProgramSignalScope scope;
       job->result = RunStoreCall(*store.store, job->call);
       if (job->result.value) job->result.value = job->value = *job->result.value;
     }

@@ -12,6 +12,7 @@
 
 #include "base/backoff.h"
 #include "base/status.h"
+#include "client/program_callback.h"
 #include "client_limits/limits.h"
 
 namespace capsule::services {
@@ -173,7 +174,8 @@ absl::Status RetryConflicts(const std::function<absl::Status()>& operation) {
 absl::Status WaitForStatus(const std::function<void(StatusCallback)>& start) {
   const auto promise = std::make_shared<std::promise<absl::Status>>();
   std::future<absl::Status> result = promise->get_future();
-  start([promise](absl::Status status) { promise->set_value(std::move(status)); });
+  start(client::LibraryCallback<absl::Status>{
+      [promise](absl::Status status) { promise->set_value(std::move(status)); }});
   return result.get();
 }
 

@@ -8,7 +8,7 @@ import sys
 import time
 
 import pytest
-from harness import BINARY_DIRECTORY, Fleet, check_promise, known_bug, start_fleet, start_python
+from harness import BINARY_DIRECTORY, Fleet, check_promise, start_fleet, start_python
 from harness.go_programs import build_go_program
 
 import capsule
@@ -27,6 +27,38 @@ os.kill(os.getpid(), signal.SIGTERM)
 time.sleep(0.5)
 assert signal.sigtimedwait([signal.SIGTERM], 0)
 """
+
+# The program blocks SIGTERM late, and gets it during a store's call and a notice callback.
+BUSY_CALLBACK_SOURCE = """
+import capsule, os, signal, sys, threading, time
+has_begun, may_end = threading.Semaphore(0), threading.Event()
+
+def wait_in_callback(_):
+    has_begun.release()
+    may_end.wait()
+
+class Store(dict):
+    get = staticmethod(wait_in_callback)
+
+client = capsule.Client(sys.argv[1], timeout=60, on_notice=wait_in_callback)
+server = capsule.CacheServer()
+cached = client.create_allocation(capsule.Cache.make_tables(20_000), endpoints=[server.address])
+server.serve(cached, Store())
+deleted = client.create_allocation([capsule.Table(16)])
+signal.signal(signal.SIGTERM, signal.SIG_DFL)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+time.sleep(0.002)
+operator = capsule.Client(sys.argv[1], timeout=60)
+operator.delete_allocation(operator.open_allocation(deleted.id))
+threading.Thread(target=capsule.Cache(cached, timeout=60).get, args=["key"], daemon=True).start()
+assert has_begun.acquire(timeout=60) and has_begun.acquire(timeout=60)
+os.kill(os.getpid(), signal.SIGTERM)
+time.sleep(0.1)
+assert signal.sigtimedwait([signal.SIGTERM], 0)
+os._exit(0)
+"""
+
+CHILD_MASK_SOURCE = "import signal; print(sorted(signal.pthread_sigmask(signal.SIG_BLOCK, [])))"
 
 EXEC_SOURCE = """
 import capsule, os, sys
@@ -149,6 +181,12 @@ def test_signal_blocked_after_connect_stays_pending():
     check_promise(exit_code == 0, "a thread of the library took SIGTERM")
 
 
+def test_signal_blocked_after_connect_stays_pending_during_callbacks():
+    exit_code, _ = run_python(BUSY_CALLBACK_SOURCE, start_fleet(1, allocator_count=1).profile)
+    assert exit_code in (0, -signal.SIGTERM)
+    check_promise(exit_code == 0, "the thread of a callback took SIGTERM")
+
+
 def test_executed_program_inherits_no_socket():
     exit_code, output = run_python(EXEC_SOURCE, start_fleet(1, allocator_count=1).profile)
     assert exit_code == 0 and "pipe:" in output
@@ -199,7 +237,6 @@ def test_expired_go_calls_hold_bounded_thread_count():
     check_promise(thread_count < 500, f"600 expired calls hold {thread_count} threads")
 
 
-@known_bug("B1043")
 def test_child_of_notice_callback_has_sigterm_unblocked():
     source = "import signal; print(signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []))"
     fleet, outputs = start_fleet(1, allocator_count=1), queue.Queue()
@@ -213,3 +250,27 @@ def test_child_of_notice_callback_has_sigterm_unblocked():
         operator.delete_allocation(operator.open_allocation(allocation.id))
         output = outputs.get(timeout=60)
     check_promise(output == "False\n", "the child has SIGTERM blocked")
+
+
+def test_children_of_store_method_and_destructor_have_mask_of_program():
+    outputs = queue.Queue()
+
+    def run_child():
+        return subprocess.check_output([sys.executable, "-c", CHILD_MASK_SOURCE], text=True)
+
+    class Store(dict):
+        def get(self, _key):
+            return run_child().encode()
+
+        def __del__(self):
+            outputs.put(run_child())
+
+    expected_output = run_child()
+    client = start_fleet(1, allocator_count=1).connect_client(timeout=60)
+    with capsule.CacheServer() as server:
+        tables = capsule.Cache.make_tables(20_000)
+        allocation = client.create_allocation(tables, endpoints=[server.address])
+        server.serve(allocation, Store())
+        assert capsule.Cache(allocation, timeout=60).get("key").decode() == expected_output
+        client.delete_allocation(allocation)
+        assert outputs.get(timeout=60) == expected_output
