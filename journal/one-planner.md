@@ -16,7 +16,7 @@ The last commit with those planners is 6fbea85b.
 | Plan on real block maps | The old trial states did. Each changed the fleet's memory and restored it, and a layout for each displaced allocation costs time for each block |
 | Plan the whole goal on counts for each stage, and reserve it | Chosen. Any free block serves, so counts decide everything. Blocks are chosen when a step starts |
 | Let a move use the room that an earlier one vacates | Not built. The moves would need an order, so one busy allocation would hold up the rest, and the shrinks could not come last |
-| Store plans in the ledger | Not built. A series has up to 1,500 steps, and its finished moves already shorten the next leader's plan. That leaves B1000 |
+| Store plans in the ledger | Only the committed plans of requests: see [B1000](bugs/B1000-failover-wastes-shrinks.md). The finished moves of any other already shorten the next leader's plan |
 
 ## Design
 
@@ -59,6 +59,4 @@ The first found that the shrinks of equal donors freed one row of blocks too man
 
 - Rack groups that change their rack are still planned in `group_moves.cc`, which uses `PlanRoom` only for room on one switch. A goal with several demands would replace it (K18, B368).
   K18 also needs a move group with several destinations.
-- Store a committed plan's reservations with its request, so that a new leader holds them (B1000).
-- Hold a reservation between the move and the two steps of a mixed resize (B1001).
 - The refusal rates of [consolidation](consolidation.md) under growth have not been measured again.

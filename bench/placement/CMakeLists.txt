@@ -11,3 +11,6 @@ capsule_add_executable(consolidation_benchmark
 capsule_add_executable(refusal_benchmark
   SOURCES refusal_main.cc
   DEPENDS capsule_placement)
+capsule_add_executable(aging_benchmark
+  SOURCES aging_main.cc
+  DEPENDS capsule_allocator_test_support capsule_placement_comparison CLI11::CLI11)

@@ -1,5 +1,6 @@
 // Concurrent plans of mixed shapes in a full fleet, with cancellations, drains and crashes.
 #include "allocator/fleet_fixture.h"
+#include "ledger/ledger_format.h"
 #include "support/room_oracle.h"
 
 namespace capsule::allocator {
@@ -123,6 +124,27 @@ TEST(RoomChurnTest, EveryRequestEndsAndLeavesNoReservation) {
     move_count += churn.fleet.event_counts["consolidation"];
   }
   EXPECT_GT(move_count, 10);
+}
+
+TEST(RoomChurnTest, FailoversLeaveNoReservationAndNoStoredPlan) {
+  const std::string prefix = GetLedgerPrefix() + "plans/";
+  size_t inherited_count = 0;
+  for (uint32_t seed = 0; seed < 4 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RoomChurn churn(seed);
+    for (uint32_t step = 0; step < 400; ++step) {
+      churn.TakeStep();
+      churn.fleet.RunFor(milliseconds(step % 50 == 0 ? 600 : step % 7));
+      const std::optional<uint32_t> leader_id = churn.fleet.FindLeader();
+      if (!leader_id || churn.fleet.store.CountKeys(prefix) == 0) continue;
+      inherited_count += churn.fleet.store.CountKeys(prefix);
+      churn.fleet.RestartReplica(*leader_id);
+      churn.fleet.RunFor(seconds(1));
+    }
+    churn.Finish();
+    EXPECT_EQ(churn.fleet.store.CountKeys(prefix), 0);
+  }
+  EXPECT_GT(inherited_count, 10);
 }
 
 }  // namespace

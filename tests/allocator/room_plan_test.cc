@@ -1,104 +1,13 @@
 // The plans that make room: whatever fits is granted, nothing shrinks in vain, and moves end.
-#include <gtest/gtest-spi.h>
-
-#include "allocator/fleet_fixture.h"
+#include "allocator/plan_fleet.h"
 #include "allocator_limits/limits.h"
 #include "ledger/records.h"
-#include "support/room_oracle.h"
 
 namespace capsule::allocator {
 namespace {
 
 using Change = proto::ChangeSwitchRequest;
 using testing::HasSubstr;
-
-constexpr uint32_t kUnitRows = kStageWords / oracle::kUnitsPerSwitch;
-// Each switch has had its shares revised by then.
-constexpr Duration kShareSettleTime = seconds(1);
-
-// Sizes are in sixteenths of a switch.
-proto::LedgerRequest MakeUnitCreate(uint32_t size, Duration queue_timeout = {},
-                                    uint32_t tenant_id = 1) {
-  proto::LedgerRequest request = MakeCreate(size * kUnitRows, kStageCount, tenant_id);
-  request.mutable_create()->set_queue_timeout_ms(queue_timeout / milliseconds(1));
-  return request;
-}
-
-proto::RackConstraints& GetRacks(proto::LedgerRequest& create) {
-  return *create.mutable_create()->mutable_spec()->mutable_racks();
-}
-
-proto::LedgerRequest ConfineToRack(proto::LedgerRequest create, uint32_t rack) {
-  GetRacks(create).add_allowed_racks(rack);
-  return create;
-}
-
-class PlanFleet : public RunningFleet {
- public:
-  explicit PlanFleet(uint32_t switch_count, uint32_t switches_per_rack = 1)
-      : RunningFleet({.switches_per_cell = switch_count,
-                      .switches_per_rack = switches_per_rack,
-                      .idle_switch_step_count = 4}) {}
-
-  // The elastic ones have reached their sizes on return.
-  std::vector<proto::Allocation> Populate(const std::vector<oracle::Allocation>& models) {
-    std::vector<proto::Allocation> allocations;
-    for (const oracle::Allocation& model : models) {
-      proto::LedgerRequest create = MakeUnitCreate(model.min_size, {}, 100);
-      proto::AllocationSpec& spec = *create.mutable_create()->mutable_spec();
-      if (model.required_rack) spec.mutable_racks()->add_allowed_racks(*model.required_rack);
-      if (model.min_size < model.size) {
-        spec.mutable_tables(0)->set_policy(proto::RESIZE_POLICY_KEYED);
-        spec.set_max_word_count(uint64_t{model.size} * kUnitRows * kStageCount);
-      }
-      const proto::Allocation created = RunChange(create).allocation();
-      allocations.push_back(RunChange(MakeMove(created, model.switch_index + 1)).allocation());
-    }
-    for (const proto::Allocation& allocation : allocations) {
-      if (allocation.spec().max_word_count() == 0) continue;
-      proto::LedgerRequest update = MakeUpdate(allocation);
-      update.mutable_update()->set_desired_word_count(allocation.spec().max_word_count());
-      RunChange(update);
-    }
-    RunFor(kShareSettleTime);
-    for (proto::Allocation& allocation : allocations) allocation = Get(allocation);
-    return allocations;
-  }
-
-  void CreateSmallOnes(uint32_t count_per_switch, uint32_t row_count = kUnitRows) {
-    for (uint32_t index = 0; index < count_per_switch * switch_count(); ++index)
-      CreateOn(1 + index % switch_count(), row_count, kStageCount);
-  }
-
-  uint32_t GetRowCount(const proto::Allocation& allocation) {
-    return Get(allocation).spec().tables(0).row_count();
-  }
-
-  // Switches answer probes, but finish no shrink or move.
-  void SetJobsPaused(bool is_paused) { max_slices_per_step = is_paused ? 0 : UINT32_MAX; }
-
-  // Rises with each move and resize.
-  uint64_t SumVersions() {
-    uint64_t sum = 0;
-    for (const proto::AllocationList list = List(); const auto& allocation : list.allocations())
-      sum += allocation.version();
-    return sum;
-  }
-};
-
-// One switch that an elastic allocation fills, whose shrinks do not end.
-class ShrinkTest : public testing::Test {
- protected:
-  ShrinkTest() { fleet.SetJobsPaused(true); }
-
-  void FinishShrinks() {
-    fleet.RunFor(milliseconds(500));
-    fleet.SetJobsPaused(false);
-  }
-
-  PlanFleet fleet{1};
-  const proto::Allocation elastic = fleet.Populate({{0, 16, 1}})[0];
-};
 
 TEST_F(ShrinkTest, ARequestThatHasCausedAShrinkIsNotCancelled) {
   for (const bool has_failover : {false, true}) {
@@ -114,18 +23,6 @@ TEST_F(ShrinkTest, ARequestThatHasCausedAShrinkIsNotCancelled) {
     EXPECT_OK(GetStatus(fleet.Wait(call))) << has_failover;
     EXPECT_THAT(fleet.Wait(cancellation), FailsWith(StatusCode::kFailedPrecondition, "granted"));
   }
-}
-
-// The expected failure of the known issue B1000.
-TEST_F(ShrinkTest, ANewLeaderKeepsTheRoomOfAShrinkForItsRequest) {
-  const proto::LedgerRequest create = MakeUnitCreate(10);
-  fleet.SubmitTo(fleet.FindLeader().value(), create);
-  fleet.RunFor(milliseconds(50));
-  fleet.KillReplica(fleet.FindLeader().value());
-  FinishShrinks();
-  fleet.Run(MakeUnitCreate(6, seconds(1), 2));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(GetStatus(fleet.Run(create))), "no room");
 }
 
 TEST_F(ShrinkTest, AShrinkFreesOnlyWhatTheRequestNeeds) {
@@ -226,6 +123,27 @@ TEST(RoomPlanTest, TwoQueuedCreatesMoveNoAllocationTwice) {
   EXPECT_LE(fleet.event_counts["consolidation"], 12);
 }
 
+TEST(RoomPlanTest, ASeriesKeepsItsRoomWhenAnAllocationThatItHasMovedReturns) {
+  PlanFleet fleet(2);
+  fleet.Populate({{0, 3, 3}, {0, 3, 3}, {0, 3, 3}, {0, 3, 3}, {0, 4, 1, 0}, {1, 4, 4, 1}});
+  // Only the first move of the series ends.
+  AllocationId moved_id = 0;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    if (!message.has_transfer()) return true;
+    if (moved_id == 0) moved_id = message.transfer().allocation_id();
+    return message.transfer().allocation_id() == moved_id;
+  };
+  const auto call = fleet.Submit(ConfineToRack(MakeUnitCreate(12, seconds(10)), 0));
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["consolidation"] == 2; }));
+  fleet.RunChange(MakeMove(fleet.watched_allocations.at(moved_id), 1));
+
+  EXPECT_THAT(fleet.Run(ConfineToRack(MakeUnitCreate(3, {}, 2), 0)),
+              FailsWith(StatusCode::kResourceExhausted, "no room"));
+
+  fleet.node_message_filter = nullptr;
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
 TEST(RoomPlanTest, ASeriesAvoidsADestinationThatAMoveHasFailedToReach) {
   PlanFleet fleet(4);
   fleet.Populate({{0, 2, 2}, {0, 2, 2}, {1, 1, 1}, {2, 6, 6}, {3, 6, 6}});
@@ -312,22 +230,6 @@ TEST(RoomPlanTest, ASiblingMakesRoomForALostShard) {
   fleet.KillSupervisedSwitch(shard.switch_id());
 
   EXPECT_EQ(fleet.WaitUntilServing(shard, 2).switch_id(), 3 - shard.switch_id());
-}
-
-// The expected failure of the known issue B1001.
-TEST(RoomPlanTest, AResizeThatMustMoveAndThenShrinkBeforeItGrowsReclaimsSurplus) {
-  PlanFleet fleet(2);
-  proto::LedgerRequest create = MakeCreate(700'000);
-  auto& tables = *create.mutable_create()->mutable_spec()->mutable_tables();
-  *tables.Add() = proto::Table(tables[0]);
-  tables[1].set_row_count(1000);
-  const proto::Allocation allocation = fleet.RunChange(create).allocation();
-  fleet.CreateInRack(0, 450'000);
-  fleet.Populate({{1, 16, 1, 1}});
-
-  const absl::Status status = GetStatus(fleet.Run(MakeResize(allocation, {1000, 1'000'000})));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "no room");
 }
 
 TEST(RoomPlanTest, ADrainThatShardsBlockNamesThem) {

@@ -54,6 +54,7 @@ void Leader::Tick() {
   scheduler_.Tick();
   if (!IsActive()) return;
   RefuseWaitingChanges();
+  scheduler_.committed_plans().Tick();
   // The changes that CheckQuorum holds back wait in their replicas, unknown to the Scheduler.
   if (LacksQuorum()) maintenance_.RestartIdleTimes();
   administration_.Tick();
@@ -178,6 +179,7 @@ void Leader::FinishLoad() {
   scheduler_.room_maker().ExpectRepeatedCreates(WakeIncompleteShardSets(state_, shards));
   usage_.Load(*snapshot);
   ledger_.SetLoaded();
+  scheduler_.committed_plans().Load(*snapshot, requests_);
   administration_.Bootstrap();
   is_first_probe_due_ = true;
 }

@@ -144,6 +144,10 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Abandon(identity.key, MakeHaltResponse(state_));
+  } else if (!request.has_change_switch() && !state_.fleet().recovering() &&
+             scheduler_.committed_plans().IsSuspended(identity.key)) {
+    // Its first copy was admitted, and elastic allocations have shrunk for it.
+    scheduler_.Submit(std::move(identity), std::move(request));
   } else if (!request.overload_refusal().empty()) {
     proto::LedgerResponse refusal =
         MakeResponse(absl::ResourceExhaustedError(request.overload_refusal()));

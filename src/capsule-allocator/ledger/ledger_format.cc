@@ -19,6 +19,7 @@ constexpr std::string_view kUsagePrefix = "usage/";
 constexpr std::string_view kMemoryUsagePrefix = "memory-usage/";
 constexpr std::string_view kSwitchUsagePrefix = "switch-usage/";
 constexpr std::string_view kPolicyPrefix = "policies/";
+constexpr std::string_view kPlanPrefix = "plans/";
 
 // Null for a result page, and for a key that this format does not define.
 google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_view name) {
@@ -31,6 +32,7 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name.starts_with(kMemoryUsagePrefix)) return &snapshot.memory_usages.emplace_back();
   if (name.starts_with(kSwitchUsagePrefix)) return &snapshot.switch_usages.emplace_back();
   if (name.starts_with(kPolicyPrefix)) return &snapshot.policies.emplace_back();
+  if (name.starts_with(kPlanPrefix)) return &snapshot.plans.emplace_back();
   return nullptr;
 }
 
@@ -74,6 +76,11 @@ std::string GetPolicyKey(uint32_t tenant_id) {
 
 std::string GetEvictionListKey(std::string_view request_key) {
   return fmt::format("{}{}{}", GetLedgerPrefix(), kEvictionPrefix,
+                     absl::BytesToHexString(std::string(request_key)));
+}
+
+std::string GetPlanKey(std::string_view request_key) {
+  return fmt::format("{}{}{}", GetLedgerPrefix(), kPlanPrefix,
                      absl::BytesToHexString(std::string(request_key)));
 }
 

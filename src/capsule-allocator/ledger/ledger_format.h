@@ -25,6 +25,7 @@ std::string GetAllocationKey(AllocationId allocation_id);
 std::string GetResultPageKey(uint64_t page_number);
 std::string GetPolicyKey(uint32_t tenant_id);
 std::string GetEvictionListKey(std::string_view request_key);
+std::string GetPlanKey(std::string_view request_key);
 std::string GetSwitchUsageKey(uint32_t group_number);
 std::string GetMemoryUsageKey(uint64_t log_number);
 std::string GetUsagePageKey(uint32_t page_number);
@@ -65,6 +66,7 @@ struct LedgerSnapshot {
   // Each has the counts of a group of switches that `usage_pages` lacked.
   std::vector<proto::UsagePage> switch_usages;
   std::vector<proto::TenantPolicy> policies;
+  std::vector<proto::StoredPlan> plans;
 };
 
 // Decodes the result of a read of GetLedgerPrefix(), which is in key order.

@@ -151,6 +151,9 @@ class LedgerState {
     if (memory_.HasReservation(id)) ++release_count_;
     memory_.RemoveReservation(id);
   }
+  void FinishDeparture(placement::ReservationId id, AllocationId allocation_id) {
+    memory_.FinishDeparture(id, allocation_id);
+  }
   void CommitReservation(placement::ReservationId id) { memory_.CommitReservation(id); }
   void PreemptReservations() { memory_.PreemptReservations(); }
   // Until this call, a lost allocation keeps the room that it had on its former switch from others.

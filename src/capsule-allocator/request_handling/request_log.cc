@@ -19,15 +19,8 @@ constexpr char kLostResultsKey[] = "lost/";
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
 
 std::string MakeQueueDeadlineKey(const std::string& key) { return "queued/" + key; }
-std::string MakeReclaimDeadlineKey(const std::string& key) { return "reclaim/" + key; }
 std::string MakePendingKey(const std::string& key) { return "pending/" + key; }
 std::string MakeEpochKey(const std::string& key) { return "epoch/" + key; }
-
-// `first` is the identity of an earlier request with the same key.
-bool HasSameBody(const RequestIdentity& first, const RequestIdentity& copy) {
-  return first.digest == 0 || first.digest == copy.digest ||
-         (first.keyless_digest != 0 && first.keyless_digest == copy.keyless_digest);
-}
 
 // See RequestLog::FindMemoryHistory. It has only what a memory command needs.
 proto::LedgerResponse DescribeMemoryHistory(const Record& record) {
@@ -42,6 +35,11 @@ proto::LedgerResponse DescribeMemoryHistory(const Record& record) {
 }
 
 }  // namespace
+
+bool HasSameBody(const RequestIdentity& first, const RequestIdentity& copy) {
+  return first.digest == 0 || first.digest == copy.digest ||
+         (first.keyless_digest != 0 && first.keyless_digest == copy.keyless_digest);
+}
 
 bool IsTombstone(const proto::RequestResult& result) { return result.request_digest() == 0; }
 
@@ -216,18 +214,9 @@ void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
 }
 
 void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline) {
-  if (!FindQueueDeadline(identity.key))
-    StoreDeadline(identity, MakeQueueDeadlineKey(identity.key), deadline);
-}
-
-void RequestLog::StoreReclaimDeadline(const RequestIdentity& identity, TimePoint deadline) {
-  StoreDeadline(identity, MakeReclaimDeadlineKey(identity.key), deadline);
-}
-
-void RequestLog::StoreDeadline(const RequestIdentity& identity, const std::string& entry_key,
-                               TimePoint deadline) {
+  if (FindQueueDeadline(identity.key)) return;
   proto::RequestResult entry = EncodeResult(identity, {});
-  entry.set_request_key(entry_key);
+  entry.set_request_key(MakeQueueDeadlineKey(identity.key));
   entry.set_queue_deadline_unix_ms(context_.GetSteadyTimeMs() +
                                    (deadline - context_.now) / std::chrono::milliseconds(1));
   Mutation mutation;
@@ -245,15 +234,7 @@ void RequestLog::RenewQueuedRequest(const RequestIdentity& identity) {
 }
 
 std::optional<TimePoint> RequestLog::FindQueueDeadline(const std::string& key) const {
-  return FindDeadline(MakeQueueDeadlineKey(key));
-}
-
-std::optional<TimePoint> RequestLog::FindReclaimDeadline(const std::string& key) const {
-  return FindDeadline(MakeReclaimDeadlineKey(key));
-}
-
-std::optional<TimePoint> RequestLog::FindDeadline(const std::string& entry_key) const {
-  const std::optional<proto::RequestResult> entry = results_.Find(entry_key);
+  const std::optional<proto::RequestResult> entry = results_.Find(MakeQueueDeadlineKey(key));
   if (!entry) return std::nullopt;
   return context_.now +
          std::chrono::milliseconds(entry->queue_deadline_unix_ms() - context_.GetSteadyTimeMs());

@@ -35,6 +35,9 @@ struct RequestIdentity {
   uint64_t keyless_digest = 0;
 };
 
+// `first` is the identity of an earlier request with the same key.
+bool HasSameBody(const RequestIdentity& first, const RequestIdentity& copy);
+
 bool IsTombstone(const proto::RequestResult& result);
 
 std::string MakeRequestKey(const proto::LedgerRequest& request, const std::string& request_id);
@@ -103,10 +106,6 @@ class RequestLog {
   void StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline);
   std::optional<TimePoint> FindQueueDeadline(const std::string& key) const;
 
-  // Elastic allocations shrink for the request. Until `deadline`, no leader lets it be cancelled.
-  void StoreReclaimDeadline(const RequestIdentity& identity, TimePoint deadline);
-  std::optional<TimePoint> FindReclaimDeadline(const std::string& key) const;
-
   // Stores the queue deadline again, and that the request has not run, so that both outlast the
   // results of its age. The request must be waiting.
   void RenewQueuedRequest(const RequestIdentity& identity);
@@ -129,9 +128,6 @@ class RequestLog {
     absl::btree_map<RequestHandle, TimePoint> copy_deadlines = {};
   };
 
-  void StoreDeadline(const RequestIdentity& identity, const std::string& entry_key,
-                     TimePoint deadline);
-  std::optional<TimePoint> FindDeadline(const std::string& entry_key) const;
   // The request has waited here, so it has not run unless it is in progress or has a result.
   bool IsPending(const std::string& key) const;
   // The results of requests up to this time may be among the writes that a recovery has lost.

@@ -27,6 +27,33 @@ bool FitsStep(std::span<const uint32_t> block_counts, const placement::Step& ste
   return placement::CanFit(step.stage_counts, block_counts, {});
 }
 
+void EncodeStep(const placement::Step& step, proto::StoredPlan::Step& encoded) {
+  encoded.set_allocation_id(step.allocation_id);
+  encoded.set_source_switch_id(step.source);
+  encoded.set_switch_id(step.switch_id);
+  encoded.mutable_block_counts()->Add(step.block_counts.begin(), step.block_counts.end());
+  encoded.mutable_stage_counts()->Add(step.stage_counts.begin(), step.stage_counts.end());
+  if (const auto& counts = step.interim_stage_counts)
+    encoded.mutable_interim_stage_counts()->Add(counts->begin(), counts->end());
+}
+
+placement::StageCounts DecodeStageCounts(const google::protobuf::RepeatedField<uint32_t>& encoded) {
+  placement::StageCounts counts{};
+  std::copy_n(encoded.begin(), std::min<size_t>(encoded.size(), counts.size()), counts.begin());
+  return counts;
+}
+
+placement::Step DecodeStep(const proto::StoredPlan::Step& encoded) {
+  placement::Step step{encoded.allocation_id(),
+                       encoded.source_switch_id(),
+                       encoded.switch_id(),
+                       {encoded.block_counts().begin(), encoded.block_counts().end()},
+                       DecodeStageCounts(encoded.stage_counts())};
+  if (!encoded.interim_stage_counts().empty())
+    step.interim_stage_counts = DecodeStageCounts(encoded.interim_stage_counts());
+  return step;
+}
+
 }  // namespace
 
 placement::RoomDecision DecideRoom(Context& context, const LedgerState& state,
@@ -60,26 +87,43 @@ ActivePlan::ActivePlan(Context& context, LedgerState& state, const placement::Go
     : context_(context),
       state_(state),
       requester_(goal.requester),
+      shard_set_id_(goal.demand.racks.shard_set_id),
+      is_preemptible_(is_preemptible),
+      is_series_(plan.moves.size() > 1),
       may_shrink_(goal.may_shrink),
       needs_shrinks_(plan.needs_shrinks) {
-  for (placement::Step& step : plan.placements) {
-    placement::Reservation reservation{step.switch_id, step.stage_counts};
-    reservation.is_preemptible = is_preemptible;
-    reservation.is_for_series = plan.moves.size() > 1;
-    if (requester_) reservation.requester_id = requester_->allocation_id;
-    if (!requester_ || requester_->switch_id != step.switch_id)
-      reservation.shard_set_id = goal.demand.racks.shard_set_id;
-    for (const placement::Step& move : plan.moves) {
-      if (move.source == step.switch_id) reservation.departing_ids.push_back(move.allocation_id);
-    }
-    placements_.push_back({std::move(step), state_.AddReservation(std::move(reservation))});
+  for (placement::Step& step : plan.moves) moves_.push_back({std::move(step)});
+  for (const placement::Step& step : plan.placements)
+    placements_.push_back({step, Reserve(MakePlacementReservation(step))});
+  for (ReservedStep& move : moves_) move.reservation_id = Reserve(MakeMoveReservation(move.step));
+}
+
+ActivePlan::ActivePlan(Context& context, LedgerState& state, const proto::StoredPlan& stored)
+    : context_(context),
+      state_(state),
+      shard_set_id_(stored.shard_set_id()),
+      is_preemptible_(false),
+      is_series_(stored.moves_size() > 1),
+      may_shrink_(true),
+      needs_shrinks_(true),
+      is_committed_(true),
+      is_new_(false),
+      release_deadline_(context.now + kSilentSwitchTimeout) {
+  context_.work.AddLookups(2 * stored.moves_size() + stored.placements_size());
+  if (stored.requester_id() != 0)
+    requester_ = {stored.requester_switch_id(), stored.requester_id()};
+  for (const proto::StoredPlan::Step& step : stored.moves()) moves_.push_back({DecodeStep(step)});
+  EraseFinishedMoves();
+  const auto try_reserve = [this](const placement::Reservation& reservation) {
+    return CanReserve(reservation) ? Reserve(reservation) : 0;
+  };
+  for (const proto::StoredPlan::Step& encoded : stored.placements()) {
+    const placement::Step step = DecodeStep(encoded);
+    placements_.push_back({step, try_reserve(MakePlacementReservation(step))});
   }
-  for (placement::Step& step : plan.moves) {
-    placement::Reservation reservation{step.switch_id, step.stage_counts,
-                                       GetResident(step).racks.shard_set_id};
-    reservation.is_preemptible = is_preemptible;
-    reservation.is_for_series = plan.moves.size() > 1;
-    moves_.push_back({std::move(step), state_.AddReservation(std::move(reservation))});
+  for (ReservedStep& move : moves_) {
+    move.is_started = GetResident(move.step).is_leaving;
+    if (!move.is_started) move.reservation_id = try_reserve(MakeMoveReservation(move.step));
   }
 }
 
@@ -89,8 +133,65 @@ ActivePlan::~ActivePlan() {
   }
 }
 
+placement::Reservation ActivePlan::MakePlacementReservation(const placement::Step& step) const {
+  placement::Reservation reservation{step.switch_id, step.stage_counts};
+  if (requester_) reservation.requester_id = requester_->allocation_id;
+  if (!requester_ || requester_->switch_id != step.switch_id)
+    reservation.shard_set_id = shard_set_id_;
+  for (const ReservedStep& move : moves_) {
+    if (move.step.source == step.switch_id)
+      reservation.departing_ids.push_back(move.step.allocation_id);
+  }
+  return reservation;
+}
+
+placement::Reservation ActivePlan::MakeMoveReservation(const placement::Step& step) const {
+  return {step.switch_id, step.stage_counts, GetResident(step).racks.shard_set_id};
+}
+
+placement::ReservationId ActivePlan::Reserve(placement::Reservation reservation) {
+  reservation.is_preemptible = is_preemptible_;
+  reservation.is_for_series = is_series_;
+  const placement::ReservationId id = state_.AddReservation(std::move(reservation));
+  if (is_committed_) state_.CommitReservation(id);
+  return id;
+}
+
+bool ActivePlan::CanReserve(const placement::Reservation& reservation) const {
+  const proto::SwitchRecord* record = state_.FindSwitch(reservation.switch_id);
+  if (record == nullptr || record->state() != proto::SWITCH_STATE_UP) return false;
+  const placement::SwitchMemory& host = state_.memory().switches().at(reservation.switch_id);
+  auto sibling_count = std::ranges::count(host.shard_set_ids, reservation.shard_set_id);
+  for (const AllocationId id : reservation.departing_ids) {
+    if (state_.memory().HasDeparture(id)) return false;
+    if (host.residents.at(id).racks.shard_set_id == reservation.shard_set_id) --sibling_count;
+  }
+  return sibling_count <= 0;
+}
+
+void ActivePlan::ContinueInPlace() {
+  auto& [step, reservation_id, is_started] = placements_.front();
+  state_.RemoveReservation(reservation_id);
+  requester_.value().switch_id = step.switch_id;
+  step.stage_counts = placement::SubtractCounts(
+      step.stage_counts, std::exchange(step.interim_stage_counts, std::nullopt).value());
+  reservation_id = Reserve(MakePlacementReservation(step));
+}
+
+void ActivePlan::Encode(proto::StoredPlan& stored) const {
+  stored.clear_moves();
+  stored.clear_placements();
+  for (const ReservedStep& move : moves_) EncodeStep(move.step, *stored.add_moves());
+  for (const ReservedStep& placement : placements_)
+    EncodeStep(placement.step, *stored.add_placements());
+  stored.set_requester_id(requester_ ? requester_->allocation_id : 0);
+  stored.set_requester_switch_id(requester_ ? requester_->switch_id : 0);
+  stored.set_shard_set_id(shard_set_id_);
+}
+
 void ActivePlan::Commit() {
   if (std::exchange(is_committed_, true)) return;
+  if (commit_callback_) commit_callback_();
   for (const auto* steps : {&moves_, &placements_}) {
     for (const ReservedStep& step : *steps) state_.CommitReservation(step.reservation_id);
   }
@@ -121,6 +222,10 @@ void ActivePlan::EraseFinishedMoves() {
   std::erase_if(moves_, [this](const ReservedStep& move) {
     if (state_.memory().HasResident(move.step.source, move.step.allocation_id)) return false;
     state_.RemoveReservation(move.reservation_id);
+    for (const ReservedStep& placement : placements_) {
+      if (placement.step.switch_id == move.step.source)
+        state_.FinishDeparture(placement.reservation_id, move.step.allocation_id);
+    }
     return true;
   });
 }
@@ -157,6 +262,9 @@ std::optional<PlanProgress> ActivePlan::CheckSteps(const placement::Goal& goal) 
     }
   }
   silence_deadline_.reset();
+  // Its switch may be about to be declared down, which would end the plan after its shrinks.
+  if (needs_shrinks_ && !is_committed_ && requester_ && !state_.IsHealthy(requester_->switch_id))
+    return MakeWait();
   return std::nullopt;
 }
 
@@ -219,7 +327,9 @@ std::optional<Room> ActivePlan::FindRoom(const placement::Step& step) const {
                              step.stage_counts)) {
     return std::nullopt;
   }
-  return Room{step.switch_id, host.free_blocks.Restrict(step.stage_counts)};
+  return Room{step.switch_id,
+              host.free_blocks.Restrict(step.interim_stage_counts.value_or(step.stage_counts)),
+              step.interim_stage_counts.has_value()};
 }
 
 PlanProgress ActivePlan::FreeBlocksFor(const placement::Step& step) {
@@ -234,6 +344,10 @@ PlanProgress ActivePlan::FreeBlocksFor(const placement::Step& step) {
   const placement::StageCounts missing_counts = placement::SubtractCounts(
       placement::AddCounts(host.committed_counts, state_.memory().GetLostCounts(step.switch_id)),
       host.free_blocks.CountUngrantedBlocks());
+  if (context_.now < release_deadline_ &&
+      placement::HasAtLeast(host.releasing_counts, missing_counts)) {
+    return MakeWait();
+  }
   if (!placement::HasAtLeast(host.surplus_counts, missing_counts)) return MakeFailure();
   context_.work.AddLookups(host.residents.size() / 2);
   std::optional<AllocationId> blocker_id;
@@ -243,7 +357,7 @@ PlanProgress ActivePlan::FreeBlocksFor(const placement::Step& step) {
     context_.work.AddAttempt();
     if (IsBusy(*donor) || StartShrinkToBlocks(state_, *donor, block_counts)) blocker_id = id;
   }
-  return MakeWait(blocker_id);
+  return blocker_id ? MakeWait(blocker_id) : MakeFailure();
 }
 
 PlanProgress ActivePlan::ShrinkMover(AllocationId id, const placement::Step& step) {

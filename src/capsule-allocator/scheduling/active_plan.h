@@ -7,6 +7,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -19,6 +20,9 @@ namespace capsule::allocator {
 struct Room {
   SwitchId switch_id = 0;
   placement::FreeBlocks free_blocks;
+  // It is for a move with Goal::interim_block_counts, which ActivePlan::ContinueInPlace must
+  // follow.
+  bool is_interim = false;
 };
 
 // For `tables`, which the goal of the room describes.
@@ -48,6 +52,9 @@ class ActivePlan {
   // `plan` is for `goal` and the current memory. See placement::Reservation::is_preemptible.
   ActivePlan(Context& context, LedgerState& state, const placement::Goal& goal,
              placement::RoomPlan plan, bool is_preemptible = false);
+  // Continues the committed plan of an earlier leader. If a step is no longer possible, the others
+  // keep their room until Advance finds the plan broken.
+  ActivePlan(Context& context, LedgerState& state, const proto::StoredPlan& stored);
   ~ActivePlan();
   ActivePlan(const ActivePlan&) = delete;
   ActivePlan& operator=(const ActivePlan&) = delete;
@@ -57,6 +64,13 @@ class ActivePlan {
   // The same, with moves that start at once.
   PlanProgress Advance(const placement::Goal& goal);
 
+  // The requester has begun to move into its interim room. Keeps the rest for its resize there.
+  void ContinueInPlace();
+  // Replaces the steps and the requester of `stored`.
+  void Encode(proto::StoredPlan& stored) const;
+
+  // `callback` runs when the plan is committed, before the first shrink is stored.
+  void SetCommitCallback(std::function<void()> callback) { commit_callback_ = std::move(callback); }
   void Commit();
   bool is_committed() const { return is_committed_; }
   bool has_moves() const { return !moves_.empty(); }
@@ -69,6 +83,11 @@ class ActivePlan {
     bool is_started = false;
   };
 
+  placement::Reservation MakePlacementReservation(const placement::Step& step) const;
+  placement::Reservation MakeMoveReservation(const placement::Step& step) const;
+  placement::ReservationId Reserve(placement::Reservation reservation);
+  // For a restored plan: another leader may have changed the fleet without knowing of it.
+  bool CanReserve(const placement::Reservation& reservation) const;
   const placement::Resident& GetResident(const placement::Step& move) const;
   // Forgets the moves whose residents have left.
   void EraseFinishedMoves();
@@ -86,13 +105,20 @@ class ActivePlan {
 
   Context& context_;
   LedgerState& state_;
-  const std::optional<placement::Requester> requester_;
+  std::optional<placement::Requester> requester_;
+  const AllocationId shard_set_id_;
+  const bool is_preemptible_;
+  const bool is_series_;
   const bool may_shrink_;
   const bool needs_shrinks_;
   std::vector<ReservedStep> moves_;
   std::vector<ReservedStep> placements_;
   bool is_committed_ = false;
+  std::function<void()> commit_callback_;
   bool is_new_ = true;
+  // Until then a restored plan waits for the changes that free its blocks: the last leader may have
+  // stored some shards of its request, which are deleted.
+  TimePoint release_deadline_;
   // While a switch of a committed plan accepts no placements: when the plan gives up on it.
   std::optional<TimePoint> silence_deadline_;
 };

@@ -182,10 +182,18 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
                        .in_place_block_counts = demand.block_counts};
   goal.demand.block_counts = CountArrayBlocks(moved_tables);
   if (!CheckQuota(change, record, current, moved_tables).ok()) goal.demand.block_counts.clear();
+  if (HasMoreRows(current, tables) && !change.has_moved_first)
+    goal.interim_block_counts = CountArrayBlocks(current);
   const RoomMaker::Outcome outcome = room_maker_.MakeRoom(
       change, record, std::move(goal), started.status(), CountAddedWords(current, tables));
   if (const auto* result = std::get_if<AttemptResult>(&outcome)) return *result;
   const Room& room = std::get<std::vector<Room>>(outcome).front();
+  if (room.is_interim) {
+    AttemptResult result = MoveBeforeResize(change, FitRoom(room, current));
+    change.plan->ContinueInPlace();
+    room_maker_.committed_plans().Update(change);
+    return result;
+  }
   if (room.switch_id != switch_id) {
     StartMove(state_, std::move(record), room.switch_id, moved_tables,
               FitRoom(room, moved_tables).layout);
@@ -231,10 +239,14 @@ absl::StatusOr<AttemptResult> ChangeHandler::StartResize(PendingChange& change, 
                         ? std::nullopt
                         : PlanMoveForResizeInTwoSteps(memory, record, demand.racks, tables);
   if (!move) return plan.status();
-  StartMove(state_, *state_.allocations().Find(record.id()), move->switch_id, current,
-            move->layout);
+  return MoveBeforeResize(change, *move);
+}
+
+AttemptResult ChangeHandler::MoveBeforeResize(PendingChange& change, const placement::Plan& plan) {
+  const RecordPointer record = state_.allocations().Find(change.identity.allocation_id);
+  StartMove(state_, *record, plan.switch_id, record->spec().tables(), plan.layout);
   change.has_moved_first = true;
-  return WaitFor(record.id());
+  return WaitFor(record->id());
 }
 
 AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {

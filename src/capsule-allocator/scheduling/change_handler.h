@@ -11,8 +11,11 @@ namespace capsule::allocator {
 
 class ChangeHandler {
  public:
-  ChangeHandler(Context& context, LedgerState& state, RequestLog& requests)
-      : context_(context), state_(state), requests_(requests) {}
+  ChangeHandler(Context& context, Ledger& ledger, LedgerState& state, RequestLog& requests)
+      : context_(context),
+        state_(state),
+        requests_(requests),
+        room_maker_(context, ledger, state) {}
 
   AttemptResult Attempt(PendingChange& change);
 
@@ -30,6 +33,8 @@ class ChangeHandler {
   // `record` is then unchanged.
   absl::StatusOr<AttemptResult> StartResize(PendingChange& change, Record& record,
                                             const Tables& tables, placement::Demand demand);
+  // Moves the allocation at its current size, and lets the resize wait for that.
+  AttemptResult MoveBeforeResize(PendingChange& change, const placement::Plan& plan);
   AttemptResult Move(PendingChange& change, Record record);
   AttemptResult Update(PendingChange& change, Record record);
   AttemptResult Delete(Record record);
@@ -54,7 +59,7 @@ class ChangeHandler {
   Context& context_;
   LedgerState& state_;
   RequestLog& requests_;
-  RoomMaker room_maker_{context_, state_};
+  RoomMaker room_maker_;
   const absl::flat_hash_set<Address> fleet_addresses_{context_.options.fleet_addresses.begin(),
                                                       context_.options.fleet_addresses.end()};
 };

@@ -19,15 +19,16 @@ class Commitments {
   // Counts for as long as it exists.
   class Entry {
    public:
-    Entry(Commitments& table, const Record& record, uint64_t added_word_count);
+    Entry(Commitments& table, proto::StoredPlan plan);
     ~Entry();
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
 
+    const proto::StoredPlan& plan() const { return plan_; }
+
    private:
     Commitments& table_;
-    const uint32_t tenant_id_;
-    const uint64_t added_word_count_;
+    const proto::StoredPlan plan_;
     const std::vector<Group> groups_;
   };
 
@@ -36,7 +37,7 @@ class Commitments {
   bool HasGroupOf(const Record& record) const;
 
  private:
-  static std::vector<Group> ListGroups(const Record& record);
+  static std::vector<Group> ListGroups(uint32_t tenant_id, const proto::RackConstraints& racks);
 
   // By tenant ID. No count is 0.
   std::map<uint32_t, uint64_t> word_counts_;

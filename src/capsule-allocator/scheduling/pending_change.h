@@ -38,6 +38,8 @@ struct PendingChange {
   uint32_t charged_move_count = 0;
   // Of its next search for a series of moves.
   TimePoint series_search_time = {};
+  // Set once a fault has broken a committed plan of it. Until then it waits for another plan.
+  std::optional<TimePoint> replan_deadline = std::nullopt;
   std::unique_ptr<ActivePlan> plan = nullptr;
   // Set while `plan` is committed. The change can then neither be cancelled nor expire.
   std::unique_ptr<Commitments::Entry> commitment = nullptr;

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
 // A wait ends within this time once the switch that it is for is silent.
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(800);
+// It covers the restart of a crashed switch, and ends before elastic allocations grow again.
+constexpr Duration kReplanTimeout = std::chrono::seconds(4);
 // A move takes 20 ms at least, and took up to 56 ms on a busy host.
 constexpr Duration kAdvisedTimePerMove = std::chrono::milliseconds(100);
 // For each unit of work of a search for a series. Searches then take a tenth of the leader's time.
@@ -49,25 +51,33 @@ RoomMaker::Outcome RoomMaker::MakeRoom(PendingChange& change, const Record& reco
   PlanProgress progress{PlanProgress::State::kBroken};
   if (change.plan) progress = AdvancePlan(change, goal, tenant_id);
   if (progress.state == PlanProgress::State::kBroken) {
-    change.plan.reset();
-    change.commitment.reset();
-    if (auto result = StartPlan(change, record, goal, refusal)) return *std::move(result);
+    if (change.commitment && !change.replan_deadline)
+      change.replan_deadline = context_.now + kReplanTimeout;
+    committed_plans_.Erase(change);
+    if (auto result = StartPlan(change, record, goal, refusal))
+      return PostponeRefusal(change, *std::move(result));
+    committed_plans_.StoreOnCommit(change, record, added_word_count);
     progress = AdvancePlan(change, goal, tenant_id);
   }
   if (progress.state == PlanProgress::State::kReady) return std::move(progress.rooms);
   if (progress.state == PlanProgress::State::kBroken) {
-    change.plan.reset();
+    committed_plans_.Erase(change);
     return MakeShortage(refusal);
   }
-  if (change.plan->is_committed() && !change.commitment)
-    change.commitment =
-        std::make_unique<Commitments::Entry>(commitments_, record, added_word_count);
   // The wait for a series is long, so it must end at the queue timeout.
   const bool is_series = change.charged_move_count > 0 || !progress.blocker_id;
   AttemptResult result =
       is_series && MayQueue(change) && !change.commitment ? MakeShortage(refusal) : AttemptResult();
   result.blocker_id = progress.blocker_id.value_or(kAnyReleaseId);
   result.retry_time = context_.now + (progress.blocker_id ? kWaitCheckInterval : kTickInterval);
+  return result;
+}
+
+AttemptResult RoomMaker::PostponeRefusal(const PendingChange& change, AttemptResult result) const {
+  const TimePoint queue_deadline = context_.now + change.queue_time;
+  if (!result.is_out_of_memory || !(queue_deadline < change.replan_deadline)) return result;
+  result = WaitFor(kAnyReleaseId);
+  result.retry_time = std::min(*change.replan_deadline, context_.now + kWaitCheckInterval);
   return result;
 }
 

@@ -8,9 +8,9 @@
 #include <variant>
 #include <vector>
 
+#include "scheduling/committed_plans.h"
 #include "scheduling/consolidation_pacer.h"
 #include "scheduling/move_budget.h"
-#include "scheduling/pending_change.h"
 
 namespace capsule::allocator {
 
@@ -19,7 +19,8 @@ class RoomMaker {
   // The room for each shard, which the request must take at once, or the result of its attempt.
   using Outcome = std::variant<std::vector<Room>, AttemptResult>;
 
-  RoomMaker(Context& context, LedgerState& state) : context_(context), state_(state) {}
+  RoomMaker(Context& context, Ledger& ledger, LedgerState& state)
+      : context_(context), state_(state), committed_plans_(context, ledger, state) {}
 
   // `record` is that of `change`, and `refusal` is why it does not fit the free memory.
   // `added_word_count` is at least what it adds to its tenant's usage.
@@ -33,13 +34,17 @@ class RoomMaker {
   // the switches of those shards.
   void ExpectRepeatedCreates(std::set<uint32_t> tenant_ids);
 
-  const Commitments& commitments() const { return commitments_; }
+  const Commitments& commitments() const { return committed_plans_.commitments(); }
+  CommittedPlans& committed_plans() { return committed_plans_; }
   ConsolidationPacer& pacer() { return pacer_; }
 
  private:
   // Gives `change` a plan. Returns the result of its attempt if there is none.
   std::optional<AttemptResult> StartPlan(PendingChange& change, const Record& record,
                                          placement::Goal& goal, const absl::Status& refusal);
+  // Turns a refusal into a wait until PendingChange::replan_deadline, unless the queue lasts
+  // longer.
+  AttemptResult PostponeRefusal(const PendingChange& change, AttemptResult result) const;
   // From when `change` may search for a series of moves. Absent if it may not.
   std::optional<TimePoint> GetSeriesTime(const PendingChange& change) const;
   AttemptResult WaitForChange(PendingChange& change, AllocationId blocker_id) const;
@@ -56,7 +61,7 @@ class RoomMaker {
   LedgerState& state_;
   ConsolidationPacer pacer_{context_, state_};
   MoveBudget budget_;
-  Commitments commitments_;
+  CommittedPlans committed_plans_;
   // Of ExpectRepeatedCreates.
   std::set<uint32_t> repeating_tenant_ids_;
   TimePoint repeat_deadline_;

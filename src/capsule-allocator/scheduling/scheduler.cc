@@ -17,7 +17,7 @@ Scheduler::Scheduler(Context& context, Ledger& ledger, LedgerState& state, Reque
     : context_(context),
       state_(state),
       requests_(requests),
-      handler_(context, state, requests),
+      handler_(context, ledger, state, requests),
       merger_(ledger, state, requests, handler_) {}
 
 void Scheduler::Submit(RequestIdentity identity, proto::LedgerRequest request) {
@@ -29,9 +29,10 @@ void Scheduler::Submit(RequestIdentity identity, proto::LedgerRequest request) {
   std::list<std::string>& keys = allocation_keys_[identity.allocation_id];
   entry.position = keys.insert(keys.end(), key);
   entry.change = {.identity = std::move(identity), .request = std::move(request)};
+  committed_plans().Resume(entry.change);
   const std::optional<TimePoint> first_deadline = requests_.FindQueueDeadline(key);
   if (first_deadline) {
-    if (*first_deadline <= context_.now) {
+    if (*first_deadline <= context_.now && !entry.change.commitment) {
       return Remove(key, absl::ResourceExhaustedError("the queue timeout expired"));
     }
     entry.queue_deadline = std::min(entry.queue_deadline, *first_deadline);
@@ -80,14 +81,10 @@ proto::LedgerResponse Scheduler::Cancel(const proto::LedgerRequest& request) {
   return response;
 }
 
-bool Scheduler::AwaitsShrinks(const std::string& key) const {
-  if (const auto entry = entries_.find(key); entry == entries_.end()) {
-    if (requests_.FindInProgress(key) != nullptr || requests_.FindResult(key)) return false;
-  } else if (entry->second.has_committed) {
-    return entry->second.change.commitment != nullptr;
-  }
-  // The shrinks began in an earlier term, and the front end sends the request again.
-  return requests_.FindReclaimDeadline(key) > context_.now;
+bool Scheduler::AwaitsShrinks(const std::string& key) {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? committed_plans().IsSuspended(key)
+                                 : entry->second.change.commitment != nullptr;
 }
 
 void Scheduler::Resume(AllocationId id) {
@@ -181,7 +178,9 @@ void Scheduler::Tick() {
   }
   while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
     const std::string key = deadlines_.begin()->second;
-    if (Entry& entry = entries_.at(key); entry.change.commitment) {
+    if (Entry& entry = entries_.at(key);
+        entry.change.commitment ||
+        (entry.blocker_id && context_.now < entry.change.replan_deadline)) {
       Dequeue(key, entry);
     } else {
       Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
@@ -226,8 +225,6 @@ void Scheduler::Attempt(const std::string& key) {
   entry.change.queue_time = std::max(entry.queue_deadline - context_.now, Duration::zero());
   entry.change.is_queue_head = queue_.IsHead(entry.tenant_id, key);
   const AttemptResult result = handler_.Attempt(entry.change);
-  if (entry.change.commitment && !std::exchange(entry.has_committed, true))
-    requests_.StoreReclaimDeadline(entry.change.identity, context_.now + kReclaimTimeout);
   if (result.retry_time) {
     entry.has_retry_time = true;
     retry_times_.emplace(*result.retry_time, key);
@@ -330,6 +327,8 @@ void Scheduler::Remove(const std::string& key, const absl::Status& status) {
   keys->second.erase(entry.position);
   if (keys->second.empty()) allocation_keys_.erase(keys);
   if (status.ok()) room_maker().RecordGrant(entry.change, entry.tenant_id);
+  if (absl::IsUnavailable(status)) committed_plans().Suspend(entry.change);
+  committed_plans().Erase(entry.change);
   entries_.erase(key);
   UnblockAllocation(id, key);
 }

@@ -1,6 +1,6 @@
 // Holds the changes that cannot start yet: behind another change of the same allocation, behind a
-// change that frees memory, or in the admission queue. They are in memory only, because they have
-// changed nothing: after a failover the front end sends them again.
+// change that frees memory, or in the admission queue. They are in memory only, but for their
+// CommittedPlans: after a failover the front end sends them again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -61,6 +61,7 @@ class Scheduler {
   }
 
   RoomMaker& room_maker() { return handler_.room_maker(); }
+  CommittedPlans& committed_plans() { return room_maker().committed_plans(); }
   size_t queued_count() const { return queue_.size(); }
 
  private:
@@ -71,8 +72,6 @@ class Scheduler {
   // It leaves most of the retry window for a failover.
   static constexpr Duration kQueueRenewalInterval = kRetryWindow / 3;
   static constexpr size_t kMaxRenewalsPerTick = 32;
-  // It covers a failover, and a switch that is silent meanwhile.
-  static constexpr Duration kReclaimTimeout = std::chrono::seconds(15);
 
   struct Entry {
     PendingChange change;
@@ -80,8 +79,6 @@ class Scheduler {
     uint32_t tenant_id = 0;
     TimePoint queue_deadline;
     bool is_queued = false;
-    // It has had a PendingChange::commitment.
-    bool has_committed = false;
     // While it is queued: of the next RequestLog::RenewQueuedRequest.
     TimePoint renewal_time;
     // The allocation that it waits for. A queued entry keeps its position meanwhile.
@@ -95,7 +92,7 @@ class Scheduler {
   };
 
   // Elastic allocations shrink for the request, which has not started.
-  bool AwaitsShrinks(const std::string& key) const;
+  bool AwaitsShrinks(const std::string& key);
   void ResumeWaiters(AllocationId id);
   // Attempts `keys`, which waited for the allocation, until it is busy or blocked, or the slice is
   // over. The rest wait again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <tuple>
 
 #include "placement/stage_fit.h"
@@ -27,6 +28,22 @@ StageCounts CountOwnFreedBlocks(const Resident& requester, const Goal& goal) {
   return requester.CountBlocksBeyond(kept_counts);
 }
 
+std::optional<StageCounts> FitResizeAfterMove(const Goal& goal, const StageCounts& room,
+                                              const StageCounts& interim_counts) {
+  if (goal.interim_block_counts.empty()) return std::nullopt;
+  // The stage of each block depends only on the counts, so the move gets these on any switch.
+  const std::optional<BlockLayout> layout =
+      FitLayout(FreeBlocks().Restrict(interim_counts), goal.interim_block_counts, {});
+  if (!layout) return std::nullopt;
+  const StageCounts held_counts = CountByStage(layout->blocks());
+  const StageCounts freed_counts =
+      CountOwnFreedBlocks({.layout = *layout, .retired_blocks = {}, .racks = {}}, goal);
+  const StageCounts free_counts = AddCounts(SubtractCounts(room, held_counts), freed_counts);
+  if (!CanFit(free_counts, goal.in_place_block_counts, *layout)) return std::nullopt;
+  const StageCounts added_counts = FitStageCounts(free_counts, goal.in_place_block_counts, *layout);
+  return AddCounts(held_counts, SubtractCounts(added_counts, freed_counts));
+}
+
 Target::Target(TrialMemory& trial, const Goal& goal, TrialSwitch& host)
     : trial_(&trial), goal_(&goal), host_(&host) {
   if (goal.requester && goal.requester->switch_id == host.id()) {
@@ -37,7 +54,10 @@ Target::Target(TrialMemory& trial, const Goal& goal, TrialSwitch& host)
     sibling_count_ =
         std::ranges::count(host.memory().shard_set_ids, goal.demand.racks.shard_set_id);
   }
-  const uint32_t block_count = SumCounts(GetSmallestCounts());
+  const uint32_t block_count =
+      is_in_place() || goal.interim_block_counts.empty()
+          ? SumCounts(GetSmallestCounts())
+          : std::max(SumCounts(goal.interim_block_counts), SumCounts(goal.in_place_block_counts));
   needed_count_ = block_count - std::min<size_t>(block_count, GetCurrentLayout().blocks().size());
 }
 
@@ -61,8 +81,25 @@ TrialSwitch Target::CopyHost() const {
 bool Target::Fits(const TrialSwitch& vacated, uint32_t surplus_share) const {
   const StageCounts room = vacated.GetRoom(surplus_share);
   if (SumCounts(room) < needed_count_) return false;
+  return FitsDirectly(room) || FitWithInterimMove(room);
+}
+
+bool Target::FitsDirectly(const StageCounts& room) const {
   trial_->work().count += GetCurrentLayout().blocks().size() / 256;
-  return CanFit(room, GetSmallestCounts(), GetCurrentLayout());
+  return !GetSmallestCounts().empty() && CanFit(room, GetSmallestCounts(), GetCurrentLayout());
+}
+
+std::optional<Step> Target::FitWithInterimMove(const StageCounts& room) const {
+  const std::vector<uint32_t>& block_counts = goal_->interim_block_counts;
+  if (is_in_place() || block_counts.empty() || !CanFit(room, block_counts, {}) ||
+      !CanFit(room, goal_->in_place_block_counts, {})) {
+    return std::nullopt;
+  }
+  trial_->work().count += needed_count_ / 16;
+  const StageCounts interim_counts = FitStageCounts(room, block_counts, {});
+  const std::optional<StageCounts> counts = FitResizeAfterMove(*goal_, room, interim_counts);
+  if (!counts) return std::nullopt;
+  return Step{0, 0, host_->id(), goal_->in_place_block_counts, *counts, interim_counts};
 }
 
 bool Target::HasRoom(uint32_t surplus_share) const {
@@ -192,6 +229,15 @@ void Target::AppendGreedySet(const std::vector<Neighbor>& neighbors,
   displacements.push_back(std::move(displacement));
 }
 
+std::optional<Step> Target::ChooseInterimMove(const TrialSwitch& vacated) const {
+  if (goal_->interim_block_counts.empty()) return std::nullopt;
+  const auto shares = std::views::iota(0U, TrialSwitch::kWholeShare);
+  const StageCounts room = vacated.GetRoom(
+      std::ranges::partition_point(shares, [&](uint32_t share) { return !Fits(vacated, share); }) -
+      shares.begin());
+  return FitsDirectly(room) ? std::nullopt : FitWithInterimMove(room);
+}
+
 Step Target::TakeRoom(const Displacement& displacement) const {
   TrialSwitch vacated = CopyHost();
   for (const Neighbor& neighbor : displacement) vacated.SetDeparted(*neighbor.resident, true);
@@ -199,6 +245,8 @@ Step Target::TakeRoom(const Displacement& displacement) const {
   if (is_in_place()) {
     step.stage_counts = SubtractCounts(vacated.FitWithLeastSurplus(step.block_counts, *current_),
                                        own_freed_counts_);
+  } else if (auto interim_step = ChooseInterimMove(vacated)) {
+    step = *std::move(interim_step);
   } else {
     Mover mover{.demand = goal_->demand};
     if (trial_->options().may_shrink) mover.min_block_counts = goal_->min_block_counts;

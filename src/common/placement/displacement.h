@@ -48,6 +48,11 @@ class Target {
   const BlockLayout& GetCurrentLayout() const;
   // `vacated` is CopyHost() after some departures.
   bool Fits(const TrialSwitch& vacated, uint32_t surplus_share = TrialSwitch::kWholeShare) const;
+  // The first has a move at the final size, and the second one with Goal::interim_block_counts.
+  bool FitsDirectly(const StageCounts& room) const;
+  std::optional<Step> FitWithInterimMove(const StageCounts& room) const;
+  // For a goal that Fits `vacated`. Absent if a direct move needs no more surplus.
+  std::optional<Step> ChooseInterimMove(const TrialSwitch& vacated) const;
   bool IsSibling(const Neighbor& neighbor) const;
   // Those that may move and have at least `min_block_count` blocks, largest first. A shard of the
   // goal's set precedes them all, and there are none if that cannot move.
@@ -71,5 +76,10 @@ class Target {
 
 // The blocks of the requester that its resize in place frees.
 StageCounts CountOwnFreedBlocks(const Resident& requester, const Goal& goal);
+
+// The blocks of `room` that the requester takes if it moves into `interim_counts` of them, and then
+// resizes in place. Absent if either step does not fit.
+std::optional<StageCounts> FitResizeAfterMove(const Goal& goal, const StageCounts& room,
+                                              const StageCounts& interim_counts);
 
 }  // namespace capsule::placement

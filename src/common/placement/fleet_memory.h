@@ -160,15 +160,17 @@ class FleetMemory {
   // unknown ID is ignored.
   ReservationId AddReservation(Reservation reservation);
   void RemoveReservation(ReservationId id);
+  // The departing resident has left, so the reservation no longer counts on its blocks, even if it
+  // returns. It stays IsReserved.
+  void FinishDeparture(ReservationId id, AllocationId allocation_id);
   // Elastic residents shrink for it from now on.
   void CommitReservation(ReservationId id);
   void PreemptReservations();
   bool HasReservation(ReservationId id) const { return reservations_.contains(id); }
   bool has_reservations() const { return !reservations_.empty(); }
   // A reservation names it as departing, or as its requester.
-  bool IsReserved(AllocationId id) const {
-    return departures_.contains(id) || requester_ids_.contains(id);
-  }
+  bool IsReserved(AllocationId id) const { return HasDeparture(id) || unmovable_ids_.contains(id); }
+  bool HasDeparture(AllocationId id) const { return departures_.contains(id); }
   bool IsDeparting(SwitchId switch_id, AllocationId allocation_id) const;
   // Keeps free blocks from every plan, for an allocation that has lost them. That outlasts
   // RemoveSwitch. The allocation must have no such reservation yet.
@@ -232,6 +234,8 @@ class FleetMemory {
     // By its departing residents.
     StageCounts held_counts{};
     bool is_committed = false;
+    // Of FinishDeparture.
+    std::vector<AllocationId> departed_ids = {};
   };
   struct LostTotals {
     StageCounts block_counts{};
@@ -265,7 +269,8 @@ class FleetMemory {
   ReservationId last_reservation_id_ = 0;
   // By Reservation::departing_ids.
   absl::flat_hash_map<AllocationId, ReservationId> departures_;
-  absl::btree_multiset<AllocationId> requester_ids_;
+  // The requesters of the reservations, and their departed residents.
+  absl::btree_multiset<AllocationId> unmovable_ids_;
   // Pairs of source and destination.
   absl::btree_set<std::pair<SwitchId, SwitchId>> failed_moves_;
   absl::btree_set<SwitchId> unstable_ids_;

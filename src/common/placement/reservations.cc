@@ -17,7 +17,7 @@ ReservationId FleetMemory::AddReservation(Reservation reservation) {
   const SwitchId switch_id = reservation.switch_id;
   if (reservation.shard_set_id != 0)
     switches_.at(switch_id).shard_set_ids.push_back(reservation.shard_set_id);
-  if (reservation.requester_id != 0) requester_ids_.insert(reservation.requester_id);
+  if (reservation.requester_id != 0) unmovable_ids_.insert(reservation.requester_id);
   IndexReservation(reservations_[id] = {std::move(reservation)}, true);
   SetDepartures(id, true);
   ApplyReservations(switch_id);
@@ -31,9 +31,21 @@ void FleetMemory::RemoveReservation(ReservationId id) {
   SetDepartures(id, false);
   IndexReservation(entry->second, false);
   EraseShardSetId(switches_.at(reservation.switch_id).shard_set_ids, reservation.shard_set_id);
-  requester_ids_.extract(reservation.requester_id);
+  unmovable_ids_.extract(reservation.requester_id);
+  for (const AllocationId departed_id : entry->second.departed_ids)
+    unmovable_ids_.extract(departed_id);
   ApplyReservations(reservation.switch_id);
   reservations_.erase(entry);
+}
+
+void FleetMemory::FinishDeparture(ReservationId id, AllocationId allocation_id) {
+  const auto entry = reservations_.find(id);
+  if (entry == reservations_.end() ||
+      std::erase(entry->second.reservation.departing_ids, allocation_id) == 0) {
+    return;
+  }
+  departures_.erase(allocation_id);
+  unmovable_ids_.insert(entry->second.departed_ids.emplace_back(allocation_id));
 }
 
 void FleetMemory::CommitReservation(ReservationId id) {

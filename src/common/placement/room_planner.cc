@@ -30,8 +30,8 @@ struct Option {
 };
 
 bool IsAllowedElsewhere(const Goal& goal, SwitchId id, const SwitchMemory& host) {
-  return !goal.demand.block_counts.empty() && goal.demand.racks.Accepts(host.rack) &&
-         goal.demand.switch_id.value_or(id) == id &&
+  return !(goal.demand.block_counts.empty() && goal.interim_block_counts.empty()) &&
+         goal.demand.racks.Accepts(host.rack) && goal.demand.switch_id.value_or(id) == id &&
          !(goal.requester && goal.requester->switch_id == id);
 }
 
@@ -111,6 +111,8 @@ class Search {
         (targets.front().is_in_place() ||
          trial_.total_room_count() >= uint64_t{goal_.shard_count} * targets.front().needed_count());
     for (const Target& target : targets) {
+      // Such a goal needs a layout for each switch that may have room.
+      if (!goal_.interim_block_counts.empty() && !options.empty() && work_.IsOver()) break;
       if (target.HasRoom()) {
         const uint32_t free_count = SumCounts(target.host().GetRoom(0));
         const uint32_t missing_count =
@@ -306,7 +308,12 @@ bool CanUsePlacement(const FleetMemory& memory, const Goal& goal, const Step& pl
     return CanFit(AddCounts(placement.stage_counts, CountOwnFreedBlocks(requester, goal)),
                   goal.in_place_block_counts, requester.layout);
   }
-  return IsAllowedElsewhere(goal, placement.switch_id, host) &&
+  if (!IsAllowedElsewhere(goal, placement.switch_id, host)) return false;
+  if (placement.interim_stage_counts) {
+    return FitResizeAfterMove(goal, placement.stage_counts, *placement.interim_stage_counts)
+        .has_value();
+  }
+  return !goal.demand.block_counts.empty() &&
          CanFit(placement.stage_counts,
                 goal.min_block_counts.empty() ? goal.demand.block_counts : goal.min_block_counts,
                 {});

@@ -23,7 +23,8 @@ struct Requester {
 };
 
 struct Goal {
-  // For each shard, on any switch but the requester's. Without block counts the requester stays.
+  // For each shard, on any switch but the requester's. Without block counts the requester stays,
+  // unless it has `interim_block_counts`.
   Demand demand;
   // For an elastic requester, which may shrink to these so that it can move.
   std::vector<uint32_t> min_block_counts = {};
@@ -35,6 +36,9 @@ struct Goal {
   // What the requester needs on its own switch, where its growth may use the blocks that its shrink
   // frees. Empty: it must leave.
   std::vector<uint32_t> in_place_block_counts = {};
+  // Not empty: the requester may also move with these, which are its current ones, and then change
+  // to `in_place_block_counts` on its new switch.
+  std::vector<uint32_t> interim_block_counts = {};
   uint32_t max_move_count = 0;
   bool may_shrink = true;
   // Whether the result may be a wait for changes in progress, or for the reservations of others.
@@ -54,6 +58,9 @@ struct Step {
   std::vector<uint32_t> block_counts;
   // The free blocks that it takes.
   StageCounts stage_counts{};
+  // For a placement with Goal::interim_block_counts: the part of `stage_counts` that the move
+  // takes.
+  std::optional<StageCounts> interim_stage_counts = std::nullopt;
 };
 
 struct RoomPlan {
