@@ -43,6 +43,8 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecords
   }
   CAPSULE_CO_ASSIGN_OR_RETURN(TenantRecordsByName records,
                               co_await tenants_.PrepareReplay(max_id, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const int64_t previous_recovery_time_ms,
+                              co_await tenants_.ReadPreviousRecoveryTimeMs(fence, caller.deadline));
   std::map<uint32_t, std::string> names;
   for (const auto& [name, record] : records) {
     for (const uint32_t id : {record.tenant().id(), record.deleted_tenant_id()}) names[id] = name;
@@ -57,11 +59,13 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecords
     const bool is_id_unused = names.try_emplace(copy.tenant().id(), name).first->second == name;
     const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
     proto::TenantRecord& record = records[name];
+    // After a recovery, a call with an earlier request time is refused.
+    const bool is_lost =
+        IsNewerRecord(copy, record) && GetMaxRequestTimeMs(copy) >= previous_recovery_time_ms;
     asio::co_spawn(
         executor,
-        record.change_unix_us() >= copy.change_unix_us()
-            ? ApplyTenantPolicy(caller, std::move(record))
-            : ReplayTenant(caller, name, std::move(copy), is_id_unused, fence),
+        is_lost ? ReplayTenant(caller, name, std::move(copy), is_id_unused, fence)
+                : ApplyTenantPolicy(caller, std::move(record)),
         [&status, permit](const std::exception_ptr& exception, const absl::Status& result) {
           if (exception) std::rethrow_exception(exception);
           status.Update(result);

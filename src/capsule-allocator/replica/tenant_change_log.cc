@@ -13,6 +13,7 @@
 #include "allocator_limits/limits.h"
 #include "base/backoff.h"
 #include "replica/caller.h"
+#include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
 #include "security/crypto.h"
 
@@ -378,7 +379,7 @@ void TenantChangeLog::MergeEntries(const proto::TenantLog& log, Records& records
       request.set_result(entry.record().SerializeAsString());
       AddMissingResult(std::move(request), history);
     }
-    if (entry.record().change_unix_us() > newest.change_unix_us()) newest = entry.record();
+    if (IsNewerRecord(entry.record(), newest)) newest = entry.record();
     *newest.mutable_requests() = std::move(history);
   }
 }

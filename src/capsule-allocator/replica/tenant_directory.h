@@ -71,6 +71,13 @@ inline int64_t GetMaxRequestTimeMs(const proto::TenantRecord& record) {
   return std::max(record.max_request_time_ms(), record.change_unix_us() / 1000);
 }
 
+// Of two states of one name. ApplyDefaultNetworksForever completes a record of an earlier release
+// without giving it a new time.
+inline bool IsNewerRecord(const proto::TenantRecord& first, const proto::TenantRecord& second) {
+  return std::pair(first.change_unix_us(), first.has_follows_default_networks()) >
+         std::pair(second.change_unix_us(), second.has_follows_default_networks());
+}
+
 // Ties the writes of a recovery to the halt that it ends, so that those of a late copy fail.
 struct HaltFence {
   // Of the status that showed the halt.
@@ -132,6 +139,9 @@ class TenantDirectory {
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
   // Makes later IDs exceed `max_lost_id`, and returns the stored records by name.
   ResultTask<TenantRecordsByName> PrepareReplay(uint32_t max_lost_id, TimePoint deadline);
+  // The time of the store's last recovery before this halt, or 0. That has replayed each earlier
+  // change or given it up. CANCELLED as for Replay.
+  ResultTask<int64_t> ReadPreviousRecoveryTimeMs(HaltFence& fence, TimePoint deadline);
   // Gives the tenant the state in `copy`, unless the store has a later one. Returns the stored
   // record. `is_id_unused`: no other name has the copy's ID. CANCELLED once the ledger,
   // which must outlive the Task, has recovered.

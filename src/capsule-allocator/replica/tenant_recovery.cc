@@ -70,7 +70,24 @@ Task<absl::Status> CountUsageGaps(store::StoreClient& store, HaltFence& fence, T
   co_return co_await RewriteRecords(store, count_gap, fence, deadline);
 }
 
+int64_t GetPreviousRecoveryTimeMs(const proto::TenantRecoveryRecord& record,
+                                  const proto::FleetRecord& halted_fleet) {
+  const bool is_of_this_halt = record.has_recovery_sequence() &&
+                               record.recovery_sequence() == halted_fleet.recovery_sequence();
+  return is_of_this_halt ? record.previous_time_ms() : record.time_ms();
+}
+
 }  // namespace
+
+ResultTask<int64_t> TenantDirectory::ReadPreviousRecoveryTimeMs(HaltFence& fence,
+                                                                TimePoint deadline) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto fleet, co_await LoadFence(store_, fence, deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
+                              co_await ReadKeyUntil(store_, kRecoveryKey, deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecoveryRecord>(
+                                                     kRecoveryKey, value.value_or("")));
+  co_return GetPreviousRecoveryTimeMs(record, fleet);
+}
 
 ResultTask<TenantRecordsByName> TenantDirectory::PrepareReplay(uint32_t max_lost_id,
                                                                TimePoint deadline) {
@@ -90,7 +107,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store_, key, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                                 ParseRecord<proto::TenantRecord>(key, value.value_or("")));
-    if (record.change_unix_us() >= copy.change_unix_us()) co_return record;
+    if (!IsNewerRecord(copy, record)) co_return record;
     store::Transaction transaction{key, value, MakeInvalidation(std::nullopt), {}};
     // Another ID alone proves no deletion: the copy may be from the restore of an older backup.
     if (record.has_tenant() && ProvesDeletion(copy, record.tenant().id())) {
@@ -141,6 +158,9 @@ Task<absl::Status> TenantDirectory::RecordLostResults(int64_t time_ms, HaltFence
                                 co_await ReadKeyUntil(store_, kRecoveryKey, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(
         auto record, ParseRecord<proto::TenantRecoveryRecord>(kRecoveryKey, value.value_or("")));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto fleet, co_await LoadFence(store_, fence, deadline));
+    record.set_previous_time_ms(GetPreviousRecoveryTimeMs(record, fleet));
+    record.set_recovery_sequence(fleet.recovery_sequence());
     record.set_time_ms(std::max(record.time_ms(), time_ms));
     store::Transaction transaction{
         kRecoveryKey, value, {{kRecoveryKey, record.SerializeAsString()}}, {}};

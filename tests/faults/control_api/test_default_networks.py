@@ -2,7 +2,13 @@
 
 import pytest
 from harness import INCREMENT, check_promise, poll_until, start_fleet, try_call, wait_until
-from harness.store import restart_allocators_in_turn, restore_backup, save_backup
+from harness.store import (
+    RESTART_OVERRIDES,
+    list_announced_holders,
+    restart_allocators_in_turn,
+    restore_backup,
+    save_backup,
+)
 from upgrade.test_upgrade import BINARY_DIRECTORY, RELEASE_0_3_0_DIRECTORY, start_previous_fleet
 
 import capsule
@@ -71,3 +77,22 @@ def test_tenant_of_release_0_3_0_follows_the_default_that_it_had_at_the_upgrade(
     set_default_network(fleet, OTHER_NETWORK)
 
     check_networks(fleet, acme=OTHER_NETWORK, own="127.0.0.0/9")
+
+
+def test_backup_of_release_0_3_0_brings_no_former_default_networks_back():
+    fleet = start_previous_fleet(1, allocator_count=1, binary_directory=RELEASE_0_3_0_DIRECTORY)
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    fleet.binary_directory = BINARY_DIRECTORY
+    fleet.terminate("s1")
+    fleet.start("s1")
+    set_default_network(fleet, LOOPBACK_NETWORK)
+    wait_until(lambda: "have the default networks" in fleet.read_log("a1"), 60)
+    announcement_count = len(list_announced_holders(fleet))
+    set_default_network(fleet, OTHER_NETWORK)
+    wait_until(lambda: len(list_announced_holders(fleet)) > announcement_count, 60)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover", *RESTART_OVERRIDES, timeout_s=60)
+
+    check_networks(fleet, acme=OTHER_NETWORK)

@@ -30,6 +30,7 @@ from harness.store import (
     restore_backup,
     run_etcdctl,
     save_backup,
+    try_backup,
 )
 from store.test_recovery_replaced_switch import add_switch
 from store.test_store_recovery import TENANT_LOG_CAPACITY, restart_switches
@@ -382,3 +383,25 @@ def test_recovery_counts_one_usage_gap(options):
         call.wait_for_result().get_value()
     gap_count = fleet.run_cli("tenant", "show", "acme")["usage"]["gap_count"]
     check_promise(gap_count == 1, f"gap_count is {gap_count}")
+
+
+def test_later_recovery_replays_no_change_that_an_earlier_one_gave_up():
+    fleet = start_fleet(3, allocator_count=1)
+    for name in ("deleted", "suspended"):
+        fleet.create_tenant(name)
+    save_backup(fleet)
+    fleet.run_cli("tenant", "delete", "deleted")
+    fleet.partition(fleet.allocators)
+    restore_backup(fleet)
+    fleet.run_cli("recover", *RESTART_OVERRIDES, timeout_s=60)
+    fleet.heal_partitions()
+    fleet.wait_until_ready()
+    wait_until(lambda: try_backup(fleet).returncode == 0, 60)
+    fleet.run_cli("tenant", "suspend", "suspended", timeout_s=60)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover", *RESTART_OVERRIDES, timeout_s=60)
+
+    tenants = fleet.run_cli("tenant", "list")["tenants"]
+    states = {tenant["name"]: tenant["suspended"] for tenant in tenants}
+    assert states == {"deleted": False, "suspended": True}
