@@ -168,6 +168,33 @@ TEST_F(LeaderJudgeTest, CampaignsOnceForASuccessorWhoseMemberHasLostItsLeader) {
   EXPECT_EQ(get_action(3), StoreAction::kNone);
 }
 
+TEST_F(LeaderJudgeTest, DoesNotCampaignAgainstASuccessorWhoseMemberHasJustBeenElected) {
+  proto::ReplicaHeartbeat heartbeat;
+  *heartbeat.mutable_health() = replicas_.at(2).judge.report();
+  heartbeat.mutable_health()->set_takeover_term(leader_.term);
+  heartbeat.mutable_health()->set_is_member_leaderless(true);
+  Observe(3).store.member->leader_member_id = 2;
+  for (int tick = 0; tick < 5; ++tick) {
+    replicas_.at(3).judge.HandleHeartbeat(2, heartbeat);
+    EXPECT_EQ(replicas_.at(3).judge.Tick(Observe(3)).store_action, StoreAction::kNone);
+  }
+}
+
+TEST_F(LeaderJudgeTest, AMemberThatStopsRepeatedlyDoesNotTakeTheStoresLeadership) {
+  int tick = 0;
+  bool is_stopping = true;
+  before_tick_ = [&] {
+    store::MemberHealth& member = *Observe(1).store.member;
+    member.has_leader = member.is_current = !is_stopping || ++tick % 5 == 0;
+  };
+  leader_.term = store_leader_id_ = 2;
+  ExpectNoTakeover();
+  EXPECT_EQ(store_leader_id_, 2);
+  is_stopping = false;
+  RunFor(3 * kTicksPerSecond);
+  EXPECT_EQ(store_leader_id_, 1);
+}
+
 TEST_F(LeaderJudgeTest, AMemberThatAloneGetsNoEntriesMovesNothing) {
   Observe(2).store.member->is_leader_stalled = true;
   ExpectNoTakeover();

@@ -36,6 +36,8 @@ constexpr int64_t kMaxBackoffTickCount = 640;
 constexpr int64_t kBackoffMemoryTickCount = 20;
 constexpr int64_t kDecliningTickCount = 600;
 constexpr uint64_t kFirstColocationTickCount = 5;
+// A member must have answered for this long before it takes etcd's leadership.
+constexpr int64_t kMemberRecoveryTickCount = 20;
 
 bool Contains(const google::protobuf::RepeatedField<uint32_t>& ids, uint32_t id) {
   return std::ranges::find(ids, id) != ids.end();
@@ -97,8 +99,10 @@ LeaderJudge::Verdict LeaderJudge::Tick(const Observation& observation) {
   tick_delays_.push_back(observation.tick_delay);
   if (tick_delays_.size() > kTickDelayHistoryLength) tick_delays_.pop_front();
   ObserveLeader(observation.leader);
+  ObserveMember(observation);
   UpdateReport(observation);
   Verdict verdict;
+  verdict.leader_member_id = leader_member_id_;
   if (!takeover_) StartTakeoverIfDue(observation, verdict);
   if (takeover_) {
     ContinueTakeover(observation, verdict);
@@ -118,6 +122,17 @@ void LeaderJudge::ObserveLeader(LeaderHint leader) {
   if (leader.replica_id == own_id_) own_term_ = leader.term;
   overtaking_read_count_ = fault_tick_count_ = 0;
   colocation_tick_count_ = 0;
+}
+
+void LeaderJudge::ObserveMember(const Observation& observation) {
+  const std::optional<store::MemberHealth>& member = observation.store.member;
+  if (!member) return;
+  if (member->has_leader) {
+    const uint64_t previous_id = std::exchange(leader_member_id_, member->leader_member_id);
+    if (previous_id != leader_member_id_) leader_member_tick_ = tick_;
+  } else if (!member->is_leaderless && observation.is_leading && leader_member_id_ != 0) {
+    colocation_start_tick_ = tick_ + kMemberRecoveryTickCount;
+  }
 }
 
 void LeaderJudge::UpdateReport(const Observation& observation) {
@@ -273,6 +288,9 @@ bool LeaderJudge::IsProxyCampaignDue(const Observation& observation) {
       proxy_campaign_term_ == leader_.term || !leader_.replica_id) {
     return false;
   }
+  // A leader that is younger than a takeover may be its result. The successor's member has no
+  // leader during its own election too, and the report of that can arrive after it has won.
+  if (tick_ - leader_member_tick_ <= kTakeoverTickCount) return false;
   const bool is_needed = std::ranges::any_of(peers_, [this](const auto& entry) {
     const proto::ReplicaHealth& report = GetReport(entry.first);
     return report.takeover_term() == leader_.term && report.is_member_leaderless();
@@ -297,7 +315,7 @@ void LeaderJudge::StartBackoff() {
 bool LeaderJudge::IsColocationDue(const Observation& observation) {
   const std::optional<store::MemberHealth>& member = observation.store.member;
   if (!observation.is_leading || !member || !member->is_current || IsOtherTakingOver() ||
-      HasSlowDisk(own_id_)) {
+      HasSlowDisk(own_id_) || tick_ < colocation_start_tick_) {
     return false;
   }
   ++colocation_tick_count_;

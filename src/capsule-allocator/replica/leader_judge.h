@@ -73,6 +73,8 @@ class LeaderJudge {
     // Campaign against this leader now.
     std::optional<uint32_t> deposed_id;
     StoreAction store_action = StoreAction::kNone;
+    // A campaign is void once this replica's member follows another leader than this one.
+    uint64_t leader_member_id = 0;
     bool measures_syncs = false;
   };
 
@@ -114,6 +116,7 @@ class LeaderJudge {
   };
 
   void ObserveLeader(LeaderHint leader);
+  void ObserveMember(const Observation& observation);
   void UpdateReport(const Observation& observation);
   // The report of this replica, or of one that it has just heard. Otherwise an empty one.
   const proto::ReplicaHealth& GetReport(uint32_t replica_id) const;
@@ -137,6 +140,9 @@ class LeaderJudge {
   proto::ReplicaHealth report_;
   int64_t tick_ = 0;
   LeaderHint leader_;
+  // The last leader that this replica's member has had, and since when.
+  uint64_t leader_member_id_ = 0;
+  int64_t leader_member_tick_ = 0;
   // Until then a firewall may be dropping the datagrams between all replicas.
   bool has_received_probe_ = false;
   uint64_t logged_read_count_ = 0;
@@ -160,6 +166,7 @@ class LeaderJudge {
   int64_t sync_request_end_tick_ = 0;
   // Of this term, those in which this replica's member could have led etcd.
   uint64_t colocation_tick_count_ = 0;
+  int64_t colocation_start_tick_ = 0;
 };
 
 std::string_view DescribeFault(LeaderJudge::Fault fault);

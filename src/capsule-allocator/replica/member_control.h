@@ -42,7 +42,9 @@ class MemberControl {
     if (!monitor_) return;
     monitor_->SetMeasuresSyncs(verdict.measures_syncs);
     if (verdict.store_action == Action::kRequestLeadership) store_.MoveLeaderToLocalMember();
-    if (verdict.store_action == Action::kCampaign) monitor_->RequestCampaign();
+    if (verdict.store_action == Action::kCampaign) {
+      monitor_->RequestCampaign(verdict.leader_member_id);
+    }
   }
 
   store::StoreClient& store_;

@@ -64,20 +64,21 @@ void MemberMonitor::SetMeasuresSyncs(bool measures_syncs) {
   measures_syncs_ = measures_syncs;
 }
 
-void MemberMonitor::RequestCampaign() {
+void MemberMonitor::RequestCampaign(uint64_t leader_member_id) {
   const std::lock_guard lock(mutex_);
-  is_campaign_requested_ = true;
+  deposed_member_id_ = leader_member_id;
   wake_condition_.notify_all();
 }
 
 void MemberMonitor::RunLoop() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    const bool campaigns = std::exchange(is_campaign_requested_, false);
+    const auto deposed_member_id = std::exchange(deposed_member_id_, std::nullopt);
+    const bool campaigns = deposed_member_id.has_value();
     const bool measures_syncs = measures_syncs_;
     lock.unlock();
     const TimePoint start_time = Clock::now();
-    const MemberHealth health = CheckMember(campaigns, measures_syncs);
+    const MemberHealth health = CheckMember(deposed_member_id, measures_syncs);
     lock.lock();
     health_ = health;
     const bool probes = !campaigns && health.has_leader && !health.is_leader &&
@@ -92,11 +93,12 @@ void MemberMonitor::RunLoop() {
                               : probes  ? kProbeWriteTimeout
                                         : kHeartbeatInterval;
     wake_condition_.wait_until(lock, start_time + interval,
-                               [this] { return is_stopping_ || is_campaign_requested_; });
+                               [this] { return is_stopping_ || deposed_member_id_; });
   }
 }
 
-MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
+MemberHealth MemberMonitor::CheckMember(std::optional<uint64_t> deposed_member_id,
+                                        bool measures_syncs) {
   MemberHealth health;
   const absl::StatusOr<Status> status =
       options_.is_serving() ? client_->CallAndWait(own_index_, kStatusMethod, {}, kCallTimeout)
@@ -122,14 +124,8 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
   health.is_leader_stalled =
       stalled_round_count_ >=
       (has_committed_in_term_ ? kStalledRoundCount : kNewLeaderStalledRoundCount);
-  if (campaigns && !health.is_leader) {
-    // The term of a leader that has never committed is unknown.
-    Status any_term = *status;
-    any_term.clear_raft_term();
-    const absl::Status result = StartRaftCampaign(options_.allocators[own_index_].etcd_peer_address,
-                                                  options_.tls, any_term);
-    spdlog::info("store: the etcd member campaigns to replace a faulty leader: {}",
-                 result.ok() ? "started" : GetMessage(result));
+  if (deposed_member_id == status->leader() && !health.is_leader) {
+    StartCampaign();
   } else if (measures_syncs) {
     sync_meter_.MeasureIfDue();
   } else {
@@ -137,6 +133,19 @@ MemberHealth MemberMonitor::CheckMember(bool campaigns, bool measures_syncs) {
   }
   std::tie(health.min_sync_time, health.max_sync_time) = sync_meter_.GetMeanRange();
   return health;
+}
+
+void MemberMonitor::StartCampaign() {
+  // With its term, the message cannot depose a leader that is elected while it is under way. The
+  // status has the term of the last applied entry, which is too low if the leader has never
+  // committed. A campaign without effect indicates that too.
+  Status status = status_;
+  const bool is_repeat = std::exchange(campaign_term_, status.raft_term()) == status.raft_term();
+  if (!has_committed_in_term_ || is_repeat) status.clear_raft_term();
+  const absl::Status result =
+      StartRaftCampaign(options_.allocators[own_index_].etcd_peer_address, options_.tls, status);
+  spdlog::info("store: the etcd member campaigns to replace a faulty leader: {}",
+               result.ok() ? "started" : GetMessage(result));
 }
 
 void MemberMonitor::ObserveStatus(const Status& status) {

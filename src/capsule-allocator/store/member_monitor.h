@@ -37,8 +37,8 @@ class MemberMonitor {
   MemberHealth GetHealth() const;
   // A measurement costs the member some milliseconds, so none is taken by default.
   void SetMeasuresSyncs(bool measures_syncs);
-  // Starts an etcd election, if the member follows another.
-  void RequestCampaign();
+  // Starts an etcd election, if the member still follows `leader_member_id`.
+  void RequestCampaign(uint64_t leader_member_id);
 
  private:
   using Status = etcdserverpb::StatusResponse;
@@ -46,7 +46,8 @@ class MemberMonitor {
   MemberMonitor(MemberMonitorOptions options, std::unique_ptr<BlockingEtcdClient> client);
 
   void RunLoop();
-  MemberHealth CheckMember(bool campaigns, bool measures_syncs);
+  MemberHealth CheckMember(std::optional<uint64_t> deposed_member_id, bool measures_syncs);
+  void StartCampaign();
   void ObserveStatus(const Status& status);
   // One round of the test for MemberHealth::is_leader_stalled. The next status decides it.
   void ProbeLeader();
@@ -63,6 +64,8 @@ class MemberMonitor {
   TimePoint change_time_;
   TimePoint commit_time_;
   bool has_committed_in_term_ = true;
+  // Of `status_` at the last campaign.
+  uint64_t campaign_term_ = 0;
   // The rounds of ProbeLeader() since `change_time_` that indicate a stall.
   uint32_t stalled_round_count_ = 0;
   // By allocator ID: the last calls in a row that its member has not answered.
@@ -73,7 +76,8 @@ class MemberMonitor {
   // Guarded by mutex_.
   MemberHealth health_;
   bool is_stopping_ = false;
-  bool is_campaign_requested_ = false;
+  // Of the requested campaign.
+  std::optional<uint64_t> deposed_member_id_;
   bool measures_syncs_ = false;
   std::thread thread_;
 };
