@@ -10,4 +10,8 @@ In fleets of three switches that had just started, 6 of 32 runs of the test miss
 
 **Other candidates.** A successor needs 2 s without loss on its link to the other follower, which had been the lossy one in the trial before. It also waits longer while its own ticks are late, and after a failed attempt.
 
+**Measured** after [B1055](B1055-campaign-against-the-successor.md), with priority over other processes: 10 of 60 runs missed 2 s, by at most 1.2 s. In the six slowest, etcd's faulty leader kept or regained its role.
+A campaign failed, probably because the other follower had a later entry, or was ignored by a member that had timed out. The followers could campaign in turn within milliseconds, as after a crash.
+That needs Raft's term, which etcd's status lacks, so it would risk B1055 again.
+
 **Test.** `test_leader_that_loses_half_of_its_packets_does_not_delay_the_notice` is an expected failure that usually passes.
