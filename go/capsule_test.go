@@ -308,8 +308,9 @@ func TestStoreCanCloseItsServerDuringAnotherClose(t *testing.T) {
 
 func TestHeavyHittersReportAndReset(t *testing.T) {
 	client, channel := connect(t)
+	// With these tables a row lists two keys, so the random hash secret cannot hide one.
 	hitters := requireValue(channel.OpenHeavyHitters(requireValue(client.CreateAllocation(background,
-		capsule.Spec{Layout: capsule.HeavyHitterTables{WordCount: 50000, KeyBytes: 32}}))))
+		capsule.Spec{Layout: capsule.HeavyHitterTables{WordCount: 50000, Depth: 8, KeyBytes: 8}}))))
 	runConcurrently(100, func(int) { requireValue(hitters.AddString(background, "page", 2)) })
 	expectEqual(t, requireValue(hitters.Add(background, 7, 5)), capsule.KeyCount{Estimate: 5, Total: 205})
 	report := requireValue(hitters.Read(background, client, 10, true))

@@ -107,7 +107,8 @@ def test_balancer_and_its_backend_share_a_loop(cluster: CliRunner) -> None:
 
 def test_heavy_hitters_count_exactly(cluster: CliRunner) -> None:
     async def test(client: aio.Client) -> None:
-        tables = capsule.HeavyHitters.make_tables(50_000, key_bytes=8)
+        # At this depth a row lists two keys, so the random hash secret cannot hide one.
+        tables = capsule.HeavyHitters.make_tables(50_000, depth=8, key_bytes=8)
         counter = aio.HeavyHitters(await client.create_allocation(tables), timeout=TIMEOUT_S)
         await asyncio.gather(*(counter.add("key", 2) for _ in range(500)))
         assert await counter.add(7) == 1

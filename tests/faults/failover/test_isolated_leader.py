@@ -63,9 +63,7 @@ def test_successor_that_cannot_command_a_switch_changes_its_allocations(is_kille
     (fleet.kill if is_killed else fleet.terminate)(leader)
     wait_until(lambda: get_leader(api) in followers)
     fleet.start(leader)
-    wait_until(
-        lambda: "the store is ready" in fleet.read_log(leader).split("allocator starting")[-1]
-    )
+    wait_until(lambda: "the store is ready" in fleet.read_log_since_start(leader))
 
     resize = api.try_call(
         "ResizeAllocation", timeout_s=4, allocation_id=allocation.id, row_counts=[32]

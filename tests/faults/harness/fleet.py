@@ -52,6 +52,7 @@ class Fleet:
         self.ips = {}
         self.hosts = {}
         self.processes = {}
+        self._log_offsets = {}
         self._profile_numbers = itertools.count()
 
     def get_ip(self, node):
@@ -103,6 +104,7 @@ class Fleet:
             command += ["--fleet", self.fleet_path, "--id", node[1:], *arguments]
             start = self.hosts[node].start_process if node in self.hosts else start_process
             with open(self.directory / f"{node}.log", "a") as log:
+                self._log_offsets[node] = log.tell()
                 self.processes[node] = start(
                     *command, stdout=log, stderr=log, cwd=self.directory, group=group_id
                 )
@@ -201,6 +203,10 @@ class Fleet:
 
     def read_log(self, node):
         return (self.directory / f"{node}.log").read_text()
+
+    def read_log_since_start(self, node):
+        """Omits the lines of earlier processes of `node`, even before the last has written any."""
+        return (self.directory / f"{node}.log").read_bytes()[self._log_offsets[node] :].decode()
 
     def list_cells(self):
         """Returns the cells of `capsule status`, or none if it fails."""

@@ -374,7 +374,7 @@ def test_allocator_waits_while_a_switch_of_0_2_0_runs_and_can_be_downgraded():
     # The second refusal is logged 5 s after the first.
     wait_until(has_logged_two_refusals)
     assert UPGRADE_DOCUMENT in fleet.read_log("a1")
-    assert "the store is ready" not in fleet.read_log("a1").rpartition("allocator starting")[2]
+    assert "the store is ready" not in fleet.read_log_since_start("a1")
 
     fleet.kill("a1")
     fleet.binary_directory = PREVIOUS_DIRECTORY
@@ -393,7 +393,7 @@ def test_allocators_wait_for_the_release_of_a_silent_switch(is_abandoned):
     fleet.start(*fleet.allocators)
 
     def is_upgraded():
-        return "the store is ready" in fleet.read_log("a1").rpartition("allocator starting")[2]
+        return "the store is ready" in fleet.read_log_since_start("a1")
 
     # The second warning is logged 5 s after the first.
     option = "--upgrade-without-switches 3`"
