@@ -258,9 +258,14 @@ TEST_F(PipelineLaneTest, RefusesWhatMayForwardUntilEveryEndpointHasALane) {
 TEST_F(PipelineLaneTest, WaitsForAFullEndpointOnlyWhileItReads) {
   TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
   const Word executed_count = ServeUntilBlocked(forward_);
-  AdvanceTime(LaneTable::kEndpointStallTimeout / 2);
+  AdvanceTime(LaneTable::kMaxEndpointWait / 2);
   EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
-  AdvanceTime(LaneTable::kEndpointStallTimeout / 2);
+  // B1041: an endpoint that works on its last forwards for this long still exerts backpressure.
+  AdvanceTime(std::chrono::milliseconds(100));
+  EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
+  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kBusy);
+  AdvanceTime(LaneTable::kEndpointStallTimeout);
+  channel_.WriteCapsule(target_, forward_, {0});
   EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
   EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kNeedsUdp);
   EXPECT_EQ(GetCount(), executed_count);
@@ -282,7 +287,7 @@ TEST_F(PipelineLaneTest, AFullEndpointOnAnotherHostHoldsUpALaneBrieflyAndCausesU
   EXPECT_EQ(refusal.flags, wire::kEndpointFlag);
   EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kBusy);
   EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(executed_count + 1));
-  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));
+  AdvanceTime(LaneTable::kEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));
   channel_.WriteCapsule(target_, forward_, {0});
   EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
   AdvanceTime(Duration(1));

@@ -177,8 +177,8 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint
       !lane.full_time) {
     lane.full_time = now;
   }
-  const Duration timeout = lane.is_relayed ? kRelayedEndpointStallTimeout : kEndpointStallTimeout;
-  return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
+  return now - *lane.full_time < kEndpointStallTimeout ? EndpointState::kFull
+                                                       : EndpointState::kUnavailable;
 }
 
 bool LaneTable::MayWaitForEndpoint(SwitchLane& channel, TimePoint now) {
