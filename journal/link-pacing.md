@@ -47,7 +47,7 @@ refuted five versions of it:
 | An end that its window had stopped also waited for the interval | 70% of a slow path | The echo releases it. Over 80% |
 | Any late echo at the smallest window counts toward a rise of the base | Stalls of 600 ms left a standing queue of 327 ms. A fault test had shown it once | Only echoes of sends that span 0.5 s at that window |
 
-**What it handles badly.** After a route becomes longer, the interval takes the difference for queueing until the link ends, so the latency is up to twice the round trip, and the window needs some seconds to follow.
+**What it handles badly.** After a route becomes longer, the interval and the window need some seconds to follow ([B968](bugs/B968-longer-route-counts-as-a-queue.md)).
 An idle link costs about 30 packets a second.
 
 ## Other paths, on one machine

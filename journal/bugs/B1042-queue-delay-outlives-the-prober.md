@@ -8,4 +8,11 @@
 
 **Test.** `ProberTest.NoQueueDelayOutlivesTheProber`.
 
-**Still open.** With a running prober and only TCP stopped, a read waits 531 ms instead of 286. An overdue link also occurs in the congestion of B900, so it is no safe reason to bypass.
+## With a running prober
+
+If only TCP stopped, a read still waited 531 ms instead of 286, because the longer route counted as a queue for 60 to 120 s. An overdue link also occurs in the congestion of B900, so it is no safe reason to bypass.
+
+**Fix.** The prober uses the estimator of [B968](B968-longer-route-counts-as-a-queue.md). A full queue is steady too, so a lost probe restarts it. The read now waits 288 ms, against 277 on a route that was always that long.
+In the 2 s until a route is recognized, the read waits for the tunnel, which [B964](B964-change-to-a-tunnel-takes-15-round-trips.md) has made quicker.
+
+**Tests.** `SwitchPathsTest.LongerRouteIsNoQueueUntilItsRoundTripVaries` and `SteadyQueueThatDropsProbesIsNoLongerRoute`.

@@ -206,6 +206,33 @@ TEST(LinkPacerTest, CarriesTheLoadAfterARouteBecomesLonger) {
   EXPECT_LT(results.GetLatencyMs(0.5), 2 * 200);
 }
 
+// B968
+TEST(LinkPacerTest, LongerRouteHasTheLatencyOfALinkThatStartedOnIt) {
+  for (const int round_trip_ms : {15, 150}) {
+    const PathOptions path{.round_trip_time = milliseconds(round_trip_ms)};
+    SimulatedHost host(4, {});
+    host.Run(seconds(1), 4000);
+    host.set_path(path);
+    host.Run(seconds(8), 4000);
+    SimulatedHost control(4, path);
+    control.Run(seconds(2), 4000);
+    EXPECT_LT(host.Run(seconds(2), 4000).GetLatencyMs(0.5),
+              1.05 * control.Run(seconds(2), 4000).GetLatencyMs(0.5));
+  }
+}
+
+TEST(LinkPacerTest, SteadyQueueStaysShortAndIsNotTakenForALongerRoute) {
+  for (const size_t link_count : {48, 200}) {
+    SimulatedHost host(link_count, {.packets_per_s = 5000, .round_trip_time = milliseconds(2)});
+    host.Run(milliseconds(500), 1000);
+    host.Run(seconds(3), 50'000);
+    SimulatedHost::Results results = host.Run(seconds(12), 50'000);
+    const double round_ms = static_cast<double>(link_count) / 5;
+    EXPECT_LT(results.GetLatencyMs(0.5), 3 + 2 * round_ms);
+    EXPECT_LT(results.GetLatencyMs(0.99), 6 + 4 * round_ms);
+  }
+}
+
 TEST(LinkPacerTest, RefusesTheEchoOfAHeartbeatThatItHasNotSent) {
   LinkPacer pacer(Side::kSwitch);
   EXPECT_TRUE(pacer.RecordHeartbeat({1, /*echoed_number=*/0, 0, 0}, {}));

@@ -39,6 +39,8 @@ inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(200);
 inline constexpr int kMaxSendBurst = 4;
 // The rounds of busy threads over their links add up to this to a round trip, even on an idle path.
 inline constexpr Duration kIgnoredQueueingDelay = std::chrono::milliseconds(1);
+// For a RouteDelayEstimator, unless the round trip is longer.
+inline constexpr Duration kMinRouteDelayPeriod = std::chrono::milliseconds(100);
 // The size of a full send, unless the window is small.
 inline constexpr size_t kMaxFullSendBytes = 64 << 10;
 // A link with a backlog gets a full send for each such time since its last, up to kMaxSendBurst.

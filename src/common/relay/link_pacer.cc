@@ -25,7 +25,8 @@ constexpr double kMaxWindowGain = 4;
 
 Duration LinkPacer::GetInterval() const {
   const Duration queueing_delay =
-      round_trip_time_ - std::min(round_trip_time_, min_round_trip_time_);
+      round_trip_time_ -
+      std::min(round_trip_time_, route_delay_.GetRoundTrip(min_round_trip_time_));
   const Duration interval =
       std::clamp(kQueueingDelayFactor * (queueing_delay - kIgnoredQueueingDelay),
                  round_trip_time_ / kMaxSendsPerRoundTrip, round_trip_time_ * 5 / 4);
@@ -89,7 +90,7 @@ bool LinkPacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
     const Duration hold = std::chrono::microseconds(heartbeat.hold_us);
     if (const Duration sample = now - send.time - hold;
         hold < kMaxEchoHold && sample > Duration::zero()) {
-      UpdateRoundTripTime(sample);
+      UpdateRoundTripTime(sample, now);
       UpdateWindow(send, sample, now);
     }
   }
@@ -99,11 +100,17 @@ bool LinkPacer::RecordHeartbeat(Heartbeat heartbeat, TimePoint now) {
   return true;
 }
 
-void LinkPacer::UpdateRoundTripTime(Duration sample) {
+void LinkPacer::UpdateRoundTripTime(Duration sample, TimePoint now) {
   min_round_trip_time_ = std::min(min_round_trip_time_, sample);
   // A stalled thread or host gives one long sample, which says little about the path.
   round_trip_time_ += (std::min(sample, 2 * round_trip_time_) - round_trip_time_) / 4;
   round_trip_time_ = std::max(round_trip_time_, min_round_trip_time_);
+  period_round_trip_time_ = std::min(period_round_trip_time_, sample);
+  if (now < period_end_time_) return;
+  period_end_time_ = now + std::max(kMinRouteDelayPeriod, round_trip_time_);
+  const auto [low, high] = std::minmax(period_round_trip_time_, round_trip_time_);
+  route_delay_.RecordPeriod(low, high, min_round_trip_time_);
+  period_round_trip_time_ = Duration::max();
 }
 
 void LinkPacer::UpdateWindow(const UnechoedSend& send, Duration sample, TimePoint now) {

@@ -12,6 +12,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/route_delay.h"
 #include "base/timing.h"
 #include "relay/format.h"
 #include "relay/limits.h"
@@ -61,7 +62,7 @@ class LinkPacer {
   };
 
   size_t GetInFlightBytes() const { return sent_byte_count_ - echoed_byte_count_; }
-  void UpdateRoundTripTime(Duration sample);
+  void UpdateRoundTripTime(Duration sample, TimePoint now);
   void UpdateWindow(const UnechoedSend& send, Duration sample, TimePoint now);
 
   Side side_;
@@ -86,6 +87,10 @@ class LinkPacer {
 
   Duration round_trip_time_{};
   Duration min_round_trip_time_ = Duration::max();
+  RouteDelayEstimator route_delay_;
+  // Of its present period: the end, and the least sample.
+  TimePoint period_end_time_;
+  Duration period_round_trip_time_ = Duration::max();
   // In bytes.
   size_t window_ = kInitialWindowBytes;
   // As `min_round_trip_time_`, but it follows delay that a smaller window does not remove.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/route_delay.h"
 #include "base/timing.h"
 #include "client_limits/limits.h"
 
@@ -42,7 +43,7 @@ struct PathDelay {
 
   // A healthy path answers within this time. At most kMaxPathTimeout.
   uint64_t timeout_us : 21 = 0;
-  // The excess of the typical round trip over the shortest.
+  // The excess of the typical round trip over that of the route.
   uint64_t queue_delay_us : 21 = 0;
   // The shortest of the last few probes.
   uint64_t round_trip_us : 22 = 0;
@@ -71,7 +72,8 @@ class RecentExtreme {
 // Takes one round trip for each round of probes.
 class PathDelayEstimator {
  public:
-  void RecordRoundTrip(Duration round_trip) {
+  // `has_loss` tells whether the round has lost probes.
+  void RecordRoundTrip(Duration round_trip, bool has_loss) {
     round_trip = std::clamp(round_trip, Duration::zero(), kMaxPathTimeout);
     if (sample_count_ == 0) samples_.fill(round_trip);
     samples_[sample_count_++ % samples_.size()] = round_trip;
@@ -79,6 +81,12 @@ class PathDelayEstimator {
     std::array sorted_samples = samples_;
     std::ranges::sort(sorted_samples, std::greater());
     typical_ = sorted_samples[kIgnoredSampleCount];
+    // The delay of a full queue is as steady as that of a route.
+    if (has_loss || typical_ == kMaxPathTimeout) {
+      route_delay_ = {};
+    } else {
+      route_delay_.RecordPeriod(sorted_samples.back(), typical_, shortest_.GetValue());
+    }
   }
 
   // `longest_round_trip` is that of any recent probe of the client.
@@ -89,7 +97,8 @@ class PathDelayEstimator {
       return static_cast<uint32_t>(duration / std::chrono::microseconds(1));
     };
     return {to_microseconds(std::min(timeout, kMaxPathTimeout)),
-            to_microseconds(typical_ - shortest_.GetValue()),
+            to_microseconds(typical_ -
+                            std::min(typical_, route_delay_.GetRoundTrip(shortest_.GetValue()))),
             to_microseconds(std::ranges::min(samples_))};
   }
 
@@ -104,6 +113,7 @@ class PathDelayEstimator {
   uint64_t sample_count_ = 0;
   std::array<Duration, 8> samples_ = {};
   RecentExtreme<std::less<>, 600> shortest_;
+  RouteDelayEstimator route_delay_;
 };
 
 }  // namespace capsule::client

@@ -23,6 +23,7 @@ class SwitchPaths {
     if (path.is_local) return;
     const Duration sample = std::max(round_trip, wait);
     path.sample = std::min(path.sample.value_or(sample), sample);
+    path.has_first_reply |= sample <= round_trip + kIgnoredQueueDelay;
     longest_sample_ = std::max(longest_sample_, round_trip);
   }
 
@@ -39,8 +40,9 @@ class SwitchPaths {
     }
     for (auto& [address, path] : paths_) {
       if (!path.is_local && count > 0)
-        path.estimator.RecordRoundTrip(path.sample.value_or(sum / count));
+        path.estimator.RecordRoundTrip(path.sample.value_or(sum / count), !path.has_first_reply);
       path.sample.reset();
+      path.has_first_reply = false;
     }
   }
 
@@ -51,6 +53,8 @@ class SwitchPaths {
  private:
   struct Path {
     bool is_local = false;
+    // In this round, the first copy of a probe has had a reply.
+    bool has_first_reply = false;
     // The shortest of this round, which a pause of the switch does not lengthen.
     std::optional<Duration> sample;
     PathDelayEstimator estimator;
