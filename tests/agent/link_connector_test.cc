@@ -9,6 +9,7 @@ namespace capsule::relay {
 namespace {
 
 using std::chrono::milliseconds;
+using TunnelUse = LinkConnector::TunnelUse;
 
 struct ConnectPath {
   Duration round_trip_time = milliseconds(1);
@@ -26,10 +27,10 @@ struct ConnectResult {
   int probe_count = 0;
 };
 
-ConnectResult SimulateConnect(bool may_use_udp, const ConnectPath& path) {
+ConnectResult SimulateConnect(TunnelUse tunnel_use, const ConnectPath& path) {
   using Action = LinkConnector::Action;
   using SocketState = LinkConnector::SocketState;
-  LinkConnector connector(may_use_udp, TimePoint());
+  LinkConnector connector(tunnel_use, TimePoint());
   ConnectResult result;
   std::optional<Duration> handshake_time;
   std::optional<Duration> probe_time;
@@ -58,7 +59,7 @@ ConnectResult SimulateConnect(bool may_use_udp, const ConnectPath& path) {
 TEST(LinkConnectorTest, OwnRelayTakesTcpInTwoRoundTripsHoweverLongThoseAre) {
   for (const int round_trip_ms : {1, 13, 30, 200, 900}) {
     const ConnectResult result =
-        SimulateConnect(/*may_use_udp=*/true, {.round_trip_time = milliseconds(round_trip_ms)});
+        SimulateConnect(TunnelUse::kAfterTcp, {.round_trip_time = milliseconds(round_trip_ms)});
     EXPECT_EQ(result.action, LinkConnector::Action::kConnectTcp) << round_trip_ms;
     EXPECT_EQ(result.duration, milliseconds(2 * round_trip_ms));
   }
@@ -67,24 +68,24 @@ TEST(LinkConnectorTest, OwnRelayTakesTcpInTwoRoundTripsHoweverLongThoseAre) {
 TEST(LinkConnectorTest, AgentConnectsAtLongRoundTripsAndSendsNoProbe) {
   for (const int round_trip_ms : {1, 30, 200, 390}) {
     const ConnectResult result =
-        SimulateConnect(/*may_use_udp=*/false, {.round_trip_time = milliseconds(round_trip_ms)});
+        SimulateConnect(TunnelUse::kNever, {.round_trip_time = milliseconds(round_trip_ms)});
     EXPECT_EQ(result.action, LinkConnector::Action::kConnectTcp) << round_trip_ms;
     EXPECT_EQ(result.probe_count, 0);
   }
 }
 
 TEST(LinkConnectorTest, RepeatsALostHandshakeLongBeforeTcpDoes) {
-  for (const bool may_use_udp : {false, true}) {
-    const ConnectResult result = SimulateConnect(may_use_udp, {.lost_handshake_count = 1});
+  for (const TunnelUse tunnel_use : {TunnelUse::kNever, TunnelUse::kAfterTcp}) {
+    const ConnectResult result = SimulateConnect(tunnel_use, {.lost_handshake_count = 1});
     EXPECT_EQ(result.action, LinkConnector::Action::kConnectTcp);
     EXPECT_LT(result.duration, 2 * kFirstConnectTimeout);
   }
 }
 
 TEST(LinkConnectorTest, StalledSwitchGetsFewPacketsAndNoTunnel) {
-  for (const bool may_use_udp : {false, true}) {
+  for (const TunnelUse tunnel_use : {TunnelUse::kNever, TunnelUse::kAfterTcp}) {
     const ConnectResult result =
-        SimulateConnect(may_use_udp, {.stall_duration = milliseconds(1500)});
+        SimulateConnect(tunnel_use, {.stall_duration = milliseconds(1500)});
     EXPECT_EQ(result.action, LinkConnector::Action::kConnectTcp);
     EXPECT_LE(result.handshake_count + result.probe_count, 11);
   }
@@ -93,11 +94,22 @@ TEST(LinkConnectorTest, StalledSwitchGetsFewPacketsAndNoTunnel) {
 TEST(LinkConnectorTest, OnlyAnOwnRelayTakesATunnelIfTcpIsDroppedOrRefused) {
   for (const ConnectPath& path :
        {ConnectPath{.lost_handshake_count = 100}, ConnectPath{.is_tcp_refused = true}}) {
-    const ConnectResult result = SimulateConnect(/*may_use_udp=*/true, path);
+    const ConnectResult result = SimulateConnect(TunnelUse::kAfterTcp, path);
     EXPECT_EQ(result.action, LinkConnector::Action::kOpenTunnel);
     EXPECT_LT(result.duration, milliseconds(100));
-    EXPECT_EQ(SimulateConnect(/*may_use_udp=*/false, path).action, LinkConnector::Action::kGiveUp);
+    EXPECT_EQ(SimulateConnect(TunnelUse::kNever, path).action, LinkConnector::Action::kGiveUp);
   }
+}
+
+// B964
+TEST(LinkConnectorTest, AfterABrokenLinkTheTunnelComesFirstAndTcpFollowsIfItStaysSilent) {
+  using Action = LinkConnector::Action;
+  constexpr auto kPending = LinkConnector::SocketState::kPending;
+  LinkConnector connector(TunnelUse::kFirst, TimePoint());
+  EXPECT_EQ(connector.GetNextAction(kPending, TimePoint()), Action::kOpenTunnel);
+  EXPECT_EQ(connector.GetNextAction(kPending, TimePoint()), Action::kWait);
+  EXPECT_EQ(connector.GetNextAction(kPending, TimePoint() + kTunnelConnectTimeout),
+            Action::kConnectTcp);
 }
 
 }  // namespace

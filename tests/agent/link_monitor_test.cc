@@ -25,6 +25,7 @@ class LinkMonitorTest : public testing::Test {
       for (; !answers_.empty() && answers_.begin()->first <= now_; answers_.erase(answers_.begin()))
         answers_.begin()->second == Answer::kEcho ? monitor_.RecordInput()
                                                   : monitor_.RecordProbeAnswer();
+      if (is_busy_ && passes_tcp_) monitor_.RecordInput();
       last_action_ = monitor_.Check(measured_round_trip_time_, now_);
       if (last_action_ >= Action::kEndBrokenLink) return now_ - start_time;
       const TimePoint answer_time = std::max(now_, stall_end_time_) + round_trip_time_;
@@ -32,6 +33,7 @@ class LinkMonitorTest : public testing::Test {
         ++probe_count_;
         if (passes_udp_) answers_.emplace(answer_time, Answer::kProbeAnswer);
       }
+      heartbeat_count_ += last_action_ == Action::kSendHeartbeat ? 1 : 0;
       if (last_action_ != Action::kNone && passes_tcp_)
         answers_.emplace(answer_time, Answer::kEcho);
     }
@@ -43,6 +45,8 @@ class LinkMonitorTest : public testing::Test {
   bool passes_tcp_ = true;
   bool passes_udp_ = true;
   TimePoint stall_end_time_;
+  bool is_busy_ = false;
+  int heartbeat_count_ = 0;
   int probe_count_ = 0;
   Action last_action_ = Action::kNone;
   TimePoint now_;
@@ -78,6 +82,25 @@ TEST_F(LinkMonitorTest, EndsALinkPromptlyIfOnlyUdpPasses) {
   passes_tcp_ = false;
   EXPECT_LE(Run(seconds(1)).value(), milliseconds(270));
   EXPECT_EQ(last_action_, Action::kEndBrokenLink);
+}
+
+// B964
+TEST_F(LinkMonitorTest, EndsABusyLinkWithinSevenLongRoundTrips) {
+  round_trip_time_ = measured_round_trip_time_ = milliseconds(110);
+  is_busy_ = true;
+  ASSERT_EQ(Run(milliseconds(1090)), std::nullopt);
+  passes_tcp_ = false;
+  EXPECT_LE(Run(seconds(2)).value(), 3 * kLinkCheckInterval + 7 * round_trip_time_);
+  EXPECT_EQ(last_action_, Action::kEndBrokenLink);
+}
+
+TEST_F(LinkMonitorTest, IdleLinkGetsOneHeartbeatInTwoTimeouts) {
+  for (const int round_trip_ms : {1, 15, 100}) {
+    round_trip_time_ = measured_round_trip_time_ = milliseconds(round_trip_ms);
+    heartbeat_count_ = 0;
+    ASSERT_EQ(Run(seconds(20)), std::nullopt);
+    EXPECT_LE(heartbeat_count_, 1 + seconds(10) / (kLinkCheckInterval + 2 * round_trip_time_));
+  }
 }
 
 TEST_F(LinkMonitorTest, EndsALinkPromptlyOnceUdpReturnsWithoutTcp) {

@@ -12,8 +12,8 @@ constexpr int kRoundTripsPerAttempt = 3;
 
 }  // namespace
 
-LinkConnector::LinkConnector(bool may_use_udp, TimePoint now)
-    : may_use_udp_(may_use_udp), deadline_(now + kLinkTimeout) {}
+LinkConnector::LinkConnector(TunnelUse tunnel_use, TimePoint now)
+    : tunnel_use_(tunnel_use), deadline_(now + kLinkTimeout) {}
 
 void LinkConnector::RecordProbeAnswer(Duration round_trip_time) {
   if (state_ != State::kConnecting || round_trip_time_) return;
@@ -25,9 +25,11 @@ TimePoint LinkConnector::check_time() const { return std::min(step_time_, deadli
 
 LinkConnector::Action LinkConnector::GetNextAction(SocketState socket_state, TimePoint now) {
   if (now >= deadline_) return Action::kGiveUp;
-  if (state_ == State::kInitial) return StartTcp(now);
+  if (state_ == State::kInitial)
+    return tunnel_use_ == TunnelUse::kFirst ? StartTunnel(now) : StartTcp(now);
   if (socket_state == SocketState::kFailed)
-    return may_use_udp_ && state_ != State::kTunneling ? StartTunnel(now) : Action::kGiveUp;
+    return tunnel_use_ != TunnelUse::kNever && state_ != State::kTunneling ? StartTunnel(now)
+                                                                           : Action::kGiveUp;
   if (now < step_time_) return Action::kWait;
   if (state_ == State::kConnecting)
     return ContinueTcp(socket_state == SocketState::kEstablished, now);
@@ -48,7 +50,7 @@ LinkConnector::Action LinkConnector::ContinueTcp(bool is_established, TimePoint 
     step_time_ = now + 2 * kFirstConnectTimeout + kRoundTripsPerAttempt * *round_trip_time_;
     return is_established ? Action::kWait : Action::kConnectTcp;
   }
-  if (may_use_udp_) {
+  if (tunnel_use_ != TunnelUse::kNever) {
     step_time_ = now + repeat_timeout_;
     repeat_timeout_ = std::min(2 * repeat_timeout_, kMaxProbeTimeout);
     return Action::kSendProbe;

@@ -2,7 +2,8 @@
 //
 // The agent sends nothing but TCP's handshake before the greeting. A tenant's own relay carries
 // lanes that exist already, so it also has a tunnel. It takes that only if TCP is refused, or if
-// the switch answers a probe by UDP and TCP then has had three round trips.
+// the switch answers a probe by UDP and TCP then has had three round trips. If a link has just
+// broken, its probes have shown that already.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,9 @@ class LinkConnector {
   // Of the socket of the last such action.
   enum class SocketState : uint8_t { kPending, kEstablished, kFailed };
 
-  LinkConnector(bool may_use_udp, TimePoint now);
+  enum class TunnelUse : uint8_t { kNever, kAfterTcp, kFirst };
+
+  LinkConnector(TunnelUse tunnel_use, TimePoint now);
 
   void RecordProbeAnswer(Duration round_trip_time);
   // The caller performs the action and calls again, until kWait or kGiveUp.
@@ -42,7 +45,7 @@ class LinkConnector {
   Action ContinueTcp(bool is_established, TimePoint now);
   Action StartTunnel(TimePoint now);
 
-  bool may_use_udp_;
+  TunnelUse tunnel_use_;
   State state_ = State::kInitial;
   TimePoint deadline_;
   // Of the state. In State::kConnecting it is when a probe or a handshake is repeated.

@@ -9,7 +9,9 @@ namespace capsule::relay {
 void LinkMonitor::RecordProbeAnswer() {
   if (state_ != State::kAwaitingProbeAnswer) return;
   state_ = State::kProbeAnswered;
-  if (++answer_count_ >= kBrokenLinkAnswerCount) check_time_ = {};
+  const TimePoint probe_time = deadline_ - probe_timeout_;
+  check_time_ =
+      ++answer_count_ >= kBrokenLinkAnswerCount ? TimePoint() : probe_time + kLinkCheckInterval;
 }
 
 LinkMonitor::Action LinkMonitor::Check(Duration round_trip_time, TimePoint now) {
@@ -17,23 +19,29 @@ LinkMonitor::Action LinkMonitor::Check(Duration round_trip_time, TimePoint now) 
   check_time_ = now + kLinkCheckInterval;
   if (state_ != State::kActive && now >= silence_time_ + kMaxLinkSilence)
     return Action::kEndSilentLink;
+  if (state_ != State::kActive && state_ != State::kProbeAnswered && now < deadline_) {
+    check_time_ = std::min(check_time_, deadline_);
+    return Action::kNone;
+  }
   const Duration answer_timeout = kLinkCheckInterval + 2 * round_trip_time;
   switch (state_) {
     case State::kActive:
       state_ = State::kSilent;
       silence_time_ = now;
-      check_time_ = now + answer_timeout;
+      deadline_ = now + answer_timeout;
+      // The echo of an idle link's heartbeat does not bring the next one forward.
+      if (heartbeat_time_) deadline_ = std::max(deadline_, *heartbeat_time_ + 2 * answer_timeout);
       answer_count_ = 0;
       return Action::kNone;
     case State::kSilent:
       state_ = State::kAwaitingEcho;
-      check_time_ = now + answer_timeout;
+      heartbeat_time_ = now;
+      deadline_ = now + answer_timeout;
       return Action::kSendHeartbeat;
     case State::kAwaitingEcho:
       probe_timeout_ = answer_timeout;
       break;
     case State::kAwaitingProbeAnswer:
-      if (now < probe_deadline_) return Action::kNone;
       probe_timeout_ = std::max(std::min(2 * probe_timeout_, kMaxProbeTimeout), answer_timeout);
       break;
     case State::kProbeAnswered:
@@ -42,7 +50,7 @@ LinkMonitor::Action LinkMonitor::Check(Duration round_trip_time, TimePoint now) 
       break;
   }
   state_ = State::kAwaitingProbeAnswer;
-  probe_deadline_ = now + probe_timeout_;
+  deadline_ = now + probe_timeout_;
   return Action::kSendProbe;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/timing.h"
 
@@ -51,9 +52,12 @@ class LinkMonitor {
 
   State state_ = State::kActive;
   TimePoint check_time_;
+  // Of the last heartbeat in State::kSilent.
+  std::optional<TimePoint> heartbeat_time_;
   // These are set from State::kSilent on.
   TimePoint silence_time_;
-  TimePoint probe_deadline_;
+  // Of the state's wait.
+  TimePoint deadline_;
   Duration probe_timeout_{};
   int answer_count_ = 0;
 };

@@ -113,7 +113,8 @@ Relay::SwitchLink& Relay::GetLink(const LaneClient& client, TimePoint now) {
   const bool keeps_breaking = history != break_histories_.end() && history->second.count > 1 &&
                               now < history->second.last_time + kBrokenLinkMemory;
   const SwitchConnection::Options options{
-      address, source_ip, /*may_use_tunnel=*/kind_ == Kind::kInProcess,
+      address, source_ip,
+      kind_ == Kind::kInProcess ? client.tunnel_use : LinkConnector::TunnelUse::kNever,
       keeps_breaking ? SegmentSize::kSmall : client.segment_size};
   next_check_time_ = now;
   return *links_.emplace_back(

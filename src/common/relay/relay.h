@@ -24,8 +24,9 @@ struct LaneClient {
   // Set if the tenant has yet to prove that it can reach the switch. The switch then gets this
   // instead of the request, and the tenant gets its challenge.
   std::optional<ReachSecret> required_secret = std::nullopt;
-  // For a new link. Only a tenant's own relay takes it from the tenant.
+  // For a new link. Only a tenant's own relay takes these from the tenant.
   SegmentSize segment_size = SegmentSize::kInterface;
+  LinkConnector::TunnelUse tunnel_use = LinkConnector::TunnelUse::kAfterTcp;
 };
 
 // No method blocks. Not thread-safe.

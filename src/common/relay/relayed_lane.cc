@@ -357,8 +357,12 @@ void RelayedLane::AskAgent() {
 }
 
 bool RelayedLane::AskThread() {
-  if (PeekValue<EndReason>(connection_) == EndReason::kLinkBroken)
+  auto tunnel_use = LinkConnector::TunnelUse::kAfterTcp;
+  if (PeekValue<EndReason>(connection_) == EndReason::kLinkBroken) {
     segment_size_ = SegmentSize::kSmall;
+    // A repeated request may follow a tunnel that has failed.
+    if (state_ < State::kAwaitingThread) tunnel_use = LinkConnector::TunnelUse::kFirst;
+  }
   Unwatch(connection_);
   ReplaceDescriptor(watchdog_, FileDescriptor(), 0);
   std::array<int, 2> pair = {};
@@ -366,8 +370,10 @@ bool RelayedLane::AskThread() {
     return AwaitResources();
   StartNextRequest();
   ReplaceDescriptor(pending_connection_, FileDescriptor(pair[0]), EPOLLIN);
-  LaneClient client{
-      .connection = FileDescriptor(pair[1]), .request = request_, .segment_size = segment_size_};
+  LaneClient client{.connection = FileDescriptor(pair[1]),
+                    .request = request_,
+                    .segment_size = segment_size_,
+                    .tunnel_use = tunnel_use};
   if (relay_thread_ == nullptr) relay_thread_ = GetRelayThread(pending_connection_);
   if (relay_thread_ == nullptr) return AwaitResources();
   state_ = State::kAwaitingThread;

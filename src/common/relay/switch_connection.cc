@@ -9,7 +9,7 @@ namespace capsule::relay {
 
 SwitchConnection::SwitchConnection(Options options, const FileDescriptor& epoll,
                                    const SwitchProber& prober, TimePoint now)
-    : options_(options), epoll_(epoll), prober_(prober), connector_(options.may_use_tunnel, now) {}
+    : options_(options), epoll_(epoll), prober_(prober), connector_(options.tunnel_use, now) {}
 
 size_t SwitchConnection::Receive(Link::ReceiveBuffer& buffer, Link::RecordHandler handle_record) {
   const size_t record_count = link_.Receive(buffer, [&](RecordHeader header, auto body) {

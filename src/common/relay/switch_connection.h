@@ -24,7 +24,7 @@ class SwitchConnection {
     Word switch_address = 0;
     // As for ConnectFrom.
     uint32_t source_ip = 0;
-    bool may_use_tunnel = false;
+    LinkConnector::TunnelUse tunnel_use = LinkConnector::TunnelUse::kNever;
     SegmentSize segment_size = SegmentSize::kInterface;
   };
   // Returns those of the link's lanes.

@@ -126,10 +126,10 @@ def test_tcp_stops_behind_a_proxy(fleet):
 @known_bug("B964", is_deterministic=False)
 def test_change_to_a_tunnel_at_long_round_trip_times_out_no_call(fleet):
     host = TenantHost(2)
-    insert_delay_line(host, round_trip_s=0.1)
+    insert_delay_line(host, round_trip_s=0.25)
     caller = start_caller(fleet, host, timeout_s=1.0)
     add_filter_rules(f"tcp dport {DATA_PORT} drop")
-    check_all_replied(caller, 2)
+    check_all_replied(caller, 3)
 
 
 def test_firewall_rejects_both_protocols_briefly(fleet):
