@@ -70,7 +70,7 @@ In the collapse below, that took the p99 from 10.4 to 1.9 s.
 ## What it still handles badly
 
 - With 4,000 packets/s and a queue of 200 for 145 channels, lanes were never set up. [B900](bugs/B900-cold-start-fills-the-network.md) has the changes since, and B963 those of the set-up window.
-- A flow keeps up to 256 capsules before it is refused. A path that carries fewer in a timeout times them out.
+- A flow keeps up to 256 capsules before it is refused. A path that carries fewer in a timeout times out the first of them ([B881](bugs/B881-B901-backlog-outlasts-the-timeout.md)).
 - An endpoint's ring takes 1,000 to 2,000 forwards, because a chunk of 64 lines is left after 26 and 50 chunks are reserved. At a round trip of 15 ms that limits one endpoint to about 100,000 forwards/s.
   Forwards of 1,000 bytes confirm the cause: the ring holds 156, and 6,380 and 3,420 a second passed at round trips of 20 and 40 ms, which is one ring in 24 and 46 ms. Plain UDP passed 6,300 at 40 ms.
   Frames that cross into a free chunk would give at most 2.4 times as many, so the limit stays until a ring can grow.

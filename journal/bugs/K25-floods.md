@@ -22,3 +22,7 @@ and keep their queue while the flood lasts. Handovers, fragments and bundles are
 | Floods of fragments, bundles, handovers or bare headers | Not tried |
 | `fanout` over UDP on two cores | Not reproduced: the history scenario passed in 2 of 2 runs |
 | A change to over 128 destinations | The outbox then makes its sends at once, and loses nothing. With 290,000 forwards/s over UDP on four cores, a neighbor lost no capsule. Its p99 rose from 0.4 to 1.0 ms with 16 allocations of 16 endpoints, and from 1.0 to 4.5 ms in the case that also resizes 500 allocations. Nothing was changed |
+
+**A queue for each tenant before any flood** was costed, and not built. Only that protects a neighbor while the packet thread waits for its core.
+But one `recvmmsg` then no longer serves all tenants: with 15 sockets behind epoll, a receive took 1.6 to 1.7 us for a single datagram instead of 1.0 to 1.1, and 1.0 us instead of 0.4 to 0.5 for each of 15 (three runs).
+Every new token would also need a new filter, which stops the packet thread for 0.3 ms. A fixed hash of the token needs none, but with 16 queues a neighbor shares one with some of eight flooders in 40% of the cases.

@@ -28,6 +28,7 @@ capsule_add_test(client_cluster_test
   DEPENDS capsule_services capsule_test_support
   LABEL cluster)
 
+capsule_add_test(backlog_limit_test SOURCES backlog_limit_test.cc DEPENDS capsule_channel)
 capsule_add_test(job_driver_test SOURCES job_driver_test.cc DEPENDS capsule_channel)
 capsule_add_test(replica_chooser_test SOURCES replica_chooser_test.cc DEPENDS capsule_base)
 capsule_add_test(udp_pacer_test SOURCES udp_pacer_test.cc DEPENDS capsule_base)

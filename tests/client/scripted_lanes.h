@@ -119,6 +119,7 @@ class ScriptedLane {
 
   bool HasRoom(uint32_t frame_count = 1) { return writer_.HasRoom(frame_count); }
 
+  void MarkLinkOverdue() const { mapping_.memory().to_switch_control.is_link_overdue = 1; }
   void StartClosing() const { mapping_.memory().to_switch_control.is_closing = 1; }
   // The frames that have not been consumed stay unread.
   void Close() {

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "client/destination.h"
+#include "client/dispatcher.h"
 #include "client/prober.h"
 #include "client/scripted_lanes.h"
 #include "client/switch_paths.h"
@@ -62,6 +63,41 @@ TEST(SwitchPathsTest, LostProbesCountAsAQueue) {
     paths.FinishRound();
   }
   EXPECT_EQ(paths.GetDelay(kRemoteSwitch).GetSendInterval(), 40ms);
+}
+
+// B1042
+TEST(SwitchPathsTest, LongerRouteIsNoQueueUntilItsRoundTripVaries) {
+  for (const Duration round_trip : {15ms, 150ms}) {
+    SwitchPaths paths;
+    RunProbeRounds(paths, 8, 1ms);
+    EXPECT_TRUE(RunProbeRounds(paths, 8, round_trip).HasQueue());
+    EXPECT_EQ(RunProbeRounds(paths, 20, round_trip).GetQueueDelay(), 0ms);
+    EXPECT_GT(RunProbeRounds(paths, 3, round_trip + 20ms).GetQueueDelay(), 20ms);
+  }
+}
+
+TEST(SwitchPathsTest, SteadyQueueThatDropsProbesIsNoLongerRoute) {
+  SwitchPaths paths;
+  RunProbeRounds(paths, 8, 1ms);
+  RunProbeRounds(paths, 3, 51ms);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(RunProbeRounds(paths, 7, 51ms).GetQueueDelay(), 50ms);
+    paths.RecordRoundTrip(kRemoteSwitch, 51ms, /*wait=*/101ms);
+    paths.FinishRound();
+  }
+}
+
+// B964
+TEST(AttemptTest, SilentLinkRestartsTheTimeoutWithinTwiceItsDuration) {
+  constexpr TimePoint kStart{1h};
+  Attempt attempt{};
+  attempt.send_time = kStart;
+  for (const auto& [overdue_age, deadline] :
+       {std::pair(-500ms, 1000ms), {800ms, 1800ms}, {1700ms, 2000ms}}) {
+    attempt.link_overdue_time = kStart + overdue_age;
+    EXPECT_EQ(attempt.GetDeadline(kStart, /*follows_unanswered_attempt=*/false, 1s),
+              kStart + deadline);
+  }
 }
 
 class SetUpWindowTest : public testing::Test {
@@ -185,6 +221,43 @@ TEST_F(SlowPathTest, LaneThatStaysUnreadRefusesNewWork) {
     channel_->Poll(20ms);
     return !channel_->Submit(allocation_, program_, {});
   }));
+  EXPECT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
+}
+
+// B964
+TEST_F(SlowPathTest, CapsuleOnASilentLinkGetsTwoTimeoutsWhileItsSwitchAnswersProbes) {
+  channel_ = Channel::Open({.timeout = 500ms}).value();
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  const TimePoint start_time = Clock::now();
+  ASSERT_TRUE(channel_->Submit(allocation_, program_, {}));
+  lane_.MarkLinkOverdue();
+  EXPECT_EQ(AwaitCompletion(*channel_).outcome, Outcome::kTimeout);
+  EXPECT_GT(Clock::now() - start_time, 900ms);
+}
+
+// B881
+TEST_F(SlowPathTest, SmallBacklogIsRefusedOnceItTimesOutBehindLateReplies) {
+  channel_ = Channel::Open({.timeout = 1s}).value();
+  ASSERT_TRUE(ConnectChannel(lane_, node_, *channel_, allocation_));
+  std::deque<std::pair<TimePoint, LaneRequest>> queue;
+  int capsule_count = 0;
+  // A few capsules show the base delay. Half of the others get a late reply, and half none.
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        if (!channel_->Submit(allocation_, program_, {})) return true;
+        channel_->Poll();
+        for (const LaneRequest& request : lane_.ReadCapsules()) {
+          if (capsule_count % 150 == 0) lane_.Reply(request, ReplyStatus::kOk);
+          if (capsule_count++ % 2 == 1) queue.emplace_back(Clock::now() + 700ms, request);
+        }
+        for (; !queue.empty() && queue.front().first <= Clock::now(); queue.pop_front())
+          lane_.Reply(queue.front().second, ReplyStatus::kOk);
+        channel_->Poll();
+        std::this_thread::sleep_for(10ms);
+        return false;
+      },
+      /*timeout=*/40s));
+  EXPECT_LT(channel_->GetPendingCount(), kMaxUncongestedCount);
   EXPECT_TRUE(channel_->Submit(allocation_, program_, {.is_follow_up = true}));
 }
 

@@ -14,6 +14,13 @@ constexpr uint32_t kReservedSlotDivisor = 16;
                                                             const Request& request) {
   if (!HasFreeSlot(flow, request.is_follow_up)) return Verdict::kRefuse;
   if (flow.pending_count >= flow.credits.limit()) flow.credits.ShortenInterval();
+  // An outage is no overload.
+  if (flow.pending_count >= flow.credits.backlog_limit() && !request.is_follow_up &&
+      flow.route.IsSwitchAvailable() &&
+      !flow.credits.TryJoinBacklog(flow.pending_count, capsules_.options().timeout,
+                                   ReadPollingClock())) {
+    return Verdict::kRefuse;
+  }
   const bool may_flood_endpoint =
       program.can_forward() && request.expect_reply && request.bypass != Bypass::kAlways;
   if (request.is_follow_up || flow.pending_count < flow.credits.limit() ||

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "client/dispatcher.h"
@@ -19,7 +20,7 @@ class Admission {
       : capsules_(capsules), flows_(flows), dispatcher_(dispatcher) {}
 
   Verdict CheckCapsule(Flow& flow, const Program& program, const Request& request) {
-    if (flow.pending_count < flow.credits.limit() &&
+    if (flow.pending_count < std::min(flow.credits.limit(), flow.credits.backlog_limit()) &&
         capsules_.pending_count() <= capsules_.options().max_pending / 2) [[likely]] {
       return Verdict::kSend;
     }

@@ -51,6 +51,17 @@ void Credits::RecordOverdueCapsule(const Usage& usage, TimePoint now) {
   limit_ = kMinCredits;
 }
 
+bool Credits::TryJoinBacklog(uint32_t pending_count, Duration timeout, TimePoint now) {
+  const bool is_admitted = backlog_.TryAdmit(pending_count, timeout, now);
+  backlog_limit_ = backlog_.limit();
+  return is_admitted;
+}
+
+void Credits::RecordTimeout(bool is_queued, const Usage& usage, TimePoint now) {
+  backlog_.RecordTimeout(is_queued, usage.pending_count, usage.timeout, now);
+  backlog_limit_ = backlog_.limit();
+}
+
 void Credits::RecordFullEndpoint(uint32_t in_flight_count, TimePoint now) {
   limit_ = std::min(limit_, std::max(in_flight_count, kMinCredits));
   endpoint_reply_time_ = now;
@@ -112,8 +123,21 @@ void Credits::Update(const Usage& usage, TimePoint now) {
     limit_ = std::max({kInitialCredits, limit_ - decay,
                        static_cast<uint32_t>(std::min<double>(limit_, needed_count))});
   }
+  LimitBacklog(usage, interval, now);
   had_shortage_ = std::exchange(has_shortage_, false);
   samples_ = {};
+}
+
+void Credits::LimitBacklog(const Usage& usage, Duration interval, TimePoint now) {
+  backlog_.RecordInterval({.duration = interval,
+                           .reply_count = CountReplies(),
+                           .min_delay = std::min(GetSample(Source::kSwitch).min_path_delay,
+                                                 GetSample(Source::kEndpoint).min_path_delay),
+                           .held_count = usage.pending_count - usage.in_flight_count,
+                           .round_trip = usage.path_delay.GetRoundTrip(),
+                           .timeout = usage.timeout},
+                          now);
+  backlog_limit_ = backlog_.limit();
 }
 
 void Credits::LimitHeldCapsules(const Usage& usage, TimePoint now) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/timing.h"
+#include "client/backlog_limit.h"
 #include "client/path_delay.h"
 #include "client_limits/limits.h"
 
@@ -42,6 +43,7 @@ class Credits {
         endpoint_reply_time_(now) {}
 
   uint32_t limit() const { return limit_; }
+  uint32_t backlog_limit() const { return backlog_limit_; }
   bool is_congested() const { return is_congested_; }
   TimePoint reply_time() const { return reply_time_; }
   // When Update is due.
@@ -67,6 +69,8 @@ class Credits {
   // The pending capsules have reached the limit. A queue grows while it is being recognized, so the
   // interval then ends as soon as it has enough replies.
   void ShortenInterval();
+  // Whether a new capsule may join `pending_count` others. Always true below backlog_limit().
+  bool TryJoinBacklog(uint32_t pending_count, Duration timeout, TimePoint now);
   // A capsule found no credit.
   void RecordShortage(TimePoint now);
   // Whether that capsule may wait, behind `held_count` others. They are limited to what the path
@@ -75,6 +79,8 @@ class Credits {
   // A switch that answers probes has left a capsule unread for the path's timeout, or unanswered
   // for the capsule's. Behind such a queue no reply may come in time to show it.
   void RecordOverdueCapsule(const Usage& usage, TimePoint now);
+  // See BacklogLimit::RecordTimeout.
+  void RecordTimeout(bool is_queued, const Usage& usage, TimePoint now);
   // A switch has refused a capsule for an endpoint that still reads, but has room for no more than
   // the other `in_flight_count`.
   void RecordFullEndpoint(uint32_t in_flight_count, TimePoint now);
@@ -106,6 +112,7 @@ class Credits {
     queue_start_time_.reset();
     limit_ = std::max(limit_, kInitialCredits);
   }
+  void LimitBacklog(const Usage& usage, Duration interval, TimePoint now);
   // What the path delivers in `duration`, at its recent rate.
   double CountDeliveries(Duration duration) const { return delivery_rate_ * duration.count(); }
   void LimitHeldCapsules(const Usage& usage, TimePoint now);
@@ -114,6 +121,8 @@ class Credits {
   void Grow(const Usage& usage, TimePoint now);
 
   uint32_t limit_ = kInitialCredits;
+  // That of `backlog_`, in the cache line that each capsule reads.
+  uint32_t backlog_limit_ = BacklogLimit::kNone;
   bool is_congested_ = false;
   // In the last interval with replies.
   bool has_queue_ = false;
@@ -154,6 +163,7 @@ class Credits {
   TimePoint held_limit_deadline_;
   // The end of the last interval with replies, or the first IsSilent.
   TimePoint reply_time_;
+  BacklogLimit backlog_;
 };
 
 }  // namespace capsule::client

@@ -163,10 +163,14 @@ Dispatcher::Verdict Dispatcher::CheckUnansweredAttempt(const CapsuleSlot& slot,
     slot.flow->credits.RecordOverdueCapsule(usage, now);
   if (GetBypassTime(slot, &attempt, now) <= now) return Verdict::kBypass;
   const uint32_t unanswered_count = slot.progress.unanswered_count;
-  const TimePoint start_time =
-      unanswered_count > 0 ? slot.start_time.Expand(now) : attempt.send_time;
+  const TimePoint deadline =
+      attempt.GetDeadline(slot.start_time.Expand(now), unanswered_count > 0, options.timeout);
   // The delivery reports a lost epoch or a released allocation.
-  if (now >= start_time + options.timeout || !slot.flow->IsCurrent()) return Verdict::kTimeOut;
+  if (now >= deadline || !slot.flow->IsCurrent()) {
+    const bool is_queued = attempt.is_in_flight && now < attempt.answer_time + options.timeout / 4;
+    slot.flow->credits.RecordTimeout(is_queued, usage, now);
+    return Verdict::kTimeOut;
+  }
   const bool has_moved = slot.flow->route.GetUsableAddress() != attempt.switch_address;
   if (!attempt.may_execute) return has_moved ? Verdict::kResend : Verdict::kWait;
   const Duration retry_interval = capsules_.ExtendTimeout(

@@ -6,6 +6,7 @@
 // unless it bypasses the switch.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -21,6 +22,13 @@ class LaneTransport;
 
 // What a transport knows about the latest attempt of a capsule.
 struct Attempt {
+  // When its capsule times out, which is at most twice `timeout` after the capsule's `start_time`.
+  TimePoint GetDeadline(TimePoint start_time, bool follows_unanswered_attempt,
+                        Duration timeout) const {
+    return timeout + std::max(follows_unanswered_attempt ? start_time : send_time,
+                              std::min(link_overdue_time, start_time + timeout));
+  }
+
   TimePoint send_time;
   // Packed.
   Word switch_address;
@@ -30,6 +38,9 @@ struct Attempt {
   bool is_in_flight;
   // When its path last carried an answer to any capsule of the channel.
   TimePoint answer_time;
+  // When its link was last silent, if the switch answers probes. That link or the next one then
+  // sends the attempt or its answer again.
+  TimePoint link_overdue_time{};
 };
 
 // Its methods may write to a lane, but otherwise only queue capsules.

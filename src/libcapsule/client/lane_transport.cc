@@ -155,6 +155,8 @@ Attempt LaneTransport::GetAttempt(const CapsuleSlot& slot, TimePoint now) const 
     const ChannelLane& lane = *lanes_[slot.lane_index];
     attempt.switch_address = lane.key.switch_address;
     attempt.answer_time = lane.answer_time;
+    if (lane.link_overdue_time > attempt.send_time && slot.flow->route.IsSwitchAvailable())
+      attempt.link_overdue_time = lane.link_overdue_time;
     attempt.is_in_flight =
         static_cast<int32_t>(slot.attempt_index - lane.writer.GetReleasedCount()) >= 0;
   }
@@ -299,6 +301,7 @@ void LaneTransport::RunTimers(size_t max_count, TimePoint now) {
   for (const std::unique_ptr<ChannelLane>& lane : lanes_) {
     if (lane == nullptr) continue;
     if (lane->tenant_lane->TakeRelayEvent()) PostponeTimeouts(*lane, now);
+    if (lane->tenant_lane->IsLinkOverdue()) lane->link_overdue_time = now;
     const uint32_t count = lane->reader.read_count() + lane->writer.GetReleasedCount();
     if (std::exchange(lane->answer_count, count) == count) continue;
     lane->answer_time = std::max(check_start_time_, now - kLaneCheckInterval);

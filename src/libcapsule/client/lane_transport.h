@@ -62,6 +62,8 @@ struct ChannelLane : port::Lane {
   // when that last rose.
   uint32_t answer_count = 0;
   TimePoint answer_time;
+  // Of the last RecordAnswers that found its link silent.
+  TimePoint link_overdue_time;
 };
 
 class LaneTransport {

@@ -128,6 +128,8 @@ def test_change_to_a_tunnel_at_long_round_trip_times_out_no_call(fleet):
     host = TenantHost(2)
     insert_delay_line(host, round_trip_s=0.25)
     caller = start_caller(fleet, host, timeout_s=1.0)
+    # The link measures its round trip.
+    time.sleep(2)
     add_filter_rules(f"tcp dport {DATA_PORT} drop")
     check_all_replied(caller, 3)
 
