@@ -22,7 +22,7 @@ UDP has no backpressure from an endpoint, so the channels flooded its socket.
 **Fix.** Every endpoint gets the 500 ms that one on another host had. The 20 ms had also bounded the wait of a channel's lane, which has had its own limit since B960.
 With 16 channels no capsule failed in six local bursts, with payloads of 0 and 500 bytes, nor in two remote ones.
 
-**Test.** `PipelineLaneTest.WaitsForAFullEndpointOnlyWhileItReads` required the fallback after 20 ms. It now requires `busy` after 110 ms, and the fallback after the timeout.
+**Test.** `PipelineLaneTest.WaitsForAFullEndpointOnlyWhileItReads` required the fallback after 20 ms. It now requires `busy` after 100 ms, and the fallback after the timeout.
 
 **Cost.** A local endpoint that stops with a full ring holds up its allocation's capsules that may forward for 500 ms, once, instead of 20 ms.
 On plain UDP, 16 such channels still flood an endpoint, as in 0.3.0: see the limits of [credits](../credits.md).

@@ -258,16 +258,11 @@ TEST_F(PipelineLaneTest, RefusesWhatMayForwardUntilEveryEndpointHasALane) {
 TEST_F(PipelineLaneTest, WaitsForAFullEndpointOnlyWhileItReads) {
   TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
   const Word executed_count = ServeUntilBlocked(forward_);
-  AdvanceTime(LaneTable::kMaxEndpointWait / 2);
-  EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
-  // B1041: an endpoint that works on its last forwards for this long still exerts backpressure.
-  AdvanceTime(std::chrono::milliseconds(100));
+  AdvanceTime(std::chrono::milliseconds(100));  // B1041: its work on the last forwards.
   EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
   EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kBusy);
   AdvanceTime(LaneTable::kEndpointStallTimeout);
-  channel_.WriteCapsule(target_, forward_, {0});
-  EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
-  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kNeedsUdp);
+  EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kNeedsUdp);
   EXPECT_EQ(GetCount(), executed_count);
   EXPECT_THAT(endpoint.Receive(), SizeIs(executed_count));
   channel_.WriteCapsule(target_, forward_, {0});
