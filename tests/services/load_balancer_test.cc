@@ -8,6 +8,7 @@
 #include "services/flow_workload.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
+#include "services/pool_update_priority.h"
 #include "services/route_program.h"
 #include "services/simulated_switch.h"
 #include "services/stored_pool.h"
@@ -15,6 +16,7 @@
 namespace capsule::services {
 namespace {
 
+using namespace std::chrono_literals;
 using std::chrono::seconds;
 
 constexpr seconds kIdleTimeout{10};
@@ -302,6 +304,65 @@ TEST_F(LoadBalancerTest, RemovalDuringAShrinkMissesNoFlow) {
     }
   }
   for (uint64_t flow = 0; flow < 300; ++flow) EXPECT_EQ(RouteFlow(flow).first, 1);
+}
+
+TEST_F(LoadBalancerTest, OneScanUnpinsEveryRemovedBackend) {
+  constexpr uint32_t kFlowCount = 200;
+  ASSERT_OK(balancer_.SetPool({{1, 1, 1, 1}}));
+  std::vector<Route> routes;
+  routes.reserve(kFlowCount);
+  for (uint64_t flow = 0; flow < kFlowCount; ++flow) routes.push_back(RouteFlow(flow));
+  const auto update = PoolUpdate::Start(balancer_, {{0, 0, 0, 1}, {0, 1, 2}}, *channel_, 0).value();
+  // One capsule for each slot, row and pin, and one each to read and to write the generation.
+  ASSERT_OK(RunUpdate(*update, kPoolSlotCount + 500 + kFlowCount + 3,
+                      [] { ADD_FAILURE() << "the update has sent too many capsules"; }));
+  for (uint64_t flow = 0; flow < kFlowCount; ++flow) {
+    const auto [backend, state] = RouteFlow(flow);
+    EXPECT_EQ(backend, 3);
+    EXPECT_EQ(state == PinState::kPinned, routes[flow] == Route(3, PinState::kNew)) << flow;
+  }
+}
+
+TEST_F(LoadBalancerTest, RemovalLeavesTheBurstToTheOtherPacketsOfTheTenant) {
+  ASSERT_OK(balancer_.SetPool({{1, 1}}));
+  // The burst is 500 capsules.
+  switch_.LimitPacketRate(5000);
+  const auto update = PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0).value();
+  const auto channel = Channel::Open({.timeout = seconds(30)}).value();
+  std::optional<absl::Status> status;
+  uint32_t burst_count = 0;
+  while (!status) {
+    bool is_throttled = false;
+    for (const Completion& completion : channel_->Poll(seconds(1))) {
+      is_throttled |= completion.outcome == Outcome::kThrottled;
+      status = update->HandleCompletion(completion, *channel_);
+    }
+    if (!is_throttled) continue;
+    ++burst_count;
+    for (uint64_t flow = 0; flow < 20; ++flow) ASSERT_OK(balancer_.Route(*channel, flow));
+    switch_.AdvanceTime(100ms);
+  }
+  EXPECT_OK(*status);
+  EXPECT_GT(burst_count, 0);
+}
+
+TEST(PoolUpdatePriorityTest, StarvedUpdateCompetesUntilItsTimeout) {
+  PoolUpdatePriority priority;
+  TimePoint now = TimePoint() + seconds(1);
+  // A pause of the process, with one window of throttled capsules.
+  for (uint32_t count = 0; count < kMaxPendingCapsules; ++count) {
+    EXPECT_TRUE(priority.RecordThrottling(now += seconds(1)));
+  }
+  EXPECT_TRUE(priority.IsBackground(now));
+  priority.RecordAdmission();
+  const TimePoint start_time = now;
+  while (priority.IsBackground(now)) ASSERT_TRUE(priority.RecordThrottling(now += 10us));
+  EXPECT_EQ(now, start_time + 10us + kUpdateStarvationTimeout);
+  priority.RecordAdmission();
+  EXPECT_TRUE(priority.IsBackground(now + kUpdateStarvationTimeout));
+  const TimePoint admission_time = now;
+  while (priority.RecordThrottling(now)) now += 10us;
+  EXPECT_EQ(now, admission_time + kThrottledUpdateTimeout);
 }
 
 TEST_F(LoadBalancerTest, RemovalIsNotLostToAPoolThatIsStoredBeforeItsUpdate) {

@@ -123,7 +123,7 @@ void SimulatedSwitch::DeliverDatagrams() {
       socket_->SendDatagram(datagram);
       continue;
     }
-    pipeline_.SetTime(Clock::now(), wall_time_us_);
+    pipeline_.SetTime(manual_time_.value_or(Clock::now()), wall_time_us_);
     pipeline_.Process({&datagram, 1});
     for (const pipeline::RecordedDatagram& output : recorder_.TakeDatagrams()) {
       Enqueue(false, output);
@@ -153,6 +153,17 @@ void SimulatedSwitch::SetEndpoints(std::vector<Address> endpoints) {
 void SimulatedSwitch::AdvanceTime(std::chrono::microseconds duration) {
   const std::scoped_lock lock(mutex_);
   wall_time_us_ += duration.count();
+  if (manual_time_) *manual_time_ += duration;
+}
+
+void SimulatedSwitch::LimitPacketRate(uint32_t rate_per_s) {
+  const std::scoped_lock lock(mutex_);
+  pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
+  auto access = std::make_shared<pipeline::Access>(*bounds.access);
+  access->max_packets_per_s = rate_per_s;
+  bounds.access = std::move(access);
+  pipeline_.Publish(bounds);
+  manual_time_ = Clock::now();
 }
 
 void SimulatedSwitch::StartResize(uint64_t word_count) {

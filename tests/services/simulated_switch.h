@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <thread>
 #include <vector>
@@ -39,6 +40,8 @@ class SimulatedSwitch {
   void SetEndpoints(std::vector<Address> endpoints);
   uint64_t GetRecordReadCount() const { return record_read_count_; }
   void AdvanceTime(std::chrono::microseconds duration);
+  // Sets the tenant's packet rate. Its token bucket is then refilled only by AdvanceTime.
+  void LimitPacketRate(uint32_t rate_per_s);
 
   // A resize to the row counts that GetRowCounts gives, in slices of a few rows.
   void StartResize(uint64_t word_count);
@@ -79,6 +82,8 @@ class SimulatedSwitch {
   std::unique_ptr<memory::ResizeJob> resize_;
   std::vector<Word> evicted_hashes_;
   uint64_t wall_time_us_ = 1'800'000'000'000'000;
+  // Replaces the monotonic clock, once there is a rate limit.
+  std::optional<TimePoint> manual_time_;
   NetworkFaults faults_;
   std::mt19937_64 random_{1};
   // By delivery time.

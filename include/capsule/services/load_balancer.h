@@ -50,7 +50,7 @@ struct RoutedPacket {
 struct Pool {
   // By backend. A backend with weight 0, or past the end, gets no new flows and keeps its old ones.
   std::vector<uint32_t> weights{};
-  // Backends without weight whose flows are unpinned. Each costs one capsule for each row.
+  // Backends without weight whose flows are unpinned. They cost one capsule for each row.
   std::vector<uint32_t> removed_backends{};
 };
 
@@ -99,7 +99,8 @@ class LoadBalancer {
   void StorePoolAsync(const Pool& pool, StatusCallback callback) const;
   // Writes the stored pool to the switch unless it is there. A new epoch does not need this call.
   absl::Status RestorePool() const;
-  // RestorePool on a background thread, unless one is running. A failure is not reported.
+  // RestorePool on a background thread. If one is running, it follows the later pool too. A failure
+  // is not reported.
   void RestorePoolInBackground() const;
   // The stored pool, as far as this process knows it.
   std::vector<Backend> ListBackends() const;
@@ -141,8 +142,10 @@ class LoadBalancer {
   absl::Status ApplyStoredPool(std::span<const uint32_t> removed_backends) const;
   // RestorePool, if the record is of the adopted epoch and has a pool.
   absl::Status PrepareEpoch() const;
-  // Starts the background thread unless the adopted epoch has the pool or is lost.
+  // Starts the background thread unless the adopted epoch is restored or lost.
   void RestorePoolIfMissing() const;
+  // Starts the background thread unless it is running.
+  void StartRestoreThread() const;
   const Program& ChoosePacketProgram(uint64_t flow) const;
 
   Allocation allocation_;
@@ -168,8 +171,13 @@ class PoolUpdate {
   std::optional<absl::Status> HandleCompletion(const Completion& completion, Channel& channel);
 
  private:
+  friend class LoadBalancer;
   class Impl;
   explicit PoolUpdate(std::unique_ptr<Impl> impl);
+
+  // Whether new flows follow the pool of GetGeneration(), or a later one.
+  bool HasWrittenSlots() const;
+  Word GetGeneration() const;
 
   std::unique_ptr<Impl> impl_;
 };

@@ -149,7 +149,11 @@ inline constexpr std::chrono::milliseconds kConflictRetryInterval{10};
 inline constexpr std::chrono::seconds kLaterPoolTimeout{2};
 inline constexpr uint32_t kMaxPendingCapsules = 128;
 inline constexpr uint32_t kMaxScanRestarts = 50;
+// An update fails when only throttled capsules have completed for both of these.
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
+inline constexpr std::chrono::seconds kThrottledUpdateTimeout{10};
+// An update whose background capsules are throttled for this long sends ordinary ones for as long.
+inline constexpr std::chrono::milliseconds kUpdateStarvationTimeout{500};
 // Leaves some of the tenant's packet rate to its traffic.
 inline constexpr std::chrono::milliseconds kThrottledUpdateDelay{1};
 

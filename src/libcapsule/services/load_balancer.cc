@@ -97,30 +97,37 @@ absl::Status LoadBalancer::PrepareEpoch() const {
     return absl::UnavailableError("the record of the adopted epoch has not arrived");
   }
   if (!ParseStoredPool(info.spec).weights.empty()) return RestorePool();
-  state_->ready_epoch = info.epoch;
+  state_->MarkRestored(info.epoch);
   return absl::OkStatus();
 }
 
 void LoadBalancer::RestorePoolIfMissing() const {
-  if (state_->ready_epoch == allocation_.GetEpoch()) [[likely]] {
+  if (state_->restored_epoch == allocation_.GetEpoch()) [[likely]] {
     return;
   }
   if (state_->is_restoring || allocation_.IsLost() || allocation_.IsInherited()) return;
   if (Clock::now() < state_->next_restore_time.load()) return;
-  if (allocation_.GetInfo().state != AllocationState::kDeleted) RestorePoolInBackground();
+  if (allocation_.GetInfo().state != AllocationState::kDeleted) StartRestoreThread();
 }
 
 void LoadBalancer::RestorePoolInBackground() const {
+  state_->has_restore_request = true;
+  StartRestoreThread();
+}
+
+void LoadBalancer::StartRestoreThread() const {
   if (state_->is_restoring.exchange(true)) return;
   // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
   absl::StatusOr<Thread> thread = Thread::Start("capsule-pool", [balancer = *this] {
     Backoff& backoff = balancer.state_->restore_backoff;
+    balancer.state_->has_restore_request = false;
     if (balancer.PrepareEpoch().ok()) {
       backoff.Reset();
     } else {
       std::this_thread::sleep_for(backoff.TakeDelay());
     }
     balancer.state_->is_restoring = false;
+    if (balancer.state_->has_restore_request) return balancer.StartRestoreThread();
     // Packets may be waiting for the pool, and no further one need follow them.
     if (balancer.state_.use_count() > 1) balancer.RestorePoolIfMissing();
   });

@@ -179,15 +179,34 @@ absl::Status LoadBalancer::RestorePool() const {
   const uint32_t epoch = allocation_.GetEpoch();
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
   CAPSULE_ASSIGN_OR_RETURN(const auto update, PoolUpdate::Start(*this, *channel, 0));
+  // A requested pool does not wait for the scan of `update`. This update writes only its slots, and
+  // the background thread scans for it afterwards.
+  std::unique_ptr<PoolUpdate> slot_update;
+  uint64_t slot_update_tag = 0;
+  Word generation = update->GetGeneration();
   while (true) {
     bool is_throttled = false;
     for (const Completion& completion : channel->Poll(std::chrono::seconds(1))) {
       is_throttled |= completion.outcome == Outcome::kThrottled;
+      if (completion.tag != 0) {
+        if (slot_update != nullptr && completion.tag == slot_update_tag &&
+            (slot_update->HandleCompletion(completion, *channel) ||
+             slot_update->HasWrittenSlots())) {
+          slot_update.reset();
+        }
+        continue;
+      }
       const std::optional<absl::Status> status = update->HandleCompletion(completion, *channel);
+      if (update->HasWrittenSlots()) state_->MarkReady(epoch);
       if (!status) continue;
       // An update is aborted only when every slot has a backend.
-      if (status->ok() || absl::IsAborted(*status)) state_->ready_epoch = epoch;
+      if (status->ok() || absl::IsAborted(*status)) state_->MarkRestored(epoch);
       return *status;
+    }
+    if (state_->has_restore_request && slot_update == nullptr && update->HasWrittenSlots() &&
+        ParseStoredPool(allocation_.GetInfo().spec).GetGeneration() > generation) {
+      slot_update = PoolUpdate::Start(*this, *channel, ++slot_update_tag).value_or(nullptr);
+      if (slot_update != nullptr) generation = slot_update->GetGeneration();
     }
     if (is_throttled) std::this_thread::sleep_for(kThrottledUpdateDelay);
   }

@@ -63,10 +63,26 @@ struct LoadBalancer::PoolState {
     });
   }
 
+  // An update of an earlier epoch can end later, so neither lowers its epoch.
+  void MarkReady(uint32_t epoch) {
+    if (ready_epoch >= epoch) return;
+    const std::scoped_lock lock(mutex);
+    ready_epoch = std::max(ready_epoch.load(), epoch);
+  }
+  void MarkRestored(uint32_t epoch) {
+    MarkReady(epoch);
+    const std::scoped_lock lock(mutex);
+    restored_epoch = std::max(restored_epoch.load(), epoch);
+  }
+
   const LoadBalancerOptions options;
-  // In this epoch the switch needs no pool from this process.
+  // In this epoch every slot has a backend, or no pool is stored.
   std::atomic<uint32_t> ready_epoch = 0;
+  // In this epoch the switch needs no update from this process. At most ready_epoch.
+  std::atomic<uint32_t> restored_epoch = 0;
   std::atomic<bool> is_restoring = false;
+  // RestorePoolInBackground has been called since the background thread began its update.
+  std::atomic<bool> has_restore_request = false;
   // Set when the process could not start a thread.
   std::atomic<TimePoint> next_restore_time{};
   // Used only by the thread that has set is_restoring.

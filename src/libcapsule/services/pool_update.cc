@@ -1,6 +1,7 @@
 // A pool update has four phases: read the generation of the last complete update, write every slot,
-// scan the rows of both ways for each removed backend, and record completion. The generation comes
+// scan the rows of both ways for the removed backends, and record completion. The generation comes
 // from the stored pool's version, and makes delayed capsules of an older update harmless.
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
 #include "services/pool_state.h"
+#include "services/pool_update_priority.h"
 #include "services/stored_pool.h"
 #include "services/tables.h"
 
@@ -23,6 +25,9 @@ bool HasWeight(const Pool& pool, uint32_t backend) {
   return backend < pool.weights.size() && pool.weights[backend] > 0;
 }
 
+// The results of UpdatePrograms::unpin_row.
+enum ScanResult : uint8_t { kFirstCount, kSecondCount, kSuperseded, kFirstOldWord, kSecondOldWord };
+
 struct UpdatePrograms {
   const Program& raise_word = Assemble(R"(
     .argument slot, word
@@ -31,10 +36,11 @@ struct UpdatePrograms {
       fetch_max old, pool[slot], word
       reply)");
   // Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
-  // any other slot.
+  // any other slot. One access can compare a row with only one backend word, so a row that has
+  // another removed backend takes a second capsule.
   const Program& unpin_row = Assemble(R"(
-    .argument index, backend, next_generation
-    .result   first_count, second_count, superseded, echoed_index
+    .argument index, first_word, second_word, next_generation
+    .result   first_count, second_count, superseded, first_old, second_old, echoed_index
       mov  echoed_index, index
       rows first_count, first_flow
       rows second_count, second_claim
@@ -42,10 +48,10 @@ struct UpdatePrograms {
       ge   superseded, word, next_generation
       jne  superseded, 0, done
       jge  index, first_count, second
-      cas  _, first_backend[index], backend, 0
+      cas  first_old, first_backend[index], first_word, 0
     second:
       jge  index, second_count, done
-      cas  _, second_backend[index], backend, 0
+      cas  second_old, second_backend[index], second_word, 0
     done:
       reply)");
 
@@ -81,8 +87,8 @@ class PoolUpdate::Impl {
   // Returns the result once no capsule is pending and none remains to be sent.
   std::optional<absl::Status> SubmitNextCapsules(Channel& channel) {
     if (pending_count_ == 0 && window_size_ == 0) {
-      throttled_indexes_.insert(throttled_indexes_.end(), unanswered_indexes_.begin(),
-                                unanswered_indexes_.end());
+      resend_indexes_.insert(resend_indexes_.end(), unanswered_indexes_.begin(),
+                             unanswered_indexes_.end());
       unanswered_indexes_.clear();
       window_size_ = 1;
     }
@@ -91,12 +97,12 @@ class PoolUpdate::Impl {
       return status_;
     }
     while (status_.ok() && HasUnsentCapsules() && pending_count_ < window_size_) {
-      const uint32_t index = throttled_indexes_.empty() ? next_index_ : throttled_indexes_.back();
+      const uint32_t index = resend_indexes_.empty() ? next_index_ : resend_indexes_.back();
       if (!SubmitCapsule(channel, index)) break;
-      if (throttled_indexes_.empty()) {
+      if (resend_indexes_.empty()) {
         ++next_index_;
       } else {
-        throttled_indexes_.pop_back();
+        resend_indexes_.pop_back();
       }
       unanswered_indexes_.insert(index);
       ++pending_count_;
@@ -107,13 +113,12 @@ class PoolUpdate::Impl {
 
   void RecordCompletion(const Completion& completion) {
     --pending_count_;
-    if (completion.outcome == Outcome::kThrottled &&
-        ++consecutive_throttled_count_ <= kMaxConsecutiveThrottledCount) {
+    if (completion.outcome == Outcome::kThrottled && priority_.RecordThrottling(Clock::now())) {
       window_size_ = 0;
       return;
     }
     if (completion.outcome == Outcome::kReplied) {
-      consecutive_throttled_count_ = 0;
+      priority_.RecordAdmission();
       unanswered_indexes_.erase(completion.results.back());
       if (window_size_ > 0) window_size_ = std::min(window_size_ + 1, kMaxPendingCapsules);
     }
@@ -130,13 +135,18 @@ class PoolUpdate::Impl {
     }
   }
 
+  bool HasWrittenSlots() const { return phase_ > Phase::kWriteSlots; }
+  Word generation() const { return generation_; }
+
  private:
   enum class Phase : uint8_t { kReadGeneration, kWriteSlots, kUnpinRows, kWriteGeneration };
   // The layout version and the row counts of both ways.
   using Layout = std::array<Word, 3>;
+  // By way: the backend word that a capsule of the scan replaces.
+  using RowWords = std::array<Word, 2>;
 
   bool HasUnsentCapsules() const {
-    return next_index_ < capsule_count_ || !throttled_indexes_.empty();
+    return next_index_ < capsule_count_ || !resend_indexes_.empty();
   }
 
   // An update of `complete_generation` has written every slot, and scanned for what its pool lists.
@@ -152,7 +162,7 @@ class PoolUpdate::Impl {
   // The switch has refused the capsule for row `index`, because a later pool may have added the
   // backend again. The scan continues once the handle has received that pool.
   void FollowLaterPool(uint32_t index) {
-    throttled_indexes_.push_back(index);
+    resend_indexes_.push_back(index);
     window_size_ = std::min(window_size_, 1U);
     const TimePoint now = Clock::now();
     if (!refusal_start_time_) refusal_start_time_ = now;
@@ -177,9 +187,11 @@ class PoolUpdate::Impl {
   // The first reply of a scan gives its length. Rows move during a resize, so a scan that sees two
   // layouts may have missed a flow.
   void RecordScanReply(const Completion& completion) {
-    const Layout layout = {completion.version, completion.results[0], completion.results[1]};
-    if (completion.results[2] != 0) return FollowLaterPool(completion.results.back());
+    const std::span<const Word> results = completion.results;
+    const Layout layout = {completion.version, results[kFirstCount], results[kSecondCount]};
+    if (results[kSuperseded] != 0) return FollowLaterPool(results.back());
     refusal_start_time_.reset();
+    RepeatRowIfPinned(results.back(), {results[kFirstOldWord], results[kSecondOldWord]});
     if (!scan_layout_) {
       scan_layout_ = layout;
       capsule_count_ = std::max(layout[1], layout[2]);
@@ -187,6 +199,29 @@ class PoolUpdate::Impl {
       layout_changed_ = true;
       capsule_count_ = next_index_;
     }
+  }
+
+  // Sends the capsule for row `index` again if it has left a pin to a removed backend.
+  void RepeatRowIfPinned(uint32_t index, const RowWords& old_words) {
+    const RowWords sent_words = GetRowWords(index);
+    RowWords next_words = sent_words;
+    for (size_t way = 0; way < old_words.size(); ++way) {
+      if (std::ranges::count(removed_backends_, old_words[way] - 1) > 0) {
+        next_words[way] = old_words[way];
+      }
+    }
+    if (next_words == sent_words) {
+      repeated_row_words_.erase(index);
+    } else {
+      repeated_row_words_[index] = next_words;
+      resend_indexes_.push_back(index);
+    }
+  }
+
+  RowWords GetRowWords(uint32_t index) const {
+    const auto repeated = repeated_row_words_.find(index);
+    if (repeated != repeated_row_words_.end()) return repeated->second;
+    return {removed_backends_.back() + 1, removed_backends_.back() + 1};
   }
 
   // Returns false when the update is over.
@@ -202,7 +237,7 @@ class PoolUpdate::Impl {
       status_ = absl::AbortedError("resizes kept interrupting the pool update; repeat it");
       return false;
     }
-    if (phase_ == Phase::kUnpinRows && !layout_changed_) removed_backends_.pop_back();
+    if (phase_ == Phase::kUnpinRows && !layout_changed_) removed_backends_.clear();
     phase_ = removed_backends_.empty() ? Phase::kWriteGeneration : Phase::kUnpinRows;
     scan_layout_.reset();
     layout_changed_ = false;
@@ -221,10 +256,16 @@ class PoolUpdate::Impl {
 
   bool SubmitCapsule(Channel& channel, uint32_t index) const {
     static const UpdatePrograms& programs = *new UpdatePrograms;
+    // The other phases have one capsule each.
+    const bool is_background = (phase_ == Phase::kWriteSlots || phase_ == Phase::kUnpinRows) &&
+                               priority_.IsBackground(Clock::now());
     const auto submit = [&](const Program& program, std::initializer_list<Word> arguments) {
-      return channel.Submit(
-          epoch_handle_ ? epoch_handle_ : allocation_, program,
-          {.arguments = arguments, .tag = tag_, .idempotent = true, .is_follow_up = true});
+      return channel.Submit(epoch_handle_ ? epoch_handle_ : allocation_, program,
+                            {.arguments = arguments,
+                             .tag = tag_,
+                             .idempotent = true,
+                             .is_background = is_background,
+                             .is_follow_up = true});
     };
     if (phase_ == Phase::kReadGeneration) {
       return submit(programs.raise_word, {kPoolSlotCount, 0});
@@ -235,8 +276,9 @@ class PoolUpdate::Impl {
     if (phase_ == Phase::kWriteSlots) {
       return submit(programs.raise_word, {index, generation_ + slot_backends_[index] + 1});
     }
+    const RowWords words = GetRowWords(index);
     return submit(programs.unpin_row,
-                  {index, removed_backends_.back() + 1, scan_generation_ + kGenerationUnit});
+                  {index, words[0], words[1], scan_generation_ + kGenerationUnit});
   }
 
   const Allocation allocation_;
@@ -245,7 +287,7 @@ class PoolUpdate::Impl {
   const std::shared_ptr<LoadBalancer::PoolState> state_;
   const PendingRemovals own_removals_;
   const PoolSlots slot_backends_;
-  // Those that remain to be scanned for. The ones that the pool lists come first.
+  // Empty after the scan. The ones that the pool lists come first.
   std::vector<uint32_t> removed_backends_;
   const uint32_t listed_removal_count_;
   const uint64_t tag_;
@@ -263,13 +305,14 @@ class PoolUpdate::Impl {
   // Each reply ends with its capsule's index, so the indexes still unanswered are those to resend.
   uint32_t window_size_ = kMaxPendingCapsules;
   absl::flat_hash_set<uint32_t> unanswered_indexes_;
-  std::vector<uint32_t> throttled_indexes_;
-  uint32_t consecutive_throttled_count_ = 0;
+  std::vector<uint32_t> resend_indexes_;
+  PoolUpdatePriority priority_;
 
   // Of the latest pool that is known to give removed_backends_ no weight.
   Word scan_generation_ = generation_;
   std::optional<TimePoint> refusal_start_time_;
   std::optional<Layout> scan_layout_;
+  absl::flat_hash_map<uint32_t, RowWords> repeated_row_words_;
   bool layout_changed_ = false;
   uint32_t restart_count_ = 0;
 };
@@ -289,6 +332,9 @@ absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer
 
 PoolUpdate::PoolUpdate(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 PoolUpdate::~PoolUpdate() = default;
+
+bool PoolUpdate::HasWrittenSlots() const { return impl_->HasWrittenSlots(); }
+Word PoolUpdate::GetGeneration() const { return impl_->generation(); }
 
 std::optional<absl::Status> PoolUpdate::HandleCompletion(const Completion& completion,
                                                          Channel& channel) {

@@ -1,32 +1,55 @@
-"""The number of servers that are down does not delay a UDP proxy's recovery."""
+"""The scan for the flows of down servers does not delay a UDP proxy's recovery."""
 
-from harness import check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import check_promise, poll_until, start_fleet, wait_until
 from harness.udp_proxy import Balancer, UdpServer, create_clients, query_servers
 
-DOWN_COUNT = 12
+# One scan of the flow table takes this long, so no test sees its end.
+SCAN_DURATION_S = 120
 
 
-@known_bug("B807", is_deterministic=False)
-def test_new_flow_opens_soon_after_switch_crash():
-    fleet = start_fleet(3, allocator_count=1)
-    balancer = Balancer(fleet)
-    servers = [UdpServer(f"server{index}", 7001 + index) for index in range(DOWN_COUNT + 1)]
-    balancer.change_server("create", *servers)
+def start_balancer(server_count):
+    """Returns a balancer with a proxy, its servers and its allocation."""
+    balancer = Balancer(start_fleet(3, allocator_count=1))
+    servers = [UdpServer(f"server{index}", 7001 + index) for index in range(server_count)]
+    addresses = [server.address for server in servers]
+    command = ["balancer", "create", "game", "--words", 1_000_000, *addresses]
+    balancer.fleet.run_cli(*command, profile=balancer.profile)
     balancer.start_proxy()
-    for server in servers[:DOWN_COUNT]:
-        server.stop()
-    wait_until(lambda: balancer.list_states().count("down") == DOWN_COUNT, 60, 0.5)
-
-    def open_flow():
-        return query_servers(create_clients(1), timeout_s=0.5)[0]
-
     wait_until(open_flow, 60)
-    client = fleet.connect_client(balancer.profile, timeout=60)
-    allocation = client.find_allocation("game")
-    # At this rate, one scan of the flow table takes about 0.5 s.
+    allocation = balancer.fleet.connect_client(balancer.profile, timeout=60).find_allocation("game")
     row_count = max(table.row_count for table in allocation.info.tables)
-    fleet.run_cli("tenant", "update", "games", "--max-rate", 2 * row_count)
+    balancer.fleet.run_cli("tenant", "update", "games", "--max-rate", row_count // SCAN_DURATION_S)
+    return balancer, servers, allocation
+
+
+def open_flow():
+    return query_servers(create_clients(1), timeout_s=0.5)[0]
+
+
+def stop_servers(balancer, servers):
+    down_count = balancer.list_states().count("down") + len(servers)
+    for server in servers:
+        server.stop()
+    wait_until(lambda: balancer.list_states().count("down") == down_count, 60, 0.5)
+
+
+def test_new_flow_opens_before_the_scan_of_a_new_epoch_ends():
+    balancer, servers, allocation = start_balancer(4)
+    stop_servers(balancer, servers[1:])
     initial_epoch = allocation.info.epoch
-    fleet.kill(f"s{allocation.info.switch_id}")
+    balancer.fleet.kill(f"s{allocation.info.switch_id}")
     wait_until(lambda: allocation.info.epoch > initial_epoch and allocation.info.state == "serving")
-    check_promise(poll_until(open_flow, 3), "no flow opened within 3 s of the new epoch")
+    check_promise(poll_until(open_flow, 30), "no flow opened within 30 s of the new epoch")
+
+
+def test_flows_of_a_down_server_move_during_the_scan_for_another():
+    balancer, servers, _ = start_balancer(3)
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == {server.name for server in servers}, 60)
+    stop_servers(balancer, servers[:1])
+    wait_until(lambda: set(query_servers(clients)) == {"server1", "server2"}, 30)
+    stop_servers(balancer, servers[1:2])
+    check_promise(
+        poll_until(lambda: set(query_servers(clients)) == {"server2"}, 30),
+        "some flows still have no server 30 s after theirs went down",
+    )
