@@ -19,3 +19,12 @@ anyway: a later read could return the older value.
 fails without the fix. Its case `invalidation` is the expected failure.
 
 **Cost.** 8 bytes for each digest.
+
+**Second fix, in part.** Digests outlived their epoch, so such reads also failed after the loss notice, until a new epoch served and the origin had restored its table.
+No epoch answers after its notice, so the digests of a lost epoch no longer count. `CacheSimulationTest.InvalidatedKeyWithADigestIsReadOnceItsEpochIsLost` covers that.
+
+**Attempt, undone.** The origin held such a read until the switch answered or was lost, within the client's timeout. The expected failure then passed, with its timeout of 5 s.
+But a loss notice takes longer than the default timeout, and a blocking client that got an error at once now waited for the whole timeout of each such key:
+`test_no_read_returns_an_older_value_after_digests_were_evicted` did not end within 300 s.
+
+**Not tried.** A client could tell the origin the switch's time of its invalidation, and the origin drop a digest whose lease is older. `SubmitInvalidation` has no step after its one capsule.

@@ -117,6 +117,17 @@ class CacheSimulation {
     while (!ServeAt(socket)) world.RunFor(milliseconds(100));
   }
 
+  void WriteExternally() {
+    const int64_t version = ++last_version_;
+    store.values[std::string(kExternalKey)] = std::to_string(version);
+    Send(programs_.MakeInvalidation(programs_.EncodeKey(kExternalKey, 1)),
+         [this, version](const OwnedCompletion& completion) {
+           if (completion.completion.IsOk()) {
+             invalidated_version_ = std::max(invalidated_version_, version);
+           }
+         });
+  }
+
   void CheckHistory() {
     for (const auto& [key, uses] : uses_) {
       CheckLinearizability(uses);
@@ -172,17 +183,6 @@ class CacheSimulation {
     });
   }
 
-  void WriteExternally() {
-    const int64_t version = ++last_version_;
-    store.values[std::string(kExternalKey)] = std::to_string(version);
-    Send(programs_.MakeInvalidation(programs_.EncodeKey(kExternalKey, 1)),
-         [this, version](const OwnedCompletion& completion) {
-           if (completion.completion.IsOk()) {
-             invalidated_version_ = std::max(invalidated_version_, version);
-           }
-         });
-  }
-
   void CheckRead(const std::string& key, const std::string& value, TimePoint start_time,
                  int64_t invalidated_version) {
     if (key == SimulatedStore::kExpiringKey) {
@@ -235,6 +235,35 @@ TEST(CacheSimulationTest, HistoriesAreLinearizable) {
               counts[2] + simulation.write_count};
   }
   EXPECT_GT(std::ranges::min(counts), 20 * seed_count);
+}
+
+TEST(CacheSimulationTest, InvalidatedKeyWithADigestIsReadOnceItsEpochIsLost) {
+  CacheSimulation simulation(1, {{8, 8}}, 400);
+  CacheWorld& world = simulation.world;
+  const auto read_key = [&] {
+    simulation.Read(std::string(kExternalKey), Admission::kImmediate);
+    world.RunFor(seconds(2));
+  };
+  // The successor cannot tell which keys the killed origin was writing.
+  simulation.origin->Kill();
+  world.StartNextEpoch();
+  ASSERT_TRUE(simulation.ServeAt(1));
+  read_key();
+  read_key();
+  ASSERT_EQ(simulation.hit_count, 1);
+  simulation.WriteExternally();
+  world.RunFor(seconds(1));
+
+  world.is_switch_silent = true;
+  simulation.bypass_probability = 1;
+  simulation.miss_count = 0;
+  read_key();
+  EXPECT_EQ(simulation.miss_count, 0);
+  world.StartNextEpoch();
+  world.RunFor(seconds(2));
+  // A client sometimes bypasses to the earlier origin.
+  for (int count = 0; count < 3; ++count) read_key();
+  EXPECT_GT(simulation.miss_count, 0);
 }
 
 // Of the last 20,000 of 40,000 uniform reads.

@@ -27,6 +27,8 @@ struct ReadPattern {
   double scan_share = 0;
   double write_share = 0;
   bool has_mixed_sizes = false;
+  // Each key is first read three times without a value, and then written.
+  bool starts_absent = false;
 };
 
 std::discrete_distribution<size_t> MakeZipfDistribution(size_t key_count, double exponent) {
@@ -49,19 +51,16 @@ class SampledCache {
   double Run(size_t key_count, size_t operation_count) {
     std::mt19937_64 random(2);
     auto ranks = MakeZipfDistribution(key_count, pattern_.zipf_exponent);
+    if (pattern_.starts_absent)
+      ReadAndWriteAbsentKeys(key_count, /*first_write_id=*/operation_count);
     for (size_t index = 0; index < operation_count; ++index) {
       const double draw = std::uniform_real_distribution()(random);
       const bool is_scan = draw < pattern_.scan_share;
       const size_t rank = is_scan ? key_count + index : ranks(random);
       const std::string key = std::to_string(rank);
-      // Of 1, 2 and 5 rows, and too wide for the switch.
-      constexpr std::array<size_t, 8> kSizes = {8, 8, 100, 100, 200, 200, 500, 1100};
-      const std::string value(pattern_.has_mixed_sizes ? kSizes[rank % kSizes.size()] : 8, 'v');
-      store_.values.try_emplace(key, value);
+      store_.values.try_emplace(key, MakeValue(rank));
       if (draw > 1 - pattern_.write_share) {
-        RunSteps(
-            std::make_shared<WriteSteps>(programs_, key, value, std::chrono::milliseconds(), index),
-            /*is_read=*/false);
+        WriteKey(rank, index);
       } else {
         ReadKey(clients_[is_scan ? 1 : 0], key);
       }
@@ -88,6 +87,30 @@ class SampledCache {
     Word previous_key_hash = 0;
     std::string payload{static_cast<char>(SizingKind::kSamples)};
   };
+
+  std::string MakeValue(size_t rank) const {
+    // Of 1, 2 and 5 rows, and too wide for the switch.
+    constexpr std::array<size_t, 8> kSizes = {8, 8, 100, 100, 200, 200, 500, 1100};
+    std::string value(pattern_.has_mixed_sizes ? kSizes[rank % kSizes.size()] : 8, 'v');
+    return value;
+  }
+
+  void WriteKey(size_t rank, Word write_id) {
+    RunSteps(std::make_shared<WriteSteps>(programs_, std::to_string(rank), MakeValue(rank),
+                                          std::chrono::milliseconds(), write_id),
+             /*is_read=*/false);
+  }
+
+  void ReadAndWriteAbsentKeys(size_t key_count, Word first_write_id) {
+    for (size_t index = 0; index < 4 * key_count; ++index) {
+      if (index < 3 * key_count) {
+        ReadKey(clients_[0], std::to_string(index % key_count));
+      } else {
+        WriteKey(index % key_count, first_write_id + index);
+      }
+      world_.RunFor(std::chrono::milliseconds(5));
+    }
+  }
 
   void ReadKey(Reader& client, const std::string& key) {
     const CacheKey encoded = programs_.EncodeKey(key, 1);
@@ -170,6 +193,8 @@ INSTANTIATE_TEST_SUITE_P(
         ReadPattern{.name = "Writes", .keys_per_row = 5, .zipf_exponent = 0.8, .write_share = 0.3},
         ReadPattern{
             .name = "MixedSizes", .keys_per_row = 5, .zipf_exponent = 0.9, .has_mixed_sizes = true},
+        ReadPattern{
+            .name = "AbsentKeysGetMixedSizes", .has_mixed_sizes = true, .starts_absent = true},
         ReadPattern{"NarrowZipfWithWrites", kNarrowLayout, 20, 0.99, 0, 0.1},
         ReadPattern{"NarrowUniform", kNarrowLayout}),
     [](const auto& info) { return info.param.name; });

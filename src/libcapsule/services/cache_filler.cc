@@ -28,9 +28,7 @@ Word CacheFiller::FindLease(const CacheMiss& miss) const {
 }
 
 ReadCounter CacheFiller::RecordMiss(const CacheMiss& miss, std::optional<std::string_view> value) {
-  if (miss_sizes_ != nullptr) [[unlikely]] {
-    miss_sizes_->RecordSize(miss.key.hash, value.value_or("").size());
-  }
+  RecordValueSize(miss.key.hash, value.value_or("").size());
   if (miss.source == CacheMiss::Source::kBypass) return &CacheOriginCounters::direct_reads;
   if (miss.words[kMissGeneration] != ownership_.generation()) {
     return &CacheOriginCounters::takeover_reads;
@@ -43,11 +41,12 @@ ReadCounter CacheFiller::RecordMiss(const CacheMiss& miss, std::optional<std::st
   return FindLease(miss) == 0 ? &CacheOriginCounters::unadmitted_reads : nullptr;
 }
 
-size_t CacheFiller::EstimateValueSize(Word key_hash) const {
-  if (const std::optional<size_t> size = miss_sizes_->FindSize(key_hash)) return *size;
+std::optional<size_t> CacheFiller::EstimateValueSize(Word key_hash) const {
+  if (const std::optional<size_t> size = miss_sizes_->FindSize(key_hash)) return size;
   const uint32_t row_count = planned_revision_ ? row_planner_.CountPlacedRows(key_hash) : 0;
+  if (row_count == 0) return std::nullopt;
   // The smallest value with that many rows.
-  return row_count <= 1 ? 0 : (row_count - 1) * programs_.GetShape().GetRowBytes() + 1;
+  return row_count == 1 ? 0 : (row_count - 1) * programs_.GetShape().GetRowBytes() + 1;
 }
 
 // Two keys could be mistaken for each other only if both of their words differed by the difference
@@ -90,6 +89,11 @@ void CacheFiller::DrawSeedStep() {
   const std::chrono::microseconds lifetime = GetLifetime(result);
   if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
   if (ownership_.NeedsValueDigest(key.hash)) {
+    const uint32_t epoch = std::max(ownership_.allocation().GetEpoch(), miss.target.epoch);
+    if (epoch > digest_epoch_) {
+      value_digests_.Clear();
+      digest_epoch_ = epoch;
+    }
     value_digests_.StartEviction([&](const CacheKey& evicted_key, size_t index) {
       return programs_.MakeInvalidation(evicted_key).Submit(io_, tag_prefix_ | (kFirstTag + index));
     });

@@ -44,7 +44,8 @@ class CacheFiller {
   // Whether a write of an earlier origin has replaced the value that the switch may hold.
   bool MayHoldOtherValue(const CacheKey& key, std::optional<std::string_view> value,
                          TimePoint now) const {
-    return ownership_.NeedsValueDigest(key.hash) && value_digests_.MayDiffer(key, value, now);
+    return ownership_.NeedsValueDigest(key.hash) && value_digests_.MayDiffer(key, value, now) &&
+           !AreDigestedFillsLost();
   }
   // The key has not been filled since an acknowledged invalidation was sent.
   void RecordInvalidation(const CacheKey& key) {
@@ -53,12 +54,23 @@ class CacheFiller {
   void HandleCompletion(const Completion& completion);
 
   void StartRecordingSizes() { miss_sizes_ = std::make_unique<MissSizes>(); }
-  // From a recent miss of the key, or from its rows. Otherwise 0. Requires StartRecordingSizes.
-  size_t EstimateValueSize(Word key_hash) const;
+  void RecordValueSize(Word key_hash, size_t value_size) {
+    if (miss_sizes_ != nullptr) [[unlikely]] {
+      miss_sizes_->RecordSize(key_hash, value_size);
+    }
+  }
+  // From a recent miss or write of the key, or from its rows. Requires StartRecordingSizes.
+  std::optional<size_t> EstimateValueSize(Word key_hash) const;
 
   const void* GetLastHotField() const { return &planned_revision_; }
 
  private:
+  // Whether the epoch of every fill with a digest is lost, so that no switch serves those values.
+  bool AreDigestedFillsLost() const {
+    const Allocation& allocation = ownership_.allocation();
+    const uint32_t epoch = allocation.GetEpoch();
+    return epoch > digest_epoch_ || (epoch == digest_epoch_ && allocation.IsLost());
+  }
   bool HoldsValidRow(const CacheMiss& miss) const;
   void DrawSeedStep();
   void PlanAdmission(const CacheMiss& miss, size_t value_size);
@@ -77,6 +89,8 @@ class CacheFiller {
   Word seed_step_ = 0;
   uint64_t seed_step_count_ = 0;
   ValueDigests value_digests_;
+  // No fill with a digest has a lease of a later epoch.
+  uint32_t digest_epoch_ = 0;
 };
 
 }  // namespace capsule::services

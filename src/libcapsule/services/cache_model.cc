@@ -6,7 +6,11 @@
 
 namespace capsule::services {
 
-bool CacheModel::ReadKey(Word key_hash, size_t value_size, Admission admission) {
+bool CacheModel::ReadKey(Word key_hash, std::optional<size_t> known_value_size,
+                         Admission admission) {
+  const size_t value_size = known_value_size.value_or(0);
+  // A sample can precede the miss that tells its size.
+  if (known_value_size) UpdateValueSize(key_hash, value_size);
   const Word previous_key_hash = std::exchange(previous_key_hash_, key_hash);
   const Word seeded_hash = AddSeed(key_hash);
   const Row& head = GetRow(seeded_hash);
@@ -20,6 +24,19 @@ bool CacheModel::ReadKey(Word key_hash, size_t value_size, Admission admission) 
   return false;
 }
 
+void CacheModel::UpdateValueSize(Word key_hash, size_t value_size) {
+  const Word seeded_hash = AddSeed(key_hash);
+  const Row& head = GetRow(seeded_hash);
+  if (head.key_hash == seeded_hash && head.state == RowState::kHead &&
+      head.chunk_count != CountChunks(value_size)) {
+    FillRows(key_hash, value_size);
+  }
+}
+
+uint8_t CacheModel::CountChunks(size_t value_size) const {
+  return CountItemRows(value_size, layout_.GetRowBytes()) - 1;
+}
+
 bool CacheModel::HasChunks(Word key_hash, const Row& head) {
   for (uint32_t index = 0; index < head.chunk_count; ++index) {
     const Row& chunk = GetRow(MakeChunkKey(key_hash, head.placement, index).hash);
@@ -30,7 +47,7 @@ bool CacheModel::HasChunks(Word key_hash, const Row& head) {
 
 void CacheModel::FillRows(Word key_hash, size_t value_size) {
   const uint8_t placement = planner_ ? planner_->PlaceItem(key_hash, value_size) : 0;
-  const uint8_t chunk_count = CountItemRows(value_size, layout_.GetRowBytes()) - 1;
+  const uint8_t chunk_count = CountChunks(value_size);
   const Word seeded_hash = AddSeed(key_hash);
   GetRow(seeded_hash) = {seeded_hash, RowState::kHead, chunk_count, placement};
   for (uint32_t index = 0; index < chunk_count; ++index) {

@@ -10,13 +10,16 @@
 namespace capsule::services {
 
 // Follows the programs of cache_protocol.h and CacheFiller, with fills that take no time and values
-// that never expire. Writes are left out, because the origin refills a written key at once.
+// that never expire. The origin refills a written key at once, so only a write that changes the
+// number of its rows matters.
 class CacheModel {
  public:
   CacheModel(const CacheLayout& layout, uint32_t row_count) : layout_(layout), rows_(row_count) {}
 
-  // Returns whether the read hits. `value_size` fits the layout.
-  bool ReadKey(Word key_hash, size_t value_size, Admission admission);
+  // Returns whether the read hits. `known_value_size` fits the layout.
+  bool ReadKey(Word key_hash, std::optional<size_t> known_value_size, Admission admission);
+  // Places the key again if it has a row, and `value_size` takes another number of rows.
+  void UpdateValueSize(Word key_hash, size_t value_size);
 
  private:
   enum class RowState : uint8_t { kEmpty, kLeased, kHead, kChunk };
@@ -33,6 +36,7 @@ class CacheModel {
     return key_hash + (planner_ ? planner_->GetSeed(key_hash) : 0);
   }
   Row& GetRow(Word hash) { return rows_[GetLinearHashRow(hash, rows_.size())]; }
+  uint8_t CountChunks(size_t value_size) const;
   bool HasChunks(Word key_hash, const Row& head);
   void FillRows(Word key_hash, size_t value_size);
   void PlanAdmission(Word key_hash, size_t value_size, bool has_lease, Word previous_key_hash);

@@ -161,6 +161,7 @@ void OriginCore::FinishStoreWrite(uint32_t index, const StoreResult& result) {
   write.status = result.status;
   if (result.status.ok()) {
     ++counters_.applied_writes;
+    sizer_.RecordWrite(write.key.hash, write.has_value ? write.value.size() : 0);
   } else if (!result.is_refused) {
     ownership_.RecordFailedWrite(write.key.hash);
   }

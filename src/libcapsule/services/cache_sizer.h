@@ -20,6 +20,13 @@ class CacheSizer {
   // Returns false if `forward` is no such capsule.
   bool HandleForward(const Forward& forward);
 
+  // No miss follows the refill of a written key, so only this tells its size.
+  void RecordWrite(Word key_hash, size_t value_size) {
+    if (estimator_ == nullptr) return;
+    filler_.RecordValueSize(key_hash, value_size);
+    estimator_->RecordWrite(key_hash, value_size);
+  }
+
   // Never for an allocation that is not elastic.
   bool IsReportDue(TimePoint now) const { return now >= next_report_time_; }
   void ReportDesiredSize(TimePoint now);

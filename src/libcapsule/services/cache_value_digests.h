@@ -38,6 +38,9 @@ class ValueDigests {
   // Requires that the key has not been filled since an acknowledged invalidation was sent.
   void Erase(const CacheKey& key) { entries_.erase(key.hash); }
 
+  // Requires that no switch serves any fill so far.
+  void Clear() { entries_.clear(); }
+
   // Whether the switch may hold another value than `value`. Requires an Insert for every fill.
   bool MayDiffer(const CacheKey& key, std::optional<std::string_view> value, TimePoint now) const {
     const auto entry = entries_.find(key.hash);

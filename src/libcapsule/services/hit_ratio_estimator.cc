@@ -21,7 +21,8 @@ HitRatioEstimator::HitRatioEstimator(const CacheLayout& layout,
   }
 }
 
-void HitRatioEstimator::RecordRead(ReadSample sample, size_t value_size) {
+void HitRatioEstimator::RecordRead(ReadSample sample, std::optional<size_t> known_value_size) {
+  const size_t value_size = known_value_size.value_or(0);
   if (++reads_since_decay_ == kReadsPerDecay) DecayCounts();
   ++read_count_;
   if (value_size > layout_.value_bytes) return;
@@ -31,12 +32,21 @@ void HitRatioEstimator::RecordRead(ReadSample sample, size_t value_size) {
   size_t stratum = 0;
   for (Size& size : sizes_) {
     if ((mixed_hash & size.key_mask) != 0) break;
-    const bool is_hit = size.model.ReadKey(sample.key_hash, value_size, sample.admission);
+    const bool is_hit = size.model.ReadKey(sample.key_hash, known_value_size, sample.admission);
     if (size.key_mask == 0) stratum = is_hit ? 1 : 0;
     size.read_counts[stratum] += can_hit ? 1 : 0;
     size.hit_counts[stratum] += can_hit && is_hit ? 1 : 0;
   }
   cacheable_counts_[stratum] += can_hit ? 1 : 0;
+}
+
+void HitRatioEstimator::RecordWrite(Word key_hash, size_t value_size) {
+  if (value_size > layout_.value_bytes) return;
+  const Word mixed_hash = MixWord(key_hash);
+  for (Size& size : sizes_) {
+    if ((mixed_hash & size.key_mask) != 0) break;
+    size.model.UpdateValueSize(key_hash, value_size);
+  }
 }
 
 void HitRatioEstimator::DecayCounts() {

@@ -17,7 +17,8 @@ class HitRatioEstimator {
   // `row_counts` is ascending and not empty.
   HitRatioEstimator(const CacheLayout& layout, std::span<const uint32_t> row_counts);
 
-  void RecordRead(ReadSample sample, size_t value_size);
+  void RecordRead(ReadSample sample, std::optional<size_t> known_value_size);
+  void RecordWrite(Word key_hash, size_t value_size);
   // For each of the row counts, over roughly the last 65,000 reads. Empty before the first.
   std::vector<HitRatioEstimate> GetEstimates() const;
 

@@ -8,7 +8,6 @@ import weakref
 from harness import (
     check_promise,
     get_program_path,
-    known_bug,
     poll_until,
     start_fleet,
     start_process,
@@ -72,7 +71,6 @@ def test_put_many_of_large_values_outlasts_timeout():
     assert store == items
 
 
-@known_bug("B806", is_deterministic=False)
 def test_hit_ratio_estimate_follows_writes_of_absent_keys():
     served = ServedCache({})
     cache = capsule.Cache(served.allocation, sample_reads=True, timeout=30)
