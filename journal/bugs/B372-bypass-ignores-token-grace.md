@@ -12,11 +12,16 @@ Whoever could forge that forward can already forge a bypass.
 **Reverted.** A bypass also had the secret of its handle's previous token. A handle does not know the grace period, and the independent
 reviewer showed that an endpoint with a revoked token then answered bypasses. `test_endpoint_with_a_revoked_token_accepts_no_bypass` covers that.
 
-**Still open.** It takes one forward after the rotation. An endpoint that has
-the new token refuses a bypass with only the replaced one, whose deadline it does not know.
+**Second fix.** That took one forward after the rotation, and by UDP, because a forward in a lane has no secrets. The switch now sends a *token notice*, an empty forward,
+when it gets the deadline of a grace period, which is before the rotation returns. It does not send one earlier, because a rotation without a grace period also keeps the old token for a while.
+An endpoint that has missed several rotations answers with its report, and gets a notice for its own token. Probes with a replaced token repeat a lost notice.
+The servers of a UDP balancer are endpoints too, so a notice needs a lane or an earlier request of an endpoint at that switch. It costs a datagram for each endpoint and rotation,
+and up to ten a second while a process uses a replaced token.
+
+**Limit.** An endpoint that has the new token refuses a bypass with only the replaced one, whose deadline it does not know.
 
 **Rejected.** The replaced secrets in each record: there are up to 256, and a bypass has room for one. The new secret in the answer to a
 probe with the replaced token: the holder of a leaked token would learn it.
 
 **Test.** `test_origin_with_a_replaced_token_accepts_a_bypass` in `tests/faults/test_endpoint_delivery.py` fails without the fix.
-Its cases without a forward are expected failures.
+Its cases without a forward, and `TokenNoticeTest`, cover the second.

@@ -30,6 +30,9 @@ struct alignas(64) AllocationEntry {
   std::array<SwitchLane*, kMaxEndpoints> endpoint_lanes = {};
   // When its endpoints may next be offered lanes.
   TimePoint next_offer_time;
+  TimePoint next_token_notice_time;
+  // An endpoint has authenticated itself, so the endpoints are no plain UDP servers.
+  bool has_endpoint_request = false;
 };
 
 // A hash table of fixed capacity, so that it never allocates or rehashes on the packet thread.

@@ -84,10 +84,14 @@ class BlockTable {
 // A token in the grace period of its rotation.
 struct ReplacedToken {
   explicit ReplacedToken(const wire::Token& value, TimePoint expiry_time = TimePoint::max())
-      : token(value), forward_secret(wire::DeriveForwardSecret(value)), expiry(expiry_time) {}
+      : token(value),
+        forward_secret(wire::DeriveForwardSecret(value)),
+        id(wire::DeriveTokenId(value)),
+        expiry(expiry_time) {}
 
   wire::Token token;
   uint64_t forward_secret;
+  uint64_t id;
   TimePoint expiry;
 };
 

@@ -235,6 +235,7 @@ AllocationEntry* Pipeline::Authenticate(const wire::RequestView& request, Addres
     return nullptr;
   }
   if (!HasCredentials(*request.header, *request.target, entry->bounds, now_)) [[unlikely]] {
+    if (RecordTokenReport(request, *entry)) return nullptr;
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(request, ReplyStatus::kAccessDenied, client);
     return nullptr;
@@ -251,6 +252,8 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   }
   if (header.IsFromEndpoint()) [[unlikely]] {
     entry->bounds.RecordEndpointSecret(request.target->GetEndpointSecret());
+    entry->has_endpoint_request = true;
+    RepeatTokenNotice(request, *entry);
     HandleEndpointRequest(request, *entry, client);
     return nullptr;
   }
@@ -266,6 +269,7 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   ReplyStatus status = CheckServing(*request.target, entry->bounds);
   if (status == ReplyStatus::kOk && !is_probe) status = CheckCapsule(header, program, *entry);
   if (status != ReplyStatus::kOk || is_probe) [[unlikely]] {
+    if (is_probe) RepeatTokenNotice(request, *entry);
     AnswerUnexecuted(header, status, *entry, client);
     return nullptr;
   }

@@ -84,8 +84,10 @@ void Pipeline::Publish(const Bounds& bounds) {
     entry.rate_limiter = &tenant_limiters_.Acquire(bounds.tenant_id);
   }
   if (entry.bounds.epoch != bounds.epoch) lanes_.CloseHeldLanes(entry.bounds.tenant_id);
+  const std::shared_ptr<const Access> earlier_access = entry.bounds.access;
   entry.bounds = PublishedBounds(bounds);
   lanes_.RetainEndpoints(entry.bounds, entry.bounds.endpoints, now_);
+  AnnounceRotation(entry, earlier_access.get());
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {

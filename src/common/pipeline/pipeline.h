@@ -79,6 +79,8 @@ class Pipeline {
   static constexpr uint32_t kMaxLaneOffersPerS = 1000;
   // For the endpoints of one allocation.
   static constexpr Duration kMinOfferInterval = std::chrono::milliseconds(5);
+  // For each allocation.
+  static constexpr Duration kTokenNoticeInterval = std::chrono::milliseconds(100);
 
   // `sink` must outlive the pipeline.
   explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
@@ -297,6 +299,15 @@ class Pipeline {
                  const AllocationEntry* entry, Address client,
                  std::span<const std::byte> payload = {});
   void StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results);
+
+  // In token_notices.cc.
+  void AnnounceToken(AllocationEntry& entry, const ReplacedToken& replaced);
+  // Announces the token if `entry` has a grace period that `earlier_access` lacks.
+  void AnnounceRotation(AllocationEntry& entry, const Access* earlier_access);
+  // Announces the token if the authentic `request` has a replaced one.
+  void RepeatTokenNotice(const wire::RequestView& request, AllocationEntry& entry);
+  // Returns whether `request` names a replaced token by its ID.
+  static bool RecordTokenReport(const wire::RequestView& request, AllocationEntry& entry);
 
   void AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
                         AllocationEntry& entry, Address client, const Origin& origin);

@@ -2,14 +2,23 @@
 
 #include <sodium/crypto_shorthash_siphash24.h>
 
-namespace capsule::wire {
+#include <string_view>
 
-uint64_t DeriveForwardSecret(const Token& token) {
+namespace capsule::wire {
+namespace {
+
+uint64_t HashWithToken(const Token& token, std::string_view message) {
   static_assert(sizeof(Token) == crypto_shorthash_siphash24_KEYBYTES);
-  constexpr unsigned char kMessage[] = "forward";
-  std::array<unsigned char, crypto_shorthash_siphash24_BYTES> secret;
-  crypto_shorthash_siphash24(secret.data(), kMessage, sizeof(kMessage) - 1, token.data());
-  return std::bit_cast<uint64_t>(secret);
+  std::array<unsigned char, crypto_shorthash_siphash24_BYTES> hash;
+  crypto_shorthash_siphash24(hash.data(), reinterpret_cast<const unsigned char*>(message.data()),
+                             message.size(), token.data());
+  return std::bit_cast<uint64_t>(hash);
 }
+
+}  // namespace
+
+uint64_t DeriveForwardSecret(const Token& token) { return HashWithToken(token, "forward"); }
+
+uint64_t DeriveTokenId(const Token& token) { return HashWithToken(token, "id"); }
 
 }  // namespace capsule::wire

@@ -180,7 +180,7 @@ struct ForwardHeader {
   uint32_t client_ip = 0;
   // DeriveForwardSecret of the allocation's token, and of its previous token or the same again.
   std::array<uint64_t, 2> secrets = {};
-  // Stands for the request's sender. Never 0.
+  // Stands for the request's sender. kNoStreamId only in a token notice, which is not delivered.
   uint64_t stream_id = 0;
   // Unique in the stream. A repeated forward has the number and the time of the first.
   uint64_t number = 0;
@@ -201,6 +201,10 @@ struct ForwardHeader {
 
 // Lets an endpoint tell a switch's forwards from forgeries. It does not reveal the token.
 uint64_t DeriveForwardSecret(const Token& token);
+// Names a token to a switch that has it. It reveals neither the token nor its forward secret.
+uint64_t DeriveTokenId(const Token& token);
+
+inline constexpr uint64_t kNoStreamId = 0;
 
 // What an endpoint's requests carry instead of the token. It sends them to the source of a forward,
 // which has only shown that it knows the secret. The first 4 bytes of the token stay, because a

@@ -112,10 +112,10 @@ class Endpoint::Impl final : public client::PollerMember {
   // Sets last_admission_. Returns false unless the allocation is accepted.
   bool LoadAdmission(AllocationId id);
   void RecordNextSecret(const wire::ForwardHeader& header);
-  // Tells the switch of last_admission_ which token this endpoint has, with a clock query that gets
-  // no answer.
-  void ReportToken(TimePoint now);
-  bool IsAuthentic(const wire::ForwardHeader& header, TimePoint now);
+  // Tells the switch of last_admission_, and `source`, which token this endpoint has, with a clock
+  // query that gets no answer.
+  void ReportToken(Address source, TimePoint now);
+  bool IsAuthentic(const wire::ForwardHeader& header, Address source, TimePoint now);
   // Returns false if the forward must wait for the switch's clock.
   // It must be the last one that IsAuthentic has accepted. `reply_ip` is 0 unless it is a bypass.
   bool HandleForward(const wire::ForwardView& forward, Address source, uint32_t reply_ip,

@@ -13,7 +13,6 @@ constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
 constexpr uint32_t kMaxClockAnswerCount = 4;
 // A switch forgets a report with each change of the allocation.
 constexpr std::chrono::milliseconds kTokenReportInterval{5};
-constexpr Word kNoStreamId = 0;
 
 std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
   const size_t byte_count = wire::GetRecordBytes<wire::ForwardHeader>(
@@ -136,7 +135,12 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   }
   for (wire::RecordReader reader(bytes); !reader.IsComplete();) {
     if (const auto forward = reader.ReadForward()) [[likely]] {
-      if (!IsAuthentic(*forward->header, now)) [[unlikely]] {
+      const bool is_authentic = IsAuthentic(*forward->header, datagram.peer, now);
+      // A token notice has only secrets, which IsAuthentic has recorded.
+      if (forward->header->stream_id == wire::kNoStreamId) [[unlikely]] {
+        continue;
+      }
+      if (!is_authentic) [[unlikely]] {
         ++counters_.rejected;
         continue;
       }
@@ -180,20 +184,29 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   allocations_.at(header.allocation_id).admission.next_secret = header.secrets[0];
 }
 
-[[gnu::noinline]] void Endpoint::Impl::ReportToken(TimePoint now) {
+[[gnu::noinline]] void Endpoint::Impl::ReportToken(Address source, TimePoint now) {
   const AllocationId id = last_admission_.allocation_id;
   if (!LoadAdmission(id)) return;
   TimePoint& report_time = allocations_.at(id).next_token_report_time;
-  // The source of the forward is unauthenticated, so it must not get the secret.
-  const Address switch_address = last_admission_.route->Load().GetSwitchAddress();
-  if (now < report_time || switch_address.port == 0) return;
+  if (now < report_time) return;
   report_time = now + kTokenReportInterval;
-  outbox_.AddControlRequest(switch_address, {.type = wire::RecordType::kClockQuery},
-                            FindTarget(id).value_or(wire::Target()), std::array{kNoStreamId});
-  has_urgent_output_ = true;
+  wire::Target target = FindTarget(id).value_or(wire::Target());
+  const auto send_report = [&](Address destination) {
+    if (destination.port == 0) return;
+    outbox_.AddControlRequest(destination, {.type = wire::RecordType::kClockQuery}, target,
+                              std::array{wire::kNoStreamId});
+    has_urgent_output_ = true;
+  };
+  const client::RouteState route = last_admission_.route->Load();
+  send_report(route.GetSwitchAddress());
+  if (source == route.GetSwitchAddress()) return;
+  // The handle may have missed a relocation. `source` is unauthenticated, so it gets no secret.
+  target.token = wire::MakeEndpointToken({}, wire::DeriveTokenId(route.GetToken()));
+  send_report(source);
 }
 
-inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header, TimePoint now) {
+inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header, Address source,
+                                        TimePoint now) {
   const Admission& admission = last_admission_;
   const bool is_loaded = admission.change_count == change_count_ &&
                          admission.allocation_id == header.allocation_id &&
@@ -205,7 +218,7 @@ inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header, TimeP
   if (header.epoch < admission.latest_epoch) return false;
   if (!header.HasSecret(admission.secret)) [[unlikely]] {
     // The secrets differ only during a grace period.
-    if (header.secrets[0] != header.secrets[1]) ReportToken(now);
+    if (header.secrets[0] != header.secrets[1]) ReportToken(source, now);
     return false;
   }
   if (header.secrets[0] != admission.secret && header.secrets[0] != admission.next_secret)
@@ -321,7 +334,7 @@ void Endpoint::Impl::HandleClockAnswer(const wire::ReplyView& reply, TimePoint n
     offset += record.size();
     const std::byte* copy = arena_.Add(std::as_bytes(record)).data();
     const auto forward = wire::MakeForwardView(*reinterpret_cast<const wire::ForwardHeader*>(copy));
-    if (!IsAuthentic(*forward.header, now)) {
+    if (!IsAuthentic(*forward.header, held.switch_address, now)) {
       ++counters_.rejected;
       continue;
     }

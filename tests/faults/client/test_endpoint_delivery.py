@@ -7,7 +7,6 @@ from cache.test_cache_fencing import crash_switch
 from harness import (
     add_filter_rules,
     check_promise,
-    known_bug,
     run_in_background,
     run_shell,
     start_fleet,
@@ -75,11 +74,7 @@ def check_read_without_the_switch(cache):
 
 @pytest.mark.parametrize(
     ("has_forward", "is_new_handle"),
-    [
-        (True, True),
-        pytest.param(False, False, marks=known_bug("B372")),
-        pytest.param(False, True, marks=known_bug("B372")),
-    ],
+    [(True, True), (False, False), (False, True)],
 )
 def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handle):
     fleet, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
@@ -133,12 +128,7 @@ def test_first_forward_is_delivered_long_after_a_move(delay_s):
 
 @pytest.mark.parametrize(
     ("rotation_count", "has_crash"),
-    [
-        (1, False),
-        (40, False),
-        (256, False),
-        pytest.param(256, True, marks=known_bug("B375", is_deterministic=False)),
-    ],
+    [(1, False), (40, False), (256, False), (256, True)],
 )
 def test_endpoint_gets_forwards_after_many_missed_rotations(rotation_count, has_crash):
     fleet, client, allocation, endpoint = start_endpoint(ENDPOINT_SOURCE)
