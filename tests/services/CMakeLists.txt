@@ -6,7 +6,7 @@ target_include_directories(capsule_service_test_support PUBLIC ${PROJECT_SOURCE_
 capsule_add_test(services_test
   SOURCES cache_origin_test.cc cache_overload_policy_test.cc cache_ownership_state_test.cc
           cache_takeover_test.cc cache_test.cc heavy_hitters_test.cc
-          load_balancer_test.cc shards_test.cc stored_pool_test.cc
+          load_balancer_test.cc pool_update_priority_test.cc shards_test.cc stored_pool_test.cc
   DEPENDS capsule_service_test_support)
 
 capsule_add_test(cache_simulation_test
