@@ -7,25 +7,18 @@ Only a thread itself can change its mask, and `posix_spawn`, `system` and `vfork
 | Option | Result |
 |---|---|
 | Unblock in a `pthread_atfork` handler | Misses `posix_spawn`, `system`, `popen` and Python's `subprocess` |
-| Restore the mask that the creator had at `Connect` or `Serve` | B870 returns for every callback, and a busy store is always in one. `test_signal_blocked_after_connect_stays_pending_during_callbacks` is that case |
 | Install a handler that forwards the signal | Changes the program's dispositions |
-| **The creator's mask, plus what the main thread blocks now** | Chosen |
+| The creator's mask, plus what the main thread blocks when the callback begins | Built, and deleted: see below |
+| **The creator's mask, plus the pending signals** | Chosen |
 
-A signal stays pending only if every thread blocks it, so one thread's mask suffices, and only the main thread is sure to exist. The creator's mask
-keeps the idiom of blocking signals around `Connect`. Outside the program's code every signal stays blocked, also in the library's own callbacks.
+The program's code thus runs with the mask that a thread of its own would have inherited. At all other times every signal stays blocked, also in the library's own callbacks.
+Pending signals stay blocked because unblocking would deliver them.
 
-`/proc/self/status` has the main thread's mask, with three traps:
+**Deleted: reading the main thread's mask** (last in bff99619). It also protected a signal that the program blocks late, unless the callback had already begun.
+But `/proc/self/status` shows awaited signals as unblocked during `sigwait`, so it also had to read `syscall`, `mem` and `wchan`. And a thread blocks everything while it starts
+a thread or a process, so a full mask was read again for up to 50 ms. A reading took 26 to 29 us and a free descriptor. A review rejected that much detection on the path of every callback.
 
-- During `sigwait` it shows the awaited signals as unblocked, which is B870's usual case. So `/proc/self/syscall` is read too, and the awaited set is added.
-  That set is remembered while the thread is runnable, because a woken thread has not restored its mask yet.
-- A thread blocks every signal while it starts a thread or a process. A mask that has just become full is therefore read again, for about 50 ms.
-- Unblocking a pending signal would deliver it, so pending signals stay blocked.
+**Cost.** Three system calls for each call of a callback, or of a store that may block. With the readings that was 0.7 to 0.8 us of CPU time, in three runs on a loaded virtual machine.
 
-When the mask cannot be read, everything stays blocked: a child that ignores SIGTERM is the smaller harm.
-
-**Cost.** A call of a callback or of a store that may block takes 0.7 to 0.8 us more CPU time, for three system calls. That includes one reading
-of 26 to 29 us each millisecond. Both are from three runs on a loaded virtual machine.
-
-**What remains.** A callback that began before the program blocked a signal, or up to 1 ms later, can still take it, like any thread of the program.
-So can one that begins while the main thread has unblocked the signal for a `ppoll` or `sigsuspend`; the signal has a handler then.
+**What remains of B870.** A signal that the program blocks after `Connect` or `Serve`, and that arrives while a callback or a store runs, goes to that thread, as in 0.3.0. A busy store nearly always runs.
 A store whose `MayBlock` is false runs with every signal blocked: it must return within microseconds, and the scope would nearly double the cost of its miss.

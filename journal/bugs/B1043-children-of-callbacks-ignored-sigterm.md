@@ -4,6 +4,6 @@
 
 **Cause.** The library's threads blocked every signal while they ran the program's code, and a child inherits its parent thread's mask.
 
-**Fix.** `ProgramSignalScope` encloses notice callbacks, the callbacks of the RPC thread, and the methods and destructors of stores. See [signal-masks.md](../signal-masks.md), which has the cost.
+**Fix.** `ProgramSignalScope` encloses notice callbacks, the callbacks of the RPC thread, and the methods and destructors of stores. See [signal-masks.md](../signal-masks.md), which has the cost, and the part of B870 that this reopens.
 
 **Tests.** `SignalMaskTest`, `CallbacksOnTheRpcThreadHaveTheSignalMaskOfTheProgram`, and the two tests of children in `test_host_process.py`.

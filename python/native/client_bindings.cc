@@ -232,8 +232,7 @@ void BindSignalMasks(py::module_& module) {
   module.def("_set_inherited_signal_mask", SetInheritedSignalMask);
   py::class_<ProgramSignalContext>(module, "_ProgramSignalScope")
       .def(py::init())
-      .def("__enter__",
-           [](ProgramSignalContext& self) { RunWithoutGil([&] { self.scope.emplace(); }); })
+      .def("__enter__", [](ProgramSignalContext& self) { self.scope.emplace(); })
       .def("__exit__", [](ProgramSignalContext& self, const py::args&) { self.scope.reset(); });
 }
 

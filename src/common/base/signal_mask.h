@@ -20,9 +20,8 @@ SignalMask GetInheritedSignalMask();
 void SetInheritedSignalMask(SignalMask mask);
 
 // Encloses a call of the program's code, whose child processes and threads inherit the mask.
-// Meanwhile a thread of the library blocks only the signals that it has inherited, that the main
-// thread blocks or awaits at the start of the scope, and that are pending then. Does nothing on
-// other threads, in a nested scope, or if /proc does not tell the main thread's mask.
+// Meanwhile a thread of the library blocks only the signals that it has inherited, and those that
+// are pending at the start. Does nothing on other threads, or in a nested scope.
 class ProgramSignalScope {
  public:
   ProgramSignalScope();

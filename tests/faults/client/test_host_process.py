@@ -8,7 +8,7 @@ import sys
 import time
 
 import pytest
-from harness import BINARY_DIRECTORY, Fleet, check_promise, start_fleet, start_python
+from harness import BINARY_DIRECTORY, Fleet, check_promise, known_bug, start_fleet, start_python
 from harness.go_programs import build_go_program
 
 import capsule
@@ -28,10 +28,18 @@ time.sleep(0.5)
 assert signal.sigtimedwait([signal.SIGTERM], 0)
 """
 
-# The program blocks SIGTERM late, and gets it during a store's call and a notice callback.
+# A store's call and a notice callback are in progress while SIGTERM is blocked. The further
+# arguments are the steps after which the program blocks it and sends it.
 BUSY_CALLBACK_SOURCE = """
 import capsule, os, signal, sys, threading, time
 has_begun, may_end = threading.Semaphore(0), threading.Event()
+
+def finish_step(name):
+    if name == sys.argv[2]:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    if name == sys.argv[3]:
+        os.kill(os.getpid(), signal.SIGTERM)
 
 def wait_in_callback(_):
     has_begun.release()
@@ -40,19 +48,18 @@ def wait_in_callback(_):
 class Store(dict):
     get = staticmethod(wait_in_callback)
 
+finish_step("import")
 client = capsule.Client(sys.argv[1], timeout=60, on_notice=wait_in_callback)
 server = capsule.CacheServer()
 cached = client.create_allocation(capsule.Cache.make_tables(20_000), endpoints=[server.address])
 server.serve(cached, Store())
 deleted = client.create_allocation([capsule.Table(16)])
-signal.signal(signal.SIGTERM, signal.SIG_DFL)
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-time.sleep(0.002)
+finish_step("serve")
 operator = capsule.Client(sys.argv[1], timeout=60)
 operator.delete_allocation(operator.open_allocation(deleted.id))
 threading.Thread(target=capsule.Cache(cached, timeout=60).get, args=["key"], daemon=True).start()
 assert has_begun.acquire(timeout=60) and has_begun.acquire(timeout=60)
-os.kill(os.getpid(), signal.SIGTERM)
+finish_step("callbacks")
 time.sleep(0.1)
 assert signal.sigtimedwait([signal.SIGTERM], 0)
 os._exit(0)
@@ -181,8 +188,17 @@ def test_signal_blocked_after_connect_stays_pending():
     check_promise(exit_code == 0, "a thread of the library took SIGTERM")
 
 
-def test_signal_blocked_after_connect_stays_pending_during_callbacks():
-    exit_code, _ = run_python(BUSY_CALLBACK_SOURCE, start_fleet(1, allocator_count=1).profile)
+@pytest.mark.parametrize(
+    ("blocking_step", "sending_step"),
+    [
+        ("import", "callbacks"),
+        ("serve", "serve"),
+        pytest.param("serve", "callbacks", marks=known_bug("B870")),
+    ],
+)
+def test_blocked_signal_stays_pending_during_callbacks(blocking_step, sending_step):
+    profile = start_fleet(1, allocator_count=1).profile
+    exit_code, _ = run_python(BUSY_CALLBACK_SOURCE, profile, blocking_step, sending_step)
     assert exit_code in (0, -signal.SIGTERM)
     check_promise(exit_code == 0, "the thread of a callback took SIGTERM")
 
