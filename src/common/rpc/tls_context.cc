@@ -31,16 +31,20 @@ int SelectProtocol(SSL*, const uint8_t** selected, uint8_t* selected_length, con
 
 absl::StatusOr<TlsContext> CreateTlsContext(const TlsIdentity& identity) {
   const ForkGuard fork_guard;
+  // Asio would use a null handle if OpenSSL also lacked the memory for an error code.
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> handle(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (handle == nullptr) return absl::ResourceExhaustedError("OpenSSL cannot create a TLS context");
   try {
-    TlsContext context(new asio::ssl::context(asio::ssl::context::tls), DestroyTlsContext);
+    TlsContext context(new asio::ssl::context(handle.release()), DestroyTlsContext);
     context->add_certificate_authority(asio::buffer(identity.ca_certificate));
     if (!identity.certificate.empty()) {
       context->use_certificate_chain(asio::buffer(identity.certificate));
       context->use_private_key(asio::buffer(identity.private_key), asio::ssl::context::pem);
     }
     SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-    // HTTP/2 forbids renegotiation, and the TLS 1.2 ciphers without forward secrecy or AEAD.
-    SSL_CTX_set_options(context->native_handle(), SSL_OP_NO_RENEGOTIATION);
+    // HTTP/2 forbids renegotiation, compression, and the TLS 1.2 ciphers without forward secrecy or
+    // AEAD.
+    SSL_CTX_set_options(context->native_handle(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_COMPRESSION);
     SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
     return context;
   } catch (const std::system_error& error) {

@@ -143,6 +143,7 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
   options.on_slow_call = WrapProgramCallback(std::move(options.on_slow_call));
   const absl::StatusOr<rpc::TlsContext> tls_context =
       rpc::CreateClientTlsContext({options.ca_certificate_pem, "", ""});
+  if (absl::IsResourceExhausted(tls_context.status())) return tls_context.status();
   if (!tls_context.ok()) {
     return MakeInvalidArgument("the CA certificate is not valid PEM ({}); use the fleet's profile",
                                GetMessage(tls_context.status()));

@@ -5,6 +5,7 @@ it repeats that step with the same objects. It serves a cache, writes N, reads i
 everything. It then prints the value and whether a call has failed.
 
 With "c_memory", allocations of memory fail instead, and the program only opens and closes objects.
+"c_memory_calls" runs all steps in that way.
 """
 
 import os
@@ -13,7 +14,9 @@ from pathlib import Path
 
 import pytest
 from harness import (
+    check_promise,
     get_program_path,
+    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -139,6 +142,8 @@ func main() {
 def make_command(binding):
     if binding in ("c", "c_memory", "cpp"):
         return [get_program_path("limited_tenant"), binding]
+    if binding == "c_memory_calls":
+        return make_command("c")
     if binding == "go":
         return [build_go_program(GO_SOURCE)]
     return [sys.executable, "-u", "-c", PYTHON_SOURCE, binding]
@@ -156,7 +161,18 @@ def list_library_resources(pid):
     ]
 
 
-@pytest.mark.parametrize("binding", ["cpp", "c", "c_memory", "go", "python", "asyncio"])
+@pytest.mark.parametrize(
+    "binding",
+    [
+        "cpp",
+        "c",
+        "c_memory",
+        pytest.param("c_memory_calls", marks=known_bug("B995")),
+        "go",
+        "python",
+        "asyncio",
+    ],
+)
 def test_program_recovers_from_each_failed_acquisition(binding):
     fleet = start_fleet(1, allocator_count=1)
     client = fleet.connect_client(timeout=60)
@@ -171,12 +187,13 @@ def test_program_recovers_from_each_failed_acquisition(binding):
     }
     if binding == "go":
         environment["EXEMPT_PROGRAM_THREADS"] = "1"
-    if binding == "c_memory":
+    if binding.startswith("c_memory"):
         environment["LIMIT_MEMORY"] = "1"
     process = start_process(*command, env=environment)
     for call_count in range(1000):
         print(call_count, file=process.stdin, flush=True)
         output = run_in_background(process.stdout.readline).result(timeout=60).split()
+        check_promise(output, f"the program has ended with call {call_count} failing")
         assert output[:1] == [str(call_count)]
         poll_until(lambda: not list_library_resources(process.pid), 30, 0.01)
         assert list_library_resources(process.pid) == []

@@ -1,6 +1,6 @@
 // For LD_PRELOAD. Fails the calls that start a thread or open a descriptor, from a chosen one on.
-// Aborts if a descriptor would survive exec. With LIMIT_MEMORY, operator new fails instead, on the
-// thread that has set the limit.
+// Aborts if a descriptor would survive exec. With LIMIT_MEMORY, operator new and SSL_CTX_new fail
+// instead, on the thread that has set the limit.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -22,6 +22,8 @@ thread_local bool has_memory_limit = false;
 const bool kLimitsMemory = std::getenv("LIMIT_MEMORY") != nullptr;
 
 bool ShouldFail() { return is_limited && !kLimitsMemory && remaining_count-- <= 0; }
+
+bool ShouldFailAllocation() { return has_memory_limit && is_limited && remaining_count-- <= 0; }
 
 template <typename... Arguments>
 int CallNext(const char* name, Arguments... arguments) {
@@ -55,8 +57,7 @@ bool IsInMainProgram(const void* address) {
 
 // NOLINTNEXTLINE(misc-new-delete-overloads): the default operator delete calls free.
 void* operator new(size_t byte_count) {
-  const bool should_fail = has_memory_limit && is_limited && remaining_count-- <= 0;
-  void* const block = should_fail ? nullptr : std::malloc(byte_count);
+  void* const block = ShouldFailAllocation() ? nullptr : std::malloc(byte_count);
   if (block == nullptr) throw std::bad_alloc();
   return block;
 }
@@ -86,6 +87,14 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
   // One that starts during a call of a store would have the name of the library's thread.
   if (is_exempt && error == 0) pthread_setname_np(*thread, "program");
   return error;
+}
+
+// Without memory OpenSSL cannot store an error code either.
+void* SSL_CTX_new(const void* method) {
+  if (ShouldFailAllocation()) return nullptr;
+  // Python loads OpenSSL outside the global scope, in which RTLD_NEXT searches.
+  void* const library = dlopen("libssl.so.3", RTLD_LAZY | RTLD_NOLOAD);
+  return reinterpret_cast<void* (*)(const void*)>(dlsym(library, "SSL_CTX_new"))(method);
 }
 
 int socket(int domain, int type, int protocol) {
