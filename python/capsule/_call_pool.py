@@ -18,7 +18,7 @@ _T = TypeVar("_T")
 # call needs no second one.
 _Call = Callable[[], Callable[[], None]]
 
-# Further calls wait for one of these threads.
+# Further calls wait for one of a pool's threads, so a burst stays within the allocators' limits.
 _MAX_THREAD_COUNT = 256
 _IDLE_TIMEOUT_S = 1.0
 
@@ -61,10 +61,13 @@ class _CallPool:
 
 
 _pool = _CallPool()
+# A call in the admission queue may wait for a later call, such as a delete, to free memory.
+_queued_call_pool = _CallPool()
 os.register_at_fork(after_in_child=_pool.reset_state)
+os.register_at_fork(after_in_child=_queued_call_pool.reset_state)
 
 
-async def run_in_pool(function: Callable[[], _T]) -> _T:
+async def run_in_pool(function: Callable[[], _T], *, has_queue_timeout: bool = False) -> _T:
     """A call that is cancelled before it has a thread never runs."""
     loop = asyncio.get_running_loop()
     future: asyncio.Future[_T] = loop.create_future()
@@ -85,5 +88,5 @@ async def run_in_pool(function: Callable[[], _T]) -> _T:
         except BaseException as error:
             return functools.partial(report_result, future.set_exception, error)
 
-    _pool.submit_call(run_call)
+    (_queued_call_pool if has_queue_timeout else _pool).submit_call(run_call)
     return await future

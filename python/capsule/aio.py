@@ -35,7 +35,10 @@ def _run_in_thread(
     """Turns a method of `self.blocking` into one of `self`, on a thread of the package."""
 
     async def call(self: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _T:
-        return await run_in_pool(lambda: method(self.blocking, *arguments, **options))
+        return await run_in_pool(
+            lambda: method(self.blocking, *arguments, **options),
+            has_queue_timeout=bool(options.get("queue_timeout")),
+        )
 
     functools.update_wrapper(call, method)
     return call

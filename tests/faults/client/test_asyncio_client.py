@@ -262,7 +262,9 @@ def test_call_that_the_executor_refuses_never_runs(monkeypatch):
     assert asyncio.run(create_and_list(start_fleet(1, allocator_count=1).profile)) == []
 
 
-def test_queued_creates_delay_neither_the_executor_nor_other_calls():
+# 256 is the size of a tenant's admission queue, and of a pool of the package's threads.
+@pytest.mark.parametrize("create_count", [4, 256])
+def test_queued_creates_delay_neither_the_executor_nor_other_calls(create_count):
     fleet = start_fleet(1, allocator_count=1)
     client = aio.Client(fleet.create_tenant("tenant", "--quota-words", 0), timeout=60)
     tables = [capsule.Table(STAGE_WORDS, STAGE_COUNT)]
@@ -270,7 +272,7 @@ def test_queued_creates_delay_neither_the_executor_nor_other_calls():
 
     async def run_scenario():
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(max_workers=1))
-        creates = [client.create_allocation(tables, queue_timeout=120) for _ in range(4)]
+        creates = [client.create_allocation(tables, queue_timeout=120) for _ in range(create_count)]
         tasks = list(map(asyncio.create_task, creates))
         await asyncio.sleep(0)
         async with asyncio.timeout(30):
