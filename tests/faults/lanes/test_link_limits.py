@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import LAN_IP, Host, add_filter_rules, check_promise, known_bug, wait_until
+from harness import LAN_IP, Host, add_filter_rules, check_promise, known_bug, poll_until, wait_until
 from harness.tenant_hosts import (
     DATA_PORT,
     LAN_NETWORK,
@@ -125,6 +125,21 @@ def check_tenant_gets_a_lane(fleet, host):
     wait_until(lambda: send_request(counter, 20) and has_lane(counter))
 
 
+CONNECTING_SOURCE = """
+import socket, struct, sys
+def connect():
+    with socket.socket() as link:
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        link.setblocking(False)
+        link.connect_ex((sys.argv[1], int(sys.argv[2])))
+for _ in range(10_000):
+    connect()
+print("connecting")
+while True:
+    connect()
+"""
+
+
 def test_links_that_a_lane_has_left_are_limited_and_expire():
     """B765."""
     tenant = RawTenant()
@@ -226,6 +241,16 @@ def test_unread_grants_count_against_their_tenant():
     check_tenant_gets_a_lane(tenant.fleet, host)
     connections.clear()
     wait_until(ask_for_lane)
+
+
+# A handshake of the tenant may pass by chance.
+@known_bug("B891", is_deterministic=False)
+def test_connections_without_a_token_keep_no_tenant_of_that_host_from_its_lane():
+    fleet, host = start_fleet_on_lan(), TenantHost(2)
+    host.start_python(CONNECTING_SOURCE, fleet.get_ip("s1"), DATA_PORT)
+    counter = start_counter(fleet, host)
+    has_got_lane = poll_until(lambda: send_request(counter, 20) and has_lane(counter), 3)
+    check_promise(has_got_lane, "the tenant has no lane after 3 s")
 
 
 @known_bug("J15")
