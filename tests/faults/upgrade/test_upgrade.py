@@ -22,7 +22,7 @@ from harness import (
     wait_until,
 )
 from harness.memcached import Connection, start_front_end, start_memcached
-from harness.store import is_ready, save_backup, wait_for_members
+from harness.store import is_ready, run_etcdctl, save_backup, wait_for_members
 from harness.udp_proxy import Balancer, UdpServer, create_clients, query_servers
 
 import capsule
@@ -136,6 +136,27 @@ def test_upgrade_from_0_3_0_keeps_contents_and_epochs(is_rolling):
         assert epoch == 1
         assert increment_first_word(fleet, allocation_id) == arrays[0][0] + 1
     fleet.run_cli("verify")
+
+
+def test_stored_plan_outlives_a_leader_of_release_0_3_0_and_then_expires():
+    fleet = start_previous_fleet(2, allocator_count=1, binary_directory=RELEASE_0_3_0_DIRECTORY)
+    create_filled_allocation(fleet.connect_api(), 1)
+    key = "capsule/cells/0/plans/" + b"1/r".hex()
+    # A StoredPlan of request "1/r", with one block of each stage of switch 1.
+    plan = b"\x0a\x031/r\x42\x18\x18\x01\x2a\x14" + b"\x01" * 20
+    wait_until(lambda: run_etcdctl(fleet, "a1", "put", key, input=plan), 60)
+
+    restart_nodes(fleet, "a1")
+    wait_until(lambda: is_ready(fleet, "a1"), 60)
+    api = fleet.connect_api()
+    wait_until(lambda: api.try_call("ListAllocations").ok, 60)
+    expected = read_contents(api)
+    assert run_etcdctl(fleet, "a1", "get", key)["count"] == 1
+    upgrade_allocators(fleet, [])
+
+    wait_until(lambda: "kvs" not in (run_etcdctl(fleet, "a1", "get", key) or ["kvs"]), 60)
+    assert len(expected) == 1
+    assert read_contents(fleet.connect_api()) == expected
 
 
 @pytest.mark.parametrize("is_leader_upgraded", [False, True])
