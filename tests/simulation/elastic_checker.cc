@@ -1,5 +1,6 @@
 #include "simulation/elastic_checker.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "ledger/records.h"
@@ -31,7 +32,12 @@ std::string FindElasticExcess(proto::AllocationList list, proto::CellStatus stat
     const proto::AllocationSpec& spec = *allocation.mutable_spec() =
         ResetToMinimum(allocation.spec());
     const uint64_t min_count = allocator::CountWords(spec.tables());
-    const uint64_t limit = std::max(min_count, spec.desired_word_count()) * 105 / 100;
+    // A blocked drain keeps the size and the keys.
+    const bool is_draining = std::ranges::any_of(status.switches(), [&](const auto& host) {
+      return host.spec().id() == allocation.switch_id() && host.draining();
+    });
+    const uint64_t limit =
+        is_draining ? UINT64_MAX : std::max(min_count, spec.desired_word_count()) * 105 / 100;
     if (word_count < min_count || word_count > std::min(limit, spec.max_word_count())) {
       return fmt::format("allocation {:x} has {} words: {}", allocation.id(), word_count,
                          spec.ShortDebugString());

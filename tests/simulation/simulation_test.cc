@@ -50,6 +50,10 @@ TEST_P(ConsolidationSimulationTest, KeepsEveryPromise) {
 // Each fault profile with a restore, and the harshest with frequent drains and without a restore.
 INSTANTIATE_TEST_SUITE_P(Seeds, ConsolidationSimulationTest, testing::Values(0, 1, 6, 11));
 
+TEST(SimulationReplayTest, RestoresAnAllocationThatFitsNowhere) {
+  EXPECT_THAT(RunSimulation(13'000'080).violations, testing::IsEmpty());
+}
+
 TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
   EXPECT_THAT(RunSimulation(31131).violations, testing::IsEmpty());
 }

@@ -331,6 +331,9 @@ void Workload::RestoreBackup(const allocator::MemoryStore& backup) {
     tenants_[allocation.id()] = {.acknowledged = allocation, .first_epoch = allocation.epoch()};
     live_ids_.push_back(allocation.id());
     memory_.NoteRestore(allocation.id());
+    // No batch has the losses of a recovery. The replicas list them, which MirrorChecker checks.
+    proto::Allocation& watched = fleet.watched_allocations[allocation.id()];
+    if (allocation.revision() > watched.revision()) (watched = allocation).clear_layout();
   }
   // No watcher is told of the allocations that the backup lacks.
   for (auto& [id, watched] : fleet.watched_allocations) {
