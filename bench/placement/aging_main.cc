@@ -29,6 +29,9 @@ struct AgingOptions {
   // At 40 a second.
   uint32_t change_count = 2400;
   uint32_t queue_timeout_ms = 0;
+  // Not 0: one in so many of those changes, beginning with the first, asks for a whole switch. That
+  // allocation is deleted at once.
+  uint32_t whole_switch_interval = 0;
 };
 
 // Of the joins and growths.
@@ -37,6 +40,9 @@ struct AgingResult {
   uint64_t refusal_count = 0;
   double min_refusal_utilization = 1;
   Duration max_latency{};
+  // The requests for a whole switch, which `refusal_count` omits.
+  uint64_t whole_switch_count = 0;
+  uint64_t whole_switch_refusal_count = 0;
 };
 
 class AgingSimulation {
@@ -53,7 +59,8 @@ class AgingSimulation {
   std::pair<AgingResult, AgingResult> Run() {
     SendChanges(templates_.size(), kStepDuration);
     const AgingResult burst = SendChanges(options_.burst_change_count, kStepDuration);
-    return {burst, SendChanges(options_.change_count, kChangeInterval)};
+    return {burst,
+            SendChanges(options_.change_count, kChangeInterval, options_.whole_switch_interval)};
   }
 
   uint64_t CountConsolidationMoves() { return fleet_.event_counts["consolidation"]; }
@@ -66,6 +73,7 @@ class AgingSimulation {
     int64_t added_word_count = 0;
     double utilization = 0;
     TimePoint start_time;
+    bool is_whole_switch = false;
   };
 
   static int64_t CountWords(const proto::AllocationSpec& spec) {
@@ -76,13 +84,19 @@ class AgingSimulation {
     return static_cast<double>(word_count_) / fleet_.switch_count() / kStageCount / kStageWords;
   }
 
-  AgingResult SendChanges(size_t count, Duration interval) {
+  AgingResult SendChanges(size_t count, Duration interval, uint32_t whole_switch_interval = 0) {
     AgingResult result;
-    for (TimePoint send_time = fleet_.now(); count > 0 || !changes_.empty(); fleet_.Step()) {
+    size_t sent_count = 0;
+    for (TimePoint send_time = fleet_.now(); sent_count < count || !changes_.empty();
+         fleet_.Step()) {
       std::erase_if(changes_, [&](const Change& change) { return FinishChange(change, result); });
-      if (count == 0 || fleet_.now() < send_time) continue;
-      SendChange();
-      --count;
+      if (sent_count == count || fleet_.now() < send_time) continue;
+      if (whole_switch_interval != 0 && sent_count % whole_switch_interval == 0) {
+        SendWholeSwitchRequest();
+      } else {
+        SendChange();
+      }
+      ++sent_count;
       send_time += interval;
     }
     return result;
@@ -109,6 +123,13 @@ class AgingSimulation {
     proto::LedgerRequest request = MakeResize(allocation, row_counts);
     request.mutable_resize()->set_queue_timeout_ms(options_.queue_timeout_ms);
     Submit(request, allocation, spec);
+  }
+
+  void SendWholeSwitchRequest() {
+    proto::LedgerRequest request = MakeCreate(kStageWords, kStageCount, ++last_tenant_id_);
+    request.mutable_create()->set_queue_timeout_ms(options_.queue_timeout_ms);
+    Submit(request, {}, {});
+    changes_.back().is_whole_switch = true;
   }
 
   void SendJoin() {
@@ -138,9 +159,15 @@ class AgingSimulation {
   bool FinishChange(const Change& change, AgingResult& result) {
     if (!change.call->response) return false;
     const proto::LedgerResponse& response = *change.call->response;
-    if (change.added_word_count > 0) {
+    if (change.added_word_count > 0 || change.is_whole_switch) {
       ++result.request_count;
       result.max_latency = std::max(result.max_latency, fleet_.now() - change.start_time);
+    }
+    if (change.is_whole_switch) {
+      ++result.whole_switch_count;
+      if (response.status_code() != 0) ++result.whole_switch_refusal_count;
+      if (response.status_code() == 0) fleet_.Submit(MakeDelete(response.change().allocation()));
+      return true;
     }
     if (response.status_code() == 0) {
       if (!change.call->request.has_remove())
@@ -183,11 +210,14 @@ int RunAgingTraces(int argc, char** argv) {
   app.add_option("--changes", options.change_count, "At 40 a second");
   app.add_option("--burst", options.burst_change_count, "Earlier changes, at 1,000 a second");
   app.add_option("--queue-timeout-ms", options.queue_timeout_ms);
+  app.add_option("--whole-switch-interval", options.whole_switch_interval,
+                 "One in so many changes asks for a whole switch");
   CLI11_PARSE(app, argc, argv);
 
   fmt::print(
       "utilization_percent,distribution,burst_requests,burst_refusals,requests,refusals,"
-      "min_refusal_percent,max_latency_ms,consolidation_moves\n");
+      "min_refusal_percent,max_latency_ms,consolidation_moves,whole_switch_requests,whole_switch_"
+      "refusals\n");
   for (const uint32_t percent : percents) {
     for (const auto& [label, distribution] : {std::pair("lognormal", SizeDistribution::kLognormal),
                                               std::pair("pareto", SizeDistribution::kPareto),
@@ -196,10 +226,11 @@ int RunAgingTraces(int argc, char** argv) {
       options.trace.target_utilization = percent / 100.0;
       AgingSimulation simulation(options);
       const auto [burst, result] = simulation.Run();
-      fmt::print("{},{},{},{},{},{},{:.1f},{},{}\n", percent, label, burst.request_count,
+      fmt::print("{},{},{},{},{},{},{:.1f},{},{},{},{}\n", percent, label, burst.request_count,
                  burst.refusal_count, result.request_count, result.refusal_count,
                  100 * result.min_refusal_utilization, result.max_latency / milliseconds(1),
-                 simulation.CountConsolidationMoves());
+                 simulation.CountConsolidationMoves(), result.whole_switch_count,
+                 result.whole_switch_refusal_count);
     }
   }
   return 0;
