@@ -97,6 +97,52 @@ TEST(SwitchChoiceTest, ASwitchThatKeepsFailingGetsOnlyWhatFitsNowhereElse) {
   EXPECT_EQ(fleet.Create(kStageWords, kStageCount).switch_id(), 3);
 }
 
+TEST(SwitchChoiceTest, TheFillOfASwitchThatKeepsFailingEnds) {
+  RunningFleet fleet({.switches_per_cell = 4});
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  for (uint32_t index = 0; index < 24; ++index) fleet.CreateOn(2 + index % 3, 1000);
+  fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1));
+  for (size_t index = 0; index < SwitchFailures::kUnstableFailureCount; ++index) {
+    fleet.RestartSwitch(1);
+    fleet.RunFor(milliseconds(300));
+  }
+  ASSERT_EQ(fleet.event_counts["switch_unstable"], 1);
+
+  fleet.RunFor(seconds(3));
+
+  const proto::SwitchStatus status = fleet.GetCellStatus().switches(0);
+  EXPECT_EQ(status.allocation_count(), 0);
+  EXPECT_FALSE(status.filling());
+}
+
+TEST(SwitchChoiceTest, AnAffinityGroupAvoidsASwitchThatKeepsFailing) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  proto::Allocation member;
+  for (int index = 0; index < 2; ++index) {
+    proto::LedgerRequest create = MakeCreate(100);
+    create.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+    member = fleet.RunChange(MakeMove(fleet.RunChange(create).allocation(), 1)).allocation();
+  }
+  RestartSwitchRepeatedly(fleet, 2, SwitchFailures::kUnstableFailureCount);
+
+  EXPECT_TRUE(DrainsFirstSwitch(fleet));
+  EXPECT_EQ(fleet.Get(member).switch_id(), 3);
+}
+
+TEST(SwitchChoiceTest, AResizeThatMovesFirstAvoidsASwitchThatKeepsFailing) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  proto::LedgerRequest create = MakeCreate(700'000);
+  auto& tables = *create.mutable_create()->mutable_spec()->mutable_tables();
+  *tables.Add() = proto::Table(tables[0]);
+  tables[1].set_row_count(1000);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  ASSERT_EQ(allocation.switch_id(), 1);
+  fleet.CreateInRack(0, 450'000);
+  RestartSwitchRepeatedly(fleet, 2, SwitchFailures::kUnstableFailureCount);
+
+  EXPECT_EQ(fleet.RunChange(MakeResize(allocation, {1000, 1'000'000})).allocation().switch_id(), 3);
+}
+
 TEST(SwitchChoiceTest, ASwitchIsStableAgainAfterAWindowWithoutAFailure) {
   placement::FleetMemory memory;
   SwitchFailures failures(memory);

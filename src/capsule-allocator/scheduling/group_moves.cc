@@ -192,8 +192,9 @@ bool MoveToOneRack(LedgerState& state, const Record& record, std::optional<uint3
         plan.ok()) {
       racks.push_back(state.memory().switches().at(plan->switch_id).rack);
     }
-    for (const auto& [switch_id, host] : state.memory().switches()) {
-      if (std::ranges::count(racks, host.rack) == 0) racks.push_back(host.rack);
+    for (const SwitchId switch_id : state.memory().ListDestinations()) {
+      const uint32_t rack = state.memory().switches().at(switch_id).rack;
+      if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
     }
   }
   for (const uint32_t rack : racks) {
@@ -225,8 +226,9 @@ absl::StatusOr<SwitchId> MoveToOneSwitch(LedgerState& state, const Record& recor
   CAPSULE_ASSIGN_OR_RETURN(const uint32_t source_rack, FindSourceRack(state, members));
   if (state.fleet().recovering()) return absl::FailedPreconditionError("a recovery is in progress");
   absl::Status error = MakeNoRoomError();
-  for (const auto& [switch_id, host] : state.memory().switches()) {
-    if (!host.accepts_placements || host.rack == source_rack) continue;
+  for (const SwitchId switch_id : state.memory().ListDestinations()) {
+    const placement::SwitchMemory& host = state.memory().switches().at(switch_id);
+    if (host.rack == source_rack) continue;
     for (Member& member : members) {
       if (member.record->has_primary()) member.demand.switch_id = switch_id;
     }

@@ -226,10 +226,9 @@ std::optional<placement::Plan> PlanMoveForResizeInTwoSteps(const placement::Flee
                                                            const Record& record,
                                                            const placement::RackFilter& racks,
                                                            const Tables& tables) {
-  for (const auto& [switch_id, host] : memory.switches()) {
-    if (switch_id == record.primary().host().switch_id() || !host.accepts_placements ||
-        !host.Accepts(racks))
-      continue;
+  for (const SwitchId switch_id : memory.ListDestinations()) {
+    const placement::SwitchMemory& host = memory.switches().at(switch_id);
+    if (switch_id == record.primary().host().switch_id() || !host.Accepts(racks)) continue;
     const auto layout =
         placement::FitLayout(host.free_blocks, CountArrayBlocks(record.spec().tables()), {});
     if (!layout) continue;

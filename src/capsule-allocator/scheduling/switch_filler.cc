@@ -21,6 +21,7 @@ void SwitchFiller::Tick() {
   std::vector<SwitchId> filling_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (!state_.memory().switches().at(switch_id).accepts_placements) continue;
+    if (record.filling() && state_.memory().IsAvoided(switch_id)) return FinishFill(switch_id);
     serving_ids.push_back(switch_id);
     if (record.filling() && state_.HoldsLease(switch_id)) filling_ids.push_back(switch_id);
   }
@@ -122,8 +123,10 @@ bool SwitchFiller::StartMoveBetween(SwitchId source, SwitchId destination, int64
 }
 
 void SwitchFiller::FinishFill(SwitchId switch_id) {
-  context_.RecordEvent("switch_filled", "switch {} was filled and holds {} allocations", switch_id,
-                       state_.allocations().GetSwitchUsage(switch_id).allocation_count);
+  context_.RecordEvent(
+      "switch_filled", "switch {} {} and holds {} allocations", switch_id,
+      state_.memory().IsAvoided(switch_id) ? "is unstable, so it is not filled," : "was filled",
+      state_.allocations().GetSwitchUsage(switch_id).allocation_count);
   proto::SwitchRecord record = *state_.FindSwitch(switch_id);
   record.set_filling(false);
   state_.StoreSwitch(std::move(record));

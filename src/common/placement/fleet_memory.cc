@@ -212,6 +212,15 @@ std::optional<AllocationId> FleetMemory::FindPendingRelease(SwitchId switch_id) 
   return largest.first > 0 ? std::optional(largest.second) : std::nullopt;
 }
 
+std::vector<SwitchId> FleetMemory::ListDestinations() const {
+  std::vector<SwitchId> ids;
+  for (const auto& [id, memory] : switches_) {
+    if (memory.accepts_placements) ids.push_back(id);
+  }
+  std::ranges::stable_partition(ids, [this](SwitchId id) { return !IsAvoided(id); });
+  return ids;
+}
+
 FleetMemory FleetMemory::CopyWithoutResidents() const {
   FleetMemory copy;
   copy.lost_totals_ = lost_totals_;

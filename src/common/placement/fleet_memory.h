@@ -201,6 +201,8 @@ class FleetMemory {
     return !unstable_ids_.empty() && 2 * unstable_ids_.size() <= switches_.size();
   }
   bool IsAvoided(SwitchId switch_id) const { return HasAvoidedSwitches() && IsUnstable(switch_id); }
+  // Those that accept placements, in ID order, but the avoided ones last.
+  std::vector<SwitchId> ListDestinations() const;
 
   // The switches that may have gained free blocks, or begun to accept placements, since the last
   // call.
