@@ -20,5 +20,5 @@ among them 450 of the usage log, took 14 to 25 ms there, which is not explained.
 
 **Tests.** `BoundedWorkTest.ATakeover*`.
 
-**Still open: B1016.** The takeover visits every tenant and switch. That benchmark has 30,718 tenants: 21 ms for the policies and memberships, 25 ms for the usage, and 7 ms for parsing.
+**Left: [B1016](B1016-takeover-visits-every-tenant.md).** The takeover still visited every tenant and switch. That benchmark has 30,718 tenants: 21 ms for the policies and memberships, 25 ms for the usage, and 7 ms for parsing.
 A follower that has fallen behind its watch also still reads the ledger in one event.

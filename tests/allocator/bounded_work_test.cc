@@ -1,7 +1,5 @@
 // No event of a replica takes work in proportion to the fleet, a tenant or a queue. The fleets are
 // so large that a single pass over their records exceeds the bound.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "allocator/fleet_fixture.h"
@@ -249,7 +247,6 @@ TEST(BoundedWorkTest, ATakeoverIndexesNoResultThatItsReplicaHasFollowed) {
   }
 }
 
-// An expected failure for the known issue B1016.
 TEST(BoundedWorkTest, ATakeoverVisitsFewTenants) {
   constexpr uint32_t kTenantCount = 1000;
   RunningFleet fleet;
@@ -258,7 +255,28 @@ TEST(BoundedWorkTest, ATakeoverVisitsFewTenants) {
   fleet.max_takeover_work = 0;
   fleet.KillReplica(*fleet.FindLeader());
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fleet.max_takeover_work, kTenantCount), "max_takeover_work");
+  EXPECT_LT(fleet.max_takeover_work, kTenantCount);
+}
+
+TEST(BoundedWorkTest, ANewLeaderReadsTheUsageOfManyTenantsInSlices) {
+  constexpr uint32_t kTenantCount = 20'000;
+  RunningFleet fleet;
+  for (uint32_t tenant_id = 1; tenant_id <= kTenantCount; ++tenant_id) {
+    const auto call = fleet.Submit(MakeCreate(1, 1, tenant_id));
+    if (tenant_id % 100 == 0) fleet.Wait(call);
+  }
+  fleet.RunFor(kUsageWriteDelay + seconds(1));
+  fleet.max_takeover_work = fleet.max_event_work = 0;
+  fleet.KillReplica(*fleet.FindLeader());
+  proto::LedgerRequest request = MakeOperatorRequest();
+  request.mutable_tenant()->set_id(kTenantCount);
+  request.mutable_usage();
+
+  const proto::TenantUsage usage = fleet.Run(request).tenant_usage(0);
+
+  EXPECT_EQ(usage.word_count(), kBlockWords);
+  EXPECT_EQ(usage.gap_count(), 1);
+  EXPECT_LT(std::max(fleet.max_takeover_work, fleet.max_event_work), kTenantCount);
 }
 
 TEST(BoundedWorkTest, ATakeoverRepeatsTheNoticesOfAMassLossInSlices) {

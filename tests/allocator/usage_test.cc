@@ -125,6 +125,38 @@ TEST(UsageTest, IntegratesMemoryAcrossResizesAndOmitsAnOutageOfEveryAllocator) {
   EXPECT_EQ(GetUsage(fleet).gap_count(), 1);
 }
 
+// Each step of the load takes a turn, so the deletion and the report arrive during it.
+TEST(UsageTest, CountsWhatHappensWhileANewLeaderLoadsTheTotals) {
+  RunningFleet fleet({.switches_per_cell = 1, .max_slice_work = 1});
+  const proto::Allocation allocation = fleet.Create(1280);
+  const TimePoint start_time = fleet.now();
+  for (uint32_t page = 1; page <= 1000; ++page) fleet.Submit(MakeCreate(1, 1, 16 * page));
+  fleet.RunFor(seconds(8));
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_EQ(fleet.Increment(allocation), 1);
+  fleet.RunChange(MakeDelete(allocation));
+  const TimePoint end_time = fleet.now();
+
+  const proto::TenantUsage usage = GetUsage(fleet);
+
+  ASSERT_GT(fleet.now() - end_time, milliseconds(500));
+  EXPECT_EQ(usage.capsule_count(), 1);
+  EXPECT_EQ(usage.word_count(), 0);
+  // A failover omits at most 60 ms.
+  EXPECT_NEAR(usage.word_hours() * 3'600'000 / 1280, (end_time - start_time) / milliseconds(1), 70);
+}
+
+TEST(UsageTest, ALeaderWithADamagedPageStepsDown) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.SilenceWatches();
+  fleet.Create(100);
+  GetUsage(fleet);
+  fleet.store.values.at(GetUsagePageKey(0)).pop_back();
+  fleet.RestartReplica(*fleet.FindLeader());
+  fleet.RunFor(seconds(2));
+  EXPECT_THAT(fleet.last_event_descriptions["leader_stepped_down"], testing::HasSubstr("damaged"));
+}
+
 TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
   RunningFleet fleet({.switches_per_cell = 1});
   const auto fail_over_after_three_seconds = [&fleet] {

@@ -177,11 +177,20 @@ void Leader::FinishLoad() {
   switch_jobs_.RepeatLossNotices(index.TakeLostIds());
   const auto shards = state_.allocations().FindAll(index.ListIncompleteShardIds());
   scheduler_.room_maker().ExpectRepeatedCreates(WakeIncompleteShardSets(state_, shards));
-  usage_.Load(*snapshot);
+  usage_.BeginLoad();
+  jobs_.StartWithoutWrites([this] { return ContinueUsageLoad(); });
   ledger_.SetLoaded();
   scheduler_.committed_plans().Load(*snapshot, requests_);
   administration_.Bootstrap();
   is_first_probe_due_ = true;
+}
+
+JobQueue::Step Leader::ContinueUsageLoad() {
+  // The first probes and their answers go first.
+  if (!is_ready_) return JobQueue::Step::kWait;
+  const absl::StatusOr<bool> is_done = usage_.ContinueLoad(*follower_);
+  if (!is_done.ok()) resignation_ = {GetMessage(is_done.status()), kDamagedLedgerBackoff};
+  return is_done.value_or(true) ? JobQueue::Step::kDone : JobQueue::Step::kContinue;
 }
 
 void Leader::RunWorkList() {

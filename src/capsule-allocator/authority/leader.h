@@ -61,6 +61,7 @@ class Leader {
   void ProbeSwitches();
   // Does nothing until the follower has every earlier transaction.
   void FinishLoad();
+  JobQueue::Step ContinueUsageLoad();
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
   // Runs a slice of the jobs, advances every woken allocation, and starts the changes that this
   // unblocks.

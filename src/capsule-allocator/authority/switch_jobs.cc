@@ -8,6 +8,9 @@ using Step = JobQueue::Step;
 // These keep the notices ahead of the rewrites, which take one record in each step.
 constexpr size_t kQueuedIdsPerStep = 64;
 constexpr size_t kNoticesPerStep = 32;
+// The event that ends the rewrites also starts to place the lost allocations, so it must not have
+// many others to advance.
+constexpr size_t kMaxWokenIdsBeforePlacement = 128;
 
 }  // namespace
 
@@ -78,6 +81,7 @@ Step SwitchJobs::RecordLosses() {
   // AnnounceLosses() empties it without waiting.
   if (!failed_cursors_.empty()) return Step::kContinue;
   if (unrecorded_ids_.empty()) {
+    if (state_.CountWokenIds() > kMaxWokenIdsBeforePlacement) return Step::kWait;
     state_.FinishLosses();
     is_recording_ = false;
     return Step::kDone;

@@ -93,8 +93,7 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   Usage& tenant = tenants_[tenant_id];
   if (!keeps_ids) UpdateSet(tenant.ids, id, is_added);
   UpdateCounts(tenant, CountChargedWords(record, CountGrantedWords), is_added);
-  const uint64_t billed_word_count =
-      IsVisible(record) ? CountGrantedWords(record.spec().tables()) : 0;
+  const uint64_t billed_word_count = CountBilledWords(record);
   tenant.billed_word_count += is_added ? billed_word_count : -billed_word_count;
   const uint64_t requested_word_count = CountChargedWords(record, CountWords);
   tenant.requested_word_count += is_added ? requested_word_count : -requested_word_count;

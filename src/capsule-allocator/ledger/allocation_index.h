@@ -36,6 +36,10 @@ std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& 
 // Advances `cursor` to the next of `ids`. Returns false after the last.
 bool AdvanceCursor(const AllocationIdSet& ids, AllocationId& cursor);
 
+inline uint64_t CountBilledWords(const Record& record) {
+  return IsVisible(record) ? CountGrantedWords(record.spec().tables()) : 0;
+}
+
 class AllocationIndex {
  public:
   struct Usage {

@@ -35,6 +35,8 @@ absl::StatusOr<CommittedRecords> ParseIndexedRecords(const std::vector<Mutation:
       records.allocations[*id] = record ? std::make_shared<Record>(*std::move(record)) : nullptr;
     } else if (const std::optional<SwitchId> switch_id = ParseSwitchKey(write.key)) {
       CAPSULE_RETURN_IF_ERROR(ParseOptionalRecord(write, records.switches[*switch_id]));
+    } else if (const std::optional<uint32_t> tenant_id = ParsePolicyKey(write.key)) {
+      CAPSULE_RETURN_IF_ERROR(ParseOptionalRecord(write, records.policies[*tenant_id]));
     }
   }
   return records;
@@ -173,7 +175,9 @@ absl::Status Follower::ApplyWrites(Writes writes) {
     if (const std::optional<uint64_t> number = ParseResultPageKey(key)) {
       UpdateSet(result_page_numbers_, *number, value.has_value());
       if (value) min_written_page_number_ = std::min(min_written_page_number_, *number);
-    } else if (!ParseAllocationKey(key) && !ParseSwitchKey(key)) {
+    } else if (const std::optional<UsageRecordKind> kind = ParseUsageKey(key)) {
+      UpdateSet(usage_keys_, {*kind, key}, value.has_value());
+    } else if (!ParseAllocationKey(key) && !ParseSwitchKey(key) && !ParsePolicyKey(key)) {
       UpdateSet(snapshot_keys_, key, value.has_value());
     }
     if (value) {
@@ -208,9 +212,17 @@ absl::StatusOr<LedgerSnapshot> Follower::Finish() {
   phase_ = Phase::kFinished;
   std::vector<KeyValue> entries;
   entries.reserve(snapshot_keys_.size());
+  context_.work.AddLookups(snapshot_keys_.size());
   for (const std::string& key : snapshot_keys_)
     entries.push_back({key, std::move(records_.at(key))});
   return ParseLedger(entries);
+}
+
+std::optional<std::pair<UsageRecordKind, KeyValue>> Follower::TakeUsageRecord() {
+  if (usage_keys_.empty()) return std::nullopt;
+  const auto [kind, key] = *usage_keys_.begin();
+  usage_keys_.erase(usage_keys_.begin());
+  return std::pair(kind, KeyValue{key, std::move(records_.at(key))});
 }
 
 }  // namespace capsule::allocator

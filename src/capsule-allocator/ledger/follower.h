@@ -36,9 +36,11 @@ class Follower {
   bool IsCurrent() const;
   // Why the last read has found no valid ledger. OK if it has, or has not finished.
   const absl::Status& status() const { return status_; }
-  // Requires IsCurrent(). Stops following, and returns the records that neither state() nor
-  // result_page_numbers() has.
+  // Requires IsCurrent(). Stops following, and returns the records that neither state(),
+  // result_page_numbers() nor TakeUsageRecord() has.
   absl::StatusOr<LedgerSnapshot> Finish();
+  // After Finish(): the next usage record, by kind and then by key. Absent after the last.
+  std::optional<std::pair<UsageRecordKind, KeyValue>> TakeUsageRecord();
   // Repeats the last leader's newest changes in the first batch for the watchers. That leader may
   // not have sent them, and their digests would make every replica list all allocations.
   void AnnounceRecentChanges();
@@ -100,6 +102,7 @@ class Follower {
   absl::flat_hash_map<std::string, std::string> records_;
   // The keys of `records_` that Finish() returns.
   absl::btree_set<std::string> snapshot_keys_;
+  absl::btree_set<std::pair<UsageRecordKind, std::string>> usage_keys_;
   absl::btree_set<uint64_t> result_page_numbers_;
   uint64_t min_written_page_number_ = UINT64_MAX;
   int64_t revision_ = 0;

@@ -36,10 +36,14 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   return nullptr;
 }
 
+std::string_view GetName(std::string_view key) {
+  static const size_t kLedgerPrefixSize = GetLedgerPrefix().size();
+  return key.substr(std::min(key.size(), kLedgerPrefixSize));
+}
+
 template <typename Id>
 std::optional<Id> ParseKey(std::string_view key, std::string_view name_prefix, int base) {
-  static const size_t kLedgerPrefixSize = GetLedgerPrefix().size();
-  const std::string_view name = key.substr(std::min(key.size(), kLedgerPrefixSize));
+  const std::string_view name = GetName(key);
   Id id = 0;
   if (!name.starts_with(name_prefix) ||
       std::from_chars(name.begin() + name_prefix.size(), name.end(), id, base).ec != std::errc()) {
@@ -106,6 +110,18 @@ std::optional<AllocationId> ParseAllocationKey(std::string_view key) {
 
 std::optional<uint64_t> ParseResultPageKey(std::string_view key) {
   return ParseKey<uint64_t>(key, kResultPrefix, 16);
+}
+
+std::optional<uint32_t> ParsePolicyKey(std::string_view key) {
+  return ParseKey<uint32_t>(key, kPolicyPrefix, 10);
+}
+
+std::optional<UsageRecordKind> ParseUsageKey(std::string_view key) {
+  const std::string_view name = GetName(key);
+  if (name.starts_with(kUsagePrefix)) return UsageRecordKind::kPage;
+  if (name.starts_with(kMemoryUsagePrefix)) return UsageRecordKind::kMemory;
+  if (name.starts_with(kSwitchUsagePrefix)) return UsageRecordKind::kSwitches;
+  return std::nullopt;
 }
 
 absl::Status ParseRecord(std::string_view key, const std::string& value,

@@ -34,6 +34,10 @@ std::string GetUsagePageKey(uint32_t page_number);
 std::optional<SwitchId> ParseSwitchKey(std::string_view key);
 std::optional<AllocationId> ParseAllocationKey(std::string_view key);
 std::optional<uint64_t> ParseResultPageKey(std::string_view key);
+std::optional<uint32_t> ParsePolicyKey(std::string_view key);
+// In the order in which they are applied. Each value is a proto::UsagePage.
+enum class UsageRecordKind : uint8_t { kPage, kMemory, kSwitches };
+std::optional<UsageRecordKind> ParseUsageKey(std::string_view key);
 
 // DATA_LOSS for a damaged value.
 absl::Status ParseRecord(std::string_view key, const std::string& value,

@@ -41,6 +41,8 @@ LedgerState::LedgerState(Context& context, Ledger& ledger, Publisher& publisher)
     : context_(context), ledger_(ledger), publisher_(publisher) {}
 
 void LedgerState::ApplyCommitted(CommittedRecords records) {
+  for (auto& [tenant_id, policy] : records.policies)
+    policies_.ApplyCommitted(tenant_id, std::move(policy));
   std::vector<SwitchId> replaced_ids;
   for (const auto& [switch_id, record] : records.switches) {
     const proto::SwitchRecord* previous = FindSwitch(switch_id);
@@ -80,11 +82,7 @@ void LedgerState::ApplyCommitted(CommittedRecords records) {
 void LedgerState::BeginTerm(const LedgerSnapshot& snapshot) {
   fleet_ = snapshot.fleet;
   term_start_time_ = context_.now;
-  context_.work.AddLookups(takeover_index_.policies().size());
-  policies_.Load(snapshot, takeover_index_.policies());
-  for (const auto& [key, policy] : takeover_index_.policies()) {
-    changed_tenant_ids_.push_back(key.first);
-  }
+  policies_.BeginTerm(takeover_index_.TakePolicies());
   publisher_.BeginTerm();
   for (const auto& [key, count] : takeover_index_.primary_counts()) {
     const proto::SwitchRecord* host = FindSwitch(key.first);

@@ -27,6 +27,8 @@ namespace capsule::allocator {
 struct CommittedRecords {
   std::map<SwitchId, std::optional<proto::SwitchRecord>> switches;
   std::map<AllocationId, RecordPointer> allocations;
+  // By tenant ID.
+  std::map<uint32_t, std::optional<proto::TenantPolicy>> policies;
 };
 
 // Gives `record` a new epoch without a switch.
@@ -178,7 +180,7 @@ class LedgerState {
   // Measured, or else the tenant's hint.
   double GetPacketRate(const Record& record) const;
 
-  // The tenants whose allocations were loaded or changed since the last call, with repetitions.
+  // The tenants whose allocations have changed since the last call, with repetitions.
   std::vector<uint32_t> TakeChangedTenantIds() { return std::exchange(changed_tenant_ids_, {}); }
   // The tenants that held blocks of a switch when it lost its contents, since the last call.
   std::set<uint32_t> TakeInterruptedTenantIds() {
@@ -192,6 +194,7 @@ class LedgerState {
   void WakeWaiters(SwitchId switch_id);
   std::set<SwitchId> TakeBacklogSwitchIds() { return std::exchange(backlog_switch_ids_, {}); }
   std::optional<AllocationId> TakeWokenId();
+  size_t CountWokenIds() const { return woken_ids_.size(); }
 
  private:
   struct AllocationTraffic {

@@ -4,6 +4,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+#include <utility>
+
 #include "ledger/ledger.h"
 #include "ledger/ledger_format.h"
 #include "ledger/records.h"
@@ -15,7 +18,11 @@ class PolicyTable {
  public:
   PolicyTable(const Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
 
-  void Load(const LedgerSnapshot& snapshot, const TakeoverIndex::Policies& record_policies);
+  // For the Follower, until BeginTerm(). No `policy`: the ledger has none.
+  void ApplyCommitted(uint32_t tenant_id, std::optional<proto::TenantPolicy> policy);
+  void BeginTerm(TakeoverIndex::Policies record_policies) {
+    record_policies_ = std::move(record_policies);
+  }
 
   // Remembers the policy of `request` for this term, if it is the newest.
   void Observe(const proto::LedgerRequest& request);
@@ -43,14 +50,24 @@ class PolicyTable {
     uint64_t stored_revision = 0;
   };
 
+  struct PolicyView {
+    const proto::Tenant* tenant = nullptr;
+    uint64_t revision = 0;
+    uint64_t credential_nonce = 0;
+  };
+
   void Observe(const proto::Tenant& tenant, uint64_t revision, uint64_t credential_nonce);
-  // Null unless there is a policy above `revision`.
-  const proto::TenantPolicy* FindNewerPolicy(uint32_t tenant_id, uint64_t revision) const;
+  // Moves the tenant's `record_policies_` into its entry. Call it before a change of that entry.
+  void MergeRecordPolicies(uint32_t tenant_id);
+  // Absent unless there is a policy above `revision`.
+  std::optional<PolicyView> FindNewerPolicy(uint32_t tenant_id, uint64_t revision) const;
 
   const Context& context_;
   Ledger& ledger_;
   // By tenant ID. Never iterated.
   absl::flat_hash_map<uint32_t, Entry> entries_;
+  // Those that the records had when the term began. They count as observed.
+  TakeoverIndex::Policies record_policies_;
 };
 
 absl::Status MakeSuspendedError();

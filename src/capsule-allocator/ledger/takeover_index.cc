@@ -38,6 +38,9 @@ void TakeoverIndex::Update(const Record& record, bool is_added) {
   if (is_new) policy->second.tenant = record.tenant();
   policy->second.record_count += is_added ? 1 : -1;
   if (policy->second.record_count == 0) policies_.erase(policy);
+  const auto words = billed_word_counts_.try_emplace(record.tenant().id()).first;
+  words->second += is_added ? CountBilledWords(record) : -CountBilledWords(record);
+  if (words->second == 0) billed_word_counts_.erase(words);
   if (record.has_primary()) UpdateResidencyCount(primary_counts_, record.primary(), is_added);
   if (!IsBusy(record)) {
     for (const proto::Residency& residency : record.revoked()) {

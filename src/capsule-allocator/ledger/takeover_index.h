@@ -20,6 +20,8 @@ class TakeoverIndex {
   };
   // By tenant ID and revision.
   using Policies = absl::btree_map<std::pair<uint32_t, uint64_t>, Policy>;
+  // By tenant ID. No count is 0.
+  using WordCounts = absl::btree_map<uint32_t, uint64_t>;
   // By switch and generation.
   using ResidencyCounts = absl::btree_map<std::pair<SwitchId, uint64_t>, size_t>;
 
@@ -33,7 +35,8 @@ class TakeoverIndex {
   // Of all shards of the sets that lack a visible one. Some may have no record.
   std::vector<AllocationId> ListIncompleteShardIds() const;
   // Those that the records have.
-  const Policies& policies() const { return policies_; }
+  Policies TakePolicies() { return std::exchange(policies_, {}); }
+  WordCounts TakeBilledWordCounts() { return std::exchange(billed_word_counts_, {}); }
   const ResidencyCounts& primary_counts() const { return primary_counts_; }
   // Of the records that are not busy.
   const ResidencyCounts& revoked_counts() const { return revoked_counts_; }
@@ -55,6 +58,7 @@ class TakeoverIndex {
   // The shard count of each of them that lacks a visible shard.
   absl::btree_map<AllocationId, uint32_t> incomplete_shard_counts_;
   Policies policies_;
+  WordCounts billed_word_counts_;
   ResidencyCounts primary_counts_;
   ResidencyCounts revoked_counts_;
 };

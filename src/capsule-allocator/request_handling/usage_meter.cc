@@ -6,9 +6,6 @@
 namespace capsule::allocator {
 namespace {
 
-// A tenant takes about 20 bytes for each switch that it has used.
-constexpr uint32_t kTenantsPerPage = 16;
-
 // These keep each record within a transaction: its entries take at most 28, 25 and 50 bytes.
 constexpr size_t kMaxSwitchCountsPerPage = 48'000;
 constexpr size_t kMaxCountsPerSwitchGroup = 30'000;
@@ -34,94 +31,16 @@ double ComputeWordHours(uint64_t word_count,
 
 }  // namespace
 
-void UsageMeter::Load(const LedgerSnapshot& snapshot) {
-  for (const proto::UsagePage& page : snapshot.usage_pages) {
-    for (const proto::UsagePage::Entry& entry : page.entries()) {
-      const proto::TenantUsage& usage = entry.usage();
-      Totals& totals = GetTotals(usage.tenant_id());
-      totals = {.capsule_count = usage.capsule_count(),
-                .word_hours = usage.word_hours(),
-                .word_count = usage.word_count(),
-                .accrual_time = std::chrono::nanoseconds(page.billing_time_ns()),
-                .gap_count = usage.gap_count(),
-                .switches = {},
-                .stored = usage,
-                .page_unix_time_ms = page.unix_time_ms()};
-      for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
-        totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
-      }
-      if (usage.word_count() > 0) ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
-    }
-  }
-  const auto first_logged =
-      std::ranges::find_if(snapshot.memory_usages, &proto::UsagePage::log_number);
-  if (first_logged != snapshot.memory_usages.end()) {
-    // The pages that are scheduled meanwhile keep the whole log.
-    first_log_number_ = next_log_number_ = first_logged->log_number();
-  }
-  for (const proto::UsagePage& page : snapshot.memory_usages) LoadMemoryRecord(page);
-  for (const proto::UsagePage& page : snapshot.switch_usages) LoadSwitchCounts(page);
-  RecordElectionGaps();
-  if (first_logged != snapshot.memory_usages.end())
-    next_log_number_ = snapshot.memory_usages.back().log_number() + 1;
-}
-
-void UsageMeter::LoadMemoryRecord(const proto::UsagePage& page) {
-  for (const proto::UsagePage::Entry& entry : page.entries()) {
-    const proto::TenantUsage& usage = entry.usage();
-    Totals& totals = GetTotals(usage.tenant_id());
-    if (usage.word_hours() < totals.word_hours) continue;
-    ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
-    totals.word_hours = usage.word_hours();
-    totals.gap_count = std::max(totals.gap_count, usage.gap_count());
-    // A later page can have the same word-hours.
-    const int64_t base_time_ms =
-        page.log_number() == 0 ? page.base_page_unix_time_ms() : entry.base_page_unix_time_ms();
-    if (base_time_ms != totals.page_unix_time_ms) continue;
-    totals.word_count = usage.word_count();
-    totals.accrual_time = std::chrono::nanoseconds(page.billing_time_ns());
-  }
-}
-
-void UsageMeter::LoadSwitchCounts(const proto::UsagePage& page) {
-  const auto is_base = [this](uint32_t tenant_id, uint64_t capsule_count) {
-    return GetTotals(tenant_id).stored.capsule_count() == capsule_count;
-  };
-  for (const proto::UsagePage::Entry& entry : page.entries()) {
-    const uint32_t tenant_id = entry.usage().tenant_id();
-    if (!is_base(tenant_id, entry.usage().capsule_count())) continue;
-    for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
-      AddCount(tenant_id, count.switch_id(), count.incarnation(), count.executed_count());
-    }
-  }
-  for (const proto::UsagePage::SwitchCounts& counts : page.switch_counts()) {
-    for (int index = 0; index < counts.tenant_ids_size(); ++index) {
-      if (!is_base(counts.tenant_ids(index), counts.base_capsule_counts().at(index))) continue;
-      AddCount(counts.tenant_ids(index), counts.switch_id(), counts.incarnation(),
-               counts.executed_counts().at(index));
-    }
-  }
-}
-
-void UsageMeter::RecordElectionGaps() {
-  for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) GetTotals(tenant_id);
-  for (auto& [page_number, page] : pages_) {
-    for (const auto& [tenant_id, entry] : page) {
-      Totals& totals = *entry;
-      const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
-      if (word_count == 0 && totals.word_count == 0) continue;
-      // This needs no write at once: the next leader finds the same gap.
-      ++totals.gap_count;
-      ScheduleWrite(page_number);
-      if (word_count == totals.word_count) continue;
-      // A change was committed without its memory record, so its time is unknown.
-      totals.accrual_time = ledger_.GetBillingTime();
-      totals.word_count = word_count;
-    }
-  }
-}
-
 void UsageMeter::HandleReport(const proto::Report& report) {
+  if (!load_) return AddCounts(report);
+  if (report.tenant_traffic().empty()) return;
+  proto::Report& counts = load_->reports.emplace_back();
+  counts.set_switch_id(report.switch_id());
+  counts.set_incarnation(report.incarnation());
+  *counts.mutable_tenant_traffic() = report.tenant_traffic();
+}
+
+void UsageMeter::AddCounts(const proto::Report& report) {
   // Each tenant costs three dependent cache misses. In separate passes, those of all overlap.
   for (const auto& traffic : report.tenant_traffic()) totals_.prefetch(traffic.tenant_id());
   for (const auto& traffic : report.tenant_traffic()) {
@@ -196,13 +115,18 @@ void UsageMeter::WriteSwitchGroup(uint32_t group_number, SwitchGroup& group) {
 }
 
 void UsageMeter::StoreChanges() {
+  if (load_) {
+    for (const uint32_t tenant_id : state_.TakeChangedTenantIds())
+      load_->word_samples.push_back(SampleWords(tenant_id));
+    return;
+  }
   for (const uint32_t tenant_id : state_.TakeInterruptedTenantIds()) {
     ++GetTotals(tenant_id).gap_count;
     unlogged_tenant_ids_.insert(tenant_id);
     ScheduleWrite(tenant_id / kTenantsPerPage);
   }
   for (const uint32_t tenant_id : state_.TakeChangedTenantIds())
-    AccrueMemory(tenant_id, GetTotals(tenant_id));
+    AccrueMemory(SampleWords(tenant_id), GetTotals(tenant_id));
   for (const uint32_t page_number : std::exchange(urgent_page_numbers_, {})) WritePage(page_number);
   if (!ledger_.IsTransactionDue()) return;
   if (!unlogged_tenant_ids_.empty()) WriteMemoryRecord();
@@ -215,7 +139,7 @@ void UsageMeter::WriteMemoryRecord() {
          std::cmp_less(page.entries_size(), kMaxTenantsPerMemoryRecord)) {
     const uint32_t tenant_id = *unlogged_tenant_ids_.begin();
     Totals& totals = GetTotals(tenant_id);
-    AccrueMemory(tenant_id, totals);
+    AccrueMemory(SampleWords(tenant_id), totals);
     unlogged_tenant_ids_.erase(tenant_id);
     ScheduleWrite(tenant_id / kTenantsPerPage);
     proto::UsagePage::Entry& entry = *page.add_entries();
@@ -231,6 +155,7 @@ void UsageMeter::WriteMemoryRecord() {
 }
 
 void UsageMeter::Tick() {
+  if (load_) return;
   // Enough for a pass over all pages within kUsageWriteDelay.
   for (size_t count = 1 + pages_.size() / (kUsageWriteDelay / kTickInterval);
        count > 0 && !scheduled_writes_.empty() && context_.now >= scheduled_writes_.front().time;
@@ -261,6 +186,7 @@ void UsageMeter::TrimLog() {
 }
 
 void UsageMeter::Respond(RequestHandle handle, const proto::LedgerRequest& request) {
+  if (load_) return load_->requests.push_back({handle, request});
   const uint32_t tenant_id = request.tenant().id();
   proto::LedgerResponse response;
   response.set_cell_count(state_.CountCells());
@@ -290,11 +216,15 @@ UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
   return entry->second;
 }
 
-void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
-  const Duration time = ledger_.GetBillingTime();
+UsageMeter::WordSample UsageMeter::SampleWords(uint32_t tenant_id) const {
+  return {tenant_id, ledger_.GetBillingTime(),
+          state_.allocations().GetTenantUsage(tenant_id).billed_word_count};
+}
+
+void UsageMeter::AccrueMemory(const WordSample& sample, Totals& totals) {
+  const auto& [tenant_id, time, word_count] = sample;
   totals.word_hours +=
       ComputeWordHours(totals.word_count, time - std::exchange(totals.accrual_time, time));
-  const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).billed_word_count;
   if (std::exchange(totals.word_count, word_count) != word_count)
     unlogged_tenant_ids_.insert(tenant_id);
 }
@@ -315,7 +245,7 @@ void UsageMeter::WritePage(uint32_t page_number) {
         return entry.second.is_in_page && state_.FindSwitch(entry.first) == nullptr;
       });
     }
-    AccrueMemory(tenant_id, totals);
+    AccrueMemory(SampleWords(tenant_id), totals);
     if (totals.word_count > 0) ScheduleWrite(page_number);
     totals.stored.set_tenant_id(tenant_id);
     totals.stored.set_capsule_count(totals.capsule_count);

@@ -16,10 +16,13 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "allocator_limits/limits.h"
-#include "ledger/ledger_state.h"
+#include "ledger/follower.h"
 
 namespace capsule::allocator {
 
@@ -28,8 +31,12 @@ class UsageMeter {
   UsageMeter(Context& context, Ledger& ledger, LedgerState& state)
       : context_(context), ledger_(ledger), state_(state) {}
 
-  // Call it after LedgerState::BeginTerm.
-  void Load(const LedgerSnapshot& snapshot);
+  // Call it after LedgerState::BeginTerm. The changes, reports and requests wait until the load has
+  // ended. These two are in usage_load.cc.
+  void BeginLoad();
+  // Takes one step, and returns whether it was the last. DATA_LOSS if a record is damaged.
+  absl::StatusOr<bool> ContinueLoad(Follower& follower);
+
   void HandleReport(const proto::Report& report);
   // Call it before each transaction, so that a change of memory is stored with its time.
   void StoreChanges();
@@ -41,6 +48,9 @@ class UsageMeter {
   void Respond(RequestHandle handle, const proto::LedgerRequest& request);
 
  private:
+  // A tenant takes about 20 bytes for each switch that it has used.
+  static constexpr uint32_t kTenantsPerPage = 16;
+
   struct SwitchCount {
     uint64_t incarnation = 0;
     uint64_t executed_count = 0;
@@ -83,18 +93,41 @@ class UsageMeter {
     uint64_t log_number = 0;
   };
 
+  struct WordSample {
+    uint32_t tenant_id = 0;
+    Duration billing_time{};
+    uint64_t word_count = 0;
+  };
+  struct Load {
+    // The billing time at the start of the term, and the word counts then of the tenants from
+    // `next_page_number` on.
+    Duration start_time{};
+    TakeoverIndex::WordCounts word_counts;
+    uint32_t next_page_number = 0;
+    // Of the memory records so far. 0: none.
+    uint64_t last_log_number = 0;
+    // What has happened since that start, oldest first.
+    std::deque<WordSample> word_samples = {};
+    std::deque<proto::Report> reports = {};
+    std::vector<std::pair<RequestHandle, proto::LedgerRequest>> requests = {};
+  };
+
   Totals& GetTotals(uint32_t tenant_id);
+  void AddCounts(const proto::Report& report);
   void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                 uint64_t executed_count);
   size_t CountSwitchEntries(uint32_t page_number) const;
-  void RecordElectionGaps();
+  // For one page. Returns false if none is left.
+  bool RecordNextElectionGaps(Load& load);
+  void LoadPage(const proto::UsagePage& page);
   void LoadMemoryRecord(const proto::UsagePage& page);
   void LoadSwitchCounts(const proto::UsagePage& page);
   void WriteSwitchGroup(uint32_t group_number, SwitchGroup& group);
   void WriteMemoryRecord();
   void TrimLog();
+  WordSample SampleWords(uint32_t tenant_id) const;
   // Puts the tenant into the next memory record if its word count has changed.
-  void AccrueMemory(uint32_t tenant_id, Totals& totals);
+  void AccrueMemory(const WordSample& sample, Totals& totals);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
   // Returns the unix_time_ms that it gives the page.
@@ -103,6 +136,7 @@ class UsageMeter {
   Context& context_;
   Ledger& ledger_;
   LedgerState& state_;
+  std::optional<Load> load_;
   std::map<uint32_t, Page> pages_;
   // By tenant ID. Never iterated, and never erased from.
   absl::node_hash_map<uint32_t, Totals> totals_;
