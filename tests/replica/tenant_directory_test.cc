@@ -137,7 +137,7 @@ TEST_F(TenantDirectoryRecoveryTest, ALateCopyWritesNothing) {
   const proto::TenantRecord expected = RunTask(tenants.ReadRecord("alpha", deadline_));
 
   EXPECT_TRUE(
-      absl::IsCancelled(AwaitTask(tenants.RevokeAllCredentials(revocation_fence, deadline_))));
+      absl::IsCancelled(AwaitTask(tenants.RevokeAllCredentials(1, revocation_fence, deadline_))));
   proto::TenantRecord copy = expected;
   copy.set_change_unix_us(copy.change_unix_us() + 1);
   EXPECT_TRUE(absl::IsCancelled(
@@ -158,7 +158,7 @@ TEST_F(TenantDirectoryRecoveryTest, ARevocationKeepsConcurrentChanges) {
     std::optional<absl::Status> status;
     // Reading the fence delays the first batch, which has been built from the old record.
     fence.cell_record.reset();
-    asio::co_spawn(io_context_, tenants.RevokeAllCredentials(fence, deadline_),
+    asio::co_spawn(io_context_, tenants.RevokeAllCredentials(1, fence, deadline_),
                    [&](const std::exception_ptr&, const absl::Status& result) { status = result; });
     EXPECT_OK(AwaitTask(ReadPrefixThroughLog(*client_, key)));
     const store::CommitResult change =

@@ -60,8 +60,9 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecords
     const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
     proto::TenantRecord& record = records[name];
     // After a recovery, a call with an earlier request time is refused.
-    const bool is_lost =
-        IsNewerRecord(copy, record) && GetMaxRequestTimeMs(copy) >= previous_recovery_time_ms;
+    const bool is_abandoned = copy.change_unix_us() > record.change_unix_us() &&
+                              GetMaxRequestTimeMs(copy) < previous_recovery_time_ms;
+    const bool is_lost = IsNewerRecord(copy, record) && !is_abandoned;
     asio::co_spawn(
         executor,
         is_lost ? ReplayTenant(caller, name, std::move(copy), is_id_unused, fence)
@@ -101,7 +102,8 @@ Task<absl::Status> OperatorApi::PrepareRecovery(Caller caller,
   // A copy of the call on another replica needs the new time for its own wait at the end.
   co_await clock_.WaitUntilShared();
   if (!recovery.keep_credentials()) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials(fence, caller.deadline));
+    CAPSULE_CO_RETURN_IF_ERROR(
+        co_await tenants_.RevokeAllCredentials(clock_.GetTimeMs(), fence, caller.deadline));
   }
   co_return co_await tenants_.RecordLostResults(clock_.GetTimeMs(), fence, caller.deadline);
 }

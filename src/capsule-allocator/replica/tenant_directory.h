@@ -71,11 +71,14 @@ inline int64_t GetMaxRequestTimeMs(const proto::TenantRecord& record) {
   return std::max(record.max_request_time_ms(), record.change_unix_us() / 1000);
 }
 
-// Of two states of one name. ApplyDefaultNetworksForever completes a record of an earlier release
-// without giving it a new time.
+// Of two states of one name. ApplyDefaultNetworksForever and RevokeAllCredentials rewrite a record
+// without giving it a new time of change.
 inline bool IsNewerRecord(const proto::TenantRecord& first, const proto::TenantRecord& second) {
-  return std::pair(first.change_unix_us(), first.has_follows_default_networks()) >
-         std::pair(second.change_unix_us(), second.has_follows_default_networks());
+  const auto get_order = [](const proto::TenantRecord& record) {
+    return std::tuple(record.change_unix_us(), record.revocation_time_ms(),
+                      record.has_follows_default_networks());
+  };
+  return get_order(first) > get_order(second);
 }
 
 // Ties the writes of a recovery to the halt that it ends, so that those of a late copy fail.
@@ -151,7 +154,7 @@ class TenantDirectory {
   Task<absl::Status> RecordLostResults(int64_t time_ms, HaltFence& fence, TimePoint deadline);
   // For a store that has lost writes, among which may be revocations. Concurrent calls share the
   // work. CANCELLED as for Replay.
-  Task<absl::Status> RevokeAllCredentials(HaltFence& fence, TimePoint deadline);
+  Task<absl::Status> RevokeAllCredentials(int64_t time_ms, HaltFence& fence, TimePoint deadline);
 
  private:
   Task<absl::Status> CheckStoreAfterStart(TimePoint deadline);

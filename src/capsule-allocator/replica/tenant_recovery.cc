@@ -133,6 +133,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     }
     record.set_revision(std::max(record.revision() + 1, copy.revision()));
     record.set_change_unix_us(copy.change_unix_us());
+    record.set_revocation_time_ms(copy.revocation_time_ms());
     record.set_max_request_time_ms(
         std::max(GetMaxRequestTimeMs(record), GetMaxRequestTimeMs(copy)));
     record.set_max_replayed_request_time_ms(record.max_request_time_ms());
@@ -180,12 +181,15 @@ Task<absl::Status> TenantDirectory::CheckResultIsNotLost(const TenantChange& cha
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> TenantDirectory::RevokeAllCredentials(HaltFence& fence, TimePoint deadline) {
+Task<absl::Status> TenantDirectory::RevokeAllCredentials(int64_t time_ms, HaltFence& fence,
+                                                         TimePoint deadline) {
   // By key. Another call, or an earlier pass, has revoked a credential whose nonce has changed.
   absl::flat_hash_map<std::string, uint64_t> old_nonces;
-  const RecordRewrite revoke = [&old_nonces](const std::string& key, proto::TenantRecord& record) {
+  const RecordRewrite revoke = [&old_nonces, time_ms](const std::string& key,
+                                                      proto::TenantRecord& record) {
     const uint64_t nonce = record.credential_nonce();
     record.set_credential_nonce(RotateNonce(nonce));
+    record.set_revocation_time_ms(std::max(time_ms, record.revocation_time_ms() + 1));
     return old_nonces.try_emplace(key, nonce).first->second == nonce;
   };
   CAPSULE_CO_RETURN_IF_ERROR(co_await RewriteRecords(store_, revoke, fence, deadline));

@@ -405,3 +405,24 @@ def test_later_recovery_replays_no_change_that_an_earlier_one_gave_up():
     tenants = fleet.run_cli("tenant", "list")["tenants"]
     states = {tenant["name"]: tenant["suspended"] for tenant in tenants}
     assert states == {"deleted": False, "suspended": True}
+
+
+def test_kept_credentials_are_those_of_the_previous_recovery():
+    fleet = start_fleet(1, allocator_count=1)
+    revoked_profile = fleet.create_tenant("acme")
+    save_backup(fleet)
+    restore_backup(fleet)
+    announcement_count = len(list_announced_holders(fleet))
+    fleet.run_cli("recover", *RESTART_OVERRIDES, timeout_s=60)
+    fleet.run_cli("tenant", "export-profiles", "profiles", timeout_s=60)
+    wait_until(lambda: len(list_announced_holders(fleet)) > announcement_count, 60)
+
+    restore_backup(fleet)
+    fleet.run_cli("recover", "--keep-credentials", *RESTART_OVERRIDES, timeout_s=60)
+
+    def get_code(profile):
+        code = fleet.connect_api(profile=profile).try_call("ListAllocations").code
+        return code in ("OK", "UNAUTHENTICATED") and code
+
+    assert wait_until(lambda: get_code(revoked_profile)) == "UNAUTHENTICATED"
+    assert wait_until(lambda: get_code(fleet.directory / "profiles/acme.toml")) == "OK"
