@@ -107,7 +107,7 @@ void EvidenceCollector::HandleTenantLog(Address sender, const proto::TenantLog& 
   RecoveryEvidence& evidence = collection->second;
   if (evidence.incarnations.contains(sender)) return;
   evidence.AddAnswer(sender, log);
-  tenant_log_.MergeEntries(log, evidence.copies);
+  tenant_log_.MergeEntries(log, evidence.history_id, evidence.copies);
 }
 
 void EvidenceCollector::HandleReplicaMessage(const proto::ReplicaMessage& message) {

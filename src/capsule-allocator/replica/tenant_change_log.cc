@@ -62,11 +62,10 @@ ResultTask<TenantChangeLog::Records> ReadTenantRecords(store::StoreClient& store
 
 Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord record,
                                            TimePoint deadline) {
-  proto::TenantLogEntry entry;
+  const uint64_t call_id = MakeCallId();
+  proto::TenantLogEntry& entry = appends_[call_id].entry;
   entry.set_name(std::move(name));
   *entry.mutable_record() = std::move(record);
-  const uint64_t call_id = MakeCallId();
-  appends_[call_id].entry_message = MakeEntryMessage(entry);
   absl::Status status = co_await TryAppend(call_id, /*is_repeat=*/false, deadline);
   Backoff backoff(kMaxRoutingRetryDelay, 4 * kMaxRoutingRetryDelay);
   while (absl::IsFailedPrecondition(status)) {
@@ -85,11 +84,13 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
 
 Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
                                               TimePoint deadline) {
-  const PendingAppend& append = appends_.at(call_id);
+  PendingAppend& append = appends_.at(call_id);
   const std::function<ResultTask<Recipients>()> choose = [this] { return ChooseRecipients(); };
   const auto choice = co_await recipient_read_.Get(choose);
   if (!choice->ok()) co_return absl::FailedPreconditionError(choice->status().message());
   const Recipients& recipients = **choice;
+  append.entry.set_history_id(recipients.history_id);
+  append.entry_message = MakeEntryMessage(append.entry);
   proto::LedgerRequest barrier;
   barrier.set_is_operator(true);
   barrier.mutable_report_barrier();
@@ -128,6 +129,7 @@ ResultTask<TenantChangeLog::Recipients> TenantChangeLog::ChooseRecipients() {
   // The fleet has no switch.
   if (recipients.holders.empty()) co_return recipients;
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadTenantLogRecord(store_));
+  recipients.history_id = record.history_id();
   recipients.required_sets = ListHolderSets(record);
   if (recipients.required_sets.empty()) recipients.required_sets.push_back(recipients.holders);
   for (const HolderSet& holders : recipients.required_sets) {
@@ -274,6 +276,7 @@ Task<absl::Status> TenantChangeLog::SendStoredRecords() {
     if (record.change_unix_us() == 0) continue;
     proto::TenantLogEntry entry;
     entry.set_name(name);
+    entry.set_history_id(log_record_.history_id());
     *entry.mutable_record() = std::move(record);
     entry.mutable_record()->clear_requests();
     SendToHolders(messages.emplace_back(MakeEntryMessage(entry)), refill_.unfilled);
@@ -365,13 +368,15 @@ Task<void> TenantChangeLog::RemoveObsoleteSets() {
   if (record.ok()) log_record_ = *std::move(record);
 }
 
-void TenantChangeLog::MergeEntries(const proto::TenantLog& log, Records& records) const {
+void TenantChangeLog::MergeEntries(const proto::TenantLog& log, std::optional<uint64_t> history_id,
+                                   Records& records) const {
   for (const std::string& bytes : log.entries()) {
     const std::string mac = bytes.substr(0, kMacBytes);
     const std::string body = bytes.substr(mac.size());
     proto::TenantLogEntry entry;
     if (!AreEqualInConstantTime(mac, ComputeEntryMac(body)) || !entry.ParseFromString(body))
       continue;
+    if (history_id && entry.history_id() != 0 && entry.history_id() != *history_id) continue;
     proto::TenantRecord& newest = records[entry.name()];
     proto::RequestHistory history = std::move(*newest.mutable_requests());
     if (entry.record().has_last_request()) {

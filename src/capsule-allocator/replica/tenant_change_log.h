@@ -12,6 +12,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -46,8 +47,9 @@ class TenantChangeLog {
   void ConfirmAppend(Address sender, const proto::TenantLog& log);
 
   // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
-  // from all copies.
-  void MergeEntries(const proto::TenantLog& log, Records& records) const;
+  // from all copies. With a `history_id`, it skips the entries that name another.
+  void MergeEntries(const proto::TenantLog& log, std::optional<uint64_t> history_id,
+                    Records& records) const;
 
   // While this replica leads a confirmed ledger, sends the stored records to each holder that
   // is new or has restarted, and announces the holders once one of them has all. Repeats both
@@ -75,6 +77,7 @@ class TenantChangeLog {
   };
 
   struct PendingAppend {
+    proto::TenantLogEntry entry;
     proto::NodeMessage entry_message;
     std::set<Address> confirmed_addresses;
   };
@@ -84,6 +87,7 @@ class TenantChangeLog {
     HolderSet holders;
     // A member of each must confirm its copy.
     std::vector<HolderSet> required_sets;
+    uint64_t history_id = 0;
   };
 
   struct Refill {

@@ -426,3 +426,22 @@ def test_kept_credentials_are_those_of_the_previous_recovery():
 
     assert wait_until(lambda: get_code(revoked_profile)) == "UNAUTHENTICATED"
     assert wait_until(lambda: get_code(fleet.directory / "profiles/acme.toml")) == "OK"
+
+
+def test_recovery_replays_no_change_of_another_store():
+    fleet = start_fleet(1, allocator_count=1)
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    move_disks_aside(fleet)
+    restart_switches(fleet, "s1")
+    fleet.start("a1")
+    fleet.wait_until_ready()
+    for name in ("acme", "other"):
+        fleet.create_tenant(name)
+    fleet.run_cli("tenant", "delete", "acme")
+
+    for _ in range(2):
+        restore_backup(fleet)
+        fleet.run_cli("recover", *RESTART_OVERRIDES, timeout_s=60)
+
+        assert [tenant["name"] for tenant in fleet.run_cli("tenant", "list")["tenants"]] == ["acme"]
