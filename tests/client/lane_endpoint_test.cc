@@ -154,6 +154,28 @@ TEST_F(LaneEndpointTest, LaneThatEndsWithoutACloseFrameLosesNoReply) {
   }
 }
 
+// B1105
+TEST_F(LaneEndpointTest, RepliesThatLeaveALaneAreAlsoRelayedByItsSwitch) {
+  const std::array targets = {ReceiveForward(1), ReceiveForward(2)};
+  endpoint_->Reply(targets[0], std::array<Word, 1>{10});
+  lane_.Close();
+  endpoint_->Poll();
+  endpoint_->Reply(targets[1], std::array<Word, 1>{20});
+  std::vector<ReceivedRequest> relays;
+  ASSERT_TRUE(WaitUntil([&] {
+    endpoint_->Poll();
+    std::ranges::copy(node_.Receive(), std::back_inserter(relays));
+    return relays.size() >= targets.size();
+  }));
+  for (const ReceivedRequest& relay : relays) {
+    EXPECT_EQ(relay.header.type, wire::RecordType::kRelay);
+    EXPECT_EQ(relay.target.GetEndpointSecret(), wire::DeriveForwardSecret(node_.MakeInfo().token));
+    EXPECT_THAT(relay.arguments, ElementsAre(wire::PackAddress(client_->local_address()),
+                                             /*version=*/5, 10 * relay.header.request_id));
+  }
+  EXPECT_NE(relays[0].header.request_id, relays[1].header.request_id);
+}
+
 TEST_F(LaneEndpointTest, FlushAloneDeliversAReplyWhoseLaneHasClosed) {
   const ReplyTarget target = ReceiveForward(1);
   lane_.Close();

@@ -6,17 +6,13 @@
 #include "client/allocation_tracker.h"
 #include "client/capsule_slot.h"
 #include "client/endpoint_impl.h"
+#include "client/reply_relay.h"
 
 namespace capsule {
 namespace {
 
 // The first word of a stored reply has the payload size above the result count.
 constexpr int kResultCountBits = 8;
-
-wire::Target MakeEndpointTarget(AllocationId id, const client::RouteState& route, uint64_t secret) {
-  return {id, route.tenant_id, route.latest_epoch,
-          wire::MakeEndpointToken(route.GetToken(), secret)};
-}
 
 }  // namespace
 
@@ -170,7 +166,8 @@ void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
     });
   }
   std::optional<wire::Target> relay_target;
-  if ((flags & wire::kRelayFlag) != 0) [[unlikely]] {
+  // The client of a lane does not retransmit, so it could not ask for a relay.
+  if ((target.flags & (wire::kRelayFlag | client::kLaneTargetFlag)) != 0) [[unlikely]] {
     relay_target = FindTarget(target.allocation_id);
   }
   if (!relay_target || (flags & wire::kRelayOnlyFlag) == 0) [[likely]] {
@@ -183,15 +180,8 @@ void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
     header.version = target.version;
     CopyWords(results, words);
   }
-  if (!relay_target) return;
-  relay_target->epoch = target.epoch;
-  std::array<Word, wire::kRelayPrefixWords + kMaxResultWords> arguments = {
-      wire::PackAddress(target.client), target.version};
-  outbox_.AddControlRequest(
-      {target.switch_ip, target.switch_port},
-      {.type = wire::RecordType::kRelay, .flags = flags, .request_id = target.request_id},
-      *relay_target, {arguments.data(), CopyWords(results, &arguments[wire::kRelayPrefixWords])},
-      payload);
+  if (relay_target)
+    client::AddRelayRequest(outbox_, *relay_target, target, flags, results, payload);
 }
 
 absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) {

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "client/reply_relay.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -52,7 +53,7 @@ void EndpointLanes::EndLane(EndpointLane& lane) {
   has_ended_lanes_ = true;
   socket_.lanes().Remove(lane);
   if (const std::unique_ptr<HeldReplies> held = std::move(lane.held_replies))
-    held->TakeAll(std::bind_front(&EndpointLanes::SendByUdp, this));
+    held->TakeAll(std::bind_front(&EndpointLanes::SendByUdp, this, std::cref(lane)));
 }
 
 [[gnu::noinline]] void EndpointLanes::AbandonLane(EndpointLane& lane) {
@@ -79,7 +80,7 @@ void EndpointLanes::ResendReplies(EndpointLane& lane, lane::RingPosition start,
     const auto reply =
         lane::ParseEndpointFrame(lane::FrameType::kEndpointReply, header, reader.frame());
     if (reply && static_cast<int32_t>(reader.read_count() - first_number) >= 0)
-      SendByUdp(header.flags(), *reply);
+      SendByUdp(lane, header.flags(), *reply);
     reader.Consume(header);
   }
 }
@@ -97,7 +98,7 @@ void EndpointLanes::RemoveEndedLanes() {
   if (const auto reply = lane::ParseEndpointFrame(FrameType::kReturnedReply, header, frame)) {
     const uint8_t flags = header.flags() & ~lane::kRetryFlag;
     return flags != header.flags() ? HoldReply(lane, flags, *reply, /*was_returned=*/true)
-                                   : SendByUdp(flags, *reply);
+                                   : SendByUdp(lane, flags, *reply);
   }
   EndLane(lane);
   const std::optional<lane::RingPosition> position = lane::ParseClose(header, frame);
@@ -108,21 +109,31 @@ void EndpointLanes::RemoveEndedLanes() {
   ResendReplies(lane, *position, position->frame_number);
 }
 
-void EndpointLanes::SendByUdp(uint8_t flags, const lane::EndpointView& reply) {
-  const lane::EndpointFrame& fields = *reply.frame;
+void EndpointLanes::SendByUdp(const EndpointLane& lane, uint8_t flags,
+                              const lane::EndpointView& reply) {
+  ReplyTarget target;
+  FillTarget(lane, *reply.frame, target);
+  flags |= wire::kEndpointFlag;
   has_urgent_output_ = true;
-  outbox_.AddReply(wire::UnpackAddress(fields.client),
-                   {.flags = static_cast<uint8_t>(flags | wire::kEndpointFlag),
-                    .request_id = fields.request_id,
-                    .epoch = fields.epoch,
-                    .version = fields.version},
+  outbox_.AddReply(target.client,
+                   {.flags = flags,
+                    .request_id = target.request_id,
+                    .epoch = target.epoch,
+                    .version = target.version},
                    reply.results, reply.payload);
+  if (lane.accepted.route == nullptr) return;
+  const RouteState route = lane.accepted.route->Load();
+  // The route now has the token of another allocation.
+  if (route.generation != lane.accepted.route_generation) return;
+  const uint64_t secret = wire::DeriveForwardSecret(route.GetToken());
+  AddRelayRequest(outbox_, MakeEndpointTarget(target.allocation_id, route, secret), target, flags,
+                  reply.results, reply.payload);
 }
 
 [[gnu::noinline]] void EndpointLanes::HoldReply(EndpointLane& lane, uint8_t flags,
                                                 const lane::EndpointView& reply,
                                                 bool was_returned) {
-  if (held_byte_count_ >= kMaxHeldReplyBytes) return SendByUdp(flags, reply);
+  if (held_byte_count_ >= kMaxHeldReplyBytes) return SendByUdp(lane, flags, reply);
   if (lane.held_replies == nullptr)
     lane.held_replies = std::make_unique<HeldReplies>(held_byte_count_);
   if (was_returned) {

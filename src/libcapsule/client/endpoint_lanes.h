@@ -82,6 +82,8 @@ class EndpointLanes {
     std::unique_ptr<HeldReplies> held_replies;
   };
 
+  static void FillTarget(const EndpointLane& lane, const lane::EndpointFrame& frame,
+                         ReplyTarget& target);
   static void FillForward(const EndpointLane& lane, const lane::EndpointView& view,
                           Forward& forward);
   // Null if it is gone.
@@ -100,7 +102,8 @@ class EndpointLanes {
                  bool was_returned);
   // Returns the number of replies.
   size_t WriteBacklog(EndpointLane& lane);
-  void SendByUdp(uint8_t flags, const lane::EndpointView& reply);
+  // Straight to the client, and through the lane's switch in case the client is behind a NAT.
+  void SendByUdp(const EndpointLane& lane, uint8_t flags, const lane::EndpointView& reply);
   // Follows the read of the lanes, which may have returned replies of the last round.
   void RetryIfDue(TimePoint now) {
     if (IsRetryDue(now)) [[unlikely]] {
@@ -126,10 +129,9 @@ class EndpointLanes {
   TimePoint last_retry_time_;
 };
 
-inline void EndpointLanes::FillForward(const EndpointLane& lane, const lane::EndpointView& view,
-                                       Forward& forward) {
-  const lane::EndpointFrame& frame = *view.frame;
-  ReplyTarget& target = forward.target;
+inline void EndpointLanes::FillTarget(const EndpointLane& lane, const lane::EndpointFrame& frame,
+                                      ReplyTarget& target) {
+  const Address switch_address = wire::UnpackAddress(lane.key.switch_address);
   target.client = wire::UnpackAddress(frame.client);
   target.request_id = frame.request_id;
   target.allocation_id = lane.key.allocation_id;
@@ -137,9 +139,14 @@ inline void EndpointLanes::FillForward(const EndpointLane& lane, const lane::End
   target.version = frame.version;
   target.answer_index = frame.client >> lane::kClientLaneShift;
   target.answer_generation = lane.number;
-  target.switch_ip = 0;
-  target.switch_port = 0;
+  target.switch_ip = switch_address.ip;
+  target.switch_port = switch_address.port;
   target.flags = kLaneTargetFlag;
+}
+
+inline void EndpointLanes::FillForward(const EndpointLane& lane, const lane::EndpointView& view,
+                                       Forward& forward) {
+  FillTarget(lane, *view.frame, forward.target);
   forward.tag = lane.accepted.tag;
   forward.arguments = view.arguments;
   forward.words = view.results;
