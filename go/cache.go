@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// A larger value is written in parts.
+const maxCapsuleValueBytes = 1024
+
 // CacheTables is the layout of the largest cache within WordCount words. Lower limits on the keys
 // and values give more rows. 0 selects the highest.
 type CacheTables struct {
@@ -48,18 +51,19 @@ func (c *Channel) OpenCache(allocation *Allocation) (*Cache, error) {
 	return cache, nil
 }
 
-func (c *Cache) runOperation(ctx context.Context, key string,
+func (c *Cache) runOperation(ctx context.Context, kind operationKind, key string,
 	submit func(key *C.char, keySize C.size_t, tag C.uint64_t) *C.capsule_error) (Reply, error) {
 	data, size := getBytes([]byte(key))
-	return c.channel.runOperation(ctx, c.allocation, func(tag C.uint64_t) *C.capsule_error {
-		defer runtime.KeepAlive(c)
-		return submit(data, size, tag)
-	})
+	return c.channel.runOperationInQueue(ctx, queueKey{c.allocation, kind},
+		func(tag C.uint64_t) *C.capsule_error {
+			defer runtime.KeepAlive(c)
+			return submit(data, size, tag)
+		})
 }
 
 // Get reads key from the switch or, on a miss, from the origin.
 func (c *Cache) Get(ctx context.Context, key string) (CacheRead, error) {
-	reply, err := c.runOperation(ctx, key,
+	reply, err := c.runOperation(ctx, cacheRead, key,
 		func(key *C.char, keySize C.size_t, tag C.uint64_t) *C.capsule_error {
 			return C.capsule_cache_submit_get(c.handle, c.channel.handle, key, keySize, tag)
 		})
@@ -80,8 +84,12 @@ func (c *Cache) Put(ctx context.Context, key string, value []byte, ttl time.Dura
 	if ttl%time.Millisecond != 0 {
 		ttlMs++
 	}
+	kind := otherOperation
+	if len(value) > maxCapsuleValueBytes {
+		kind = largeCacheWrite
+	}
 	data, size := getBytes(cloneSlice(value))
-	_, err := c.runOperation(ctx, key,
+	_, err := c.runOperation(ctx, kind, key,
 		func(key *C.char, keySize C.size_t, tag C.uint64_t) *C.capsule_error {
 			return C.capsule_cache_submit_put(c.handle, c.channel.handle, key, keySize, data, size,
 				C.int64_t(ttlMs), tag)
@@ -91,7 +99,7 @@ func (c *Cache) Put(ctx context.Context, key string, value []byte, ttl time.Dura
 
 // Delete fails as Put does.
 func (c *Cache) Delete(ctx context.Context, key string) error {
-	_, err := c.runOperation(ctx, key,
+	_, err := c.runOperation(ctx, otherOperation, key,
 		func(key *C.char, keySize C.size_t, tag C.uint64_t) *C.capsule_error {
 			return C.capsule_cache_submit_delete(c.handle, c.channel.handle, key, keySize, tag)
 		})
@@ -100,7 +108,7 @@ func (c *Cache) Delete(ctx context.Context, key string) error {
 
 // Invalidate must follow each direct change of key in the store. Repeat it after an error.
 func (c *Cache) Invalidate(ctx context.Context, key string) error {
-	_, err := c.runOperation(ctx, key,
+	_, err := c.runOperation(ctx, otherOperation, key,
 		func(key *C.char, keySize C.size_t, tag C.uint64_t) *C.capsule_error {
 			return C.capsule_cache_submit_invalidate(c.handle, c.channel.handle, key, keySize, tag)
 		})

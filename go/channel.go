@@ -39,9 +39,24 @@ type Reply struct {
 
 type submitFunction func(tag C.uint64_t) *C.capsule_error
 
-type operation struct {
-	ctx        context.Context
+// operationKind separates the operations that a channel can refuse while it takes others.
+type operationKind uint8
+
+const (
+	otherOperation operationKind = iota
+	cacheRead
+	largeCacheWrite
+)
+
+// queueKey names the operations that wait once the channel has refused one of them.
+type queueKey struct {
 	allocation *Allocation
+	kind       operationKind
+}
+
+type operation struct {
+	ctx context.Context
+	queueKey
 	// The adopted one when the operation was called.
 	epoch  uint32
 	submit submitFunction
@@ -119,7 +134,12 @@ func (c *Channel) Call(ctx context.Context, allocation *Allocation, program *Pro
 // runOperation calls submit on the polling thread, possibly after this method has returned.
 func (c *Channel) runOperation(ctx context.Context, allocation *Allocation,
 	submit submitFunction) (Reply, error) {
-	entry := &operation{ctx: ctx, allocation: allocation, epoch: allocation.Epoch(), submit: submit,
+	return c.runOperationInQueue(ctx, queueKey{allocation, otherOperation}, submit)
+}
+
+func (c *Channel) runOperationInQueue(ctx context.Context, key queueKey,
+	submit submitFunction) (Reply, error) {
+	entry := &operation{ctx: ctx, queueKey: key, epoch: key.allocation.Epoch(), submit: submit,
 		done: make(chan struct{})}
 	if err := c.mailbox.postItem(entry); err != nil {
 		return Reply{}, err
@@ -164,10 +184,10 @@ func (c *Channel) runLoop() {
 // submitOperations returns those for which the channel has no room. A congested switch delays no
 // operation of another.
 func (c *Channel) submitOperations(operations []*operation) (refused []*operation) {
-	congested := map[*Allocation]bool{}
+	congested := map[queueKey]bool{}
 	for _, entry := range operations {
 		err := entry.ctx.Err()
-		if err == nil && congested[entry.allocation] {
+		if err == nil && congested[entry.queueKey] {
 			refused = append(refused, entry)
 			continue
 		}
@@ -183,7 +203,7 @@ func (c *Channel) submitOperations(operations []*operation) (refused []*operatio
 		case err == nil:
 			c.pending[c.lastTag] = entry
 		case errors.Is(err, ErrResourceExhausted):
-			congested[entry.allocation] = true
+			congested[entry.queueKey] = true
 			refused = append(refused, entry)
 		default:
 			entry.complete(err)

@@ -12,7 +12,8 @@ the large values in transfer. That gave R3, B805 and B810.
 - Throttled capsules are resent in rounds, 0.5 to 32 ms apart. A fixed 0.5 ms keeps the bucket empty for the tenant's own origin.
 - An operation takes its next step as soon as its own step ends.
 - At most 256 parts of large values are in flight for an allocation, and 64 while it is heavily throttled. With a fixed 256, a
-  transfer would wait for 192 parts of the others, and expire at the origin below about 100 capsules/s.
+  transfer would wait for 192 parts of the others, and expire at the origin below about 100 capsules/s. Since
+  [B1100](bugs/B1100-B1101-waiting-uploads-block-reads.md), the limit of 256 applies to each direction.
 
 **Options that were rejected.**
 

@@ -95,7 +95,36 @@ class JobDriverTest : public testing::Test {
     }
   }
 
-  const std::vector<Step> upload_steps_ = {{64, true}, {64, true}, {1, false}};
+  // Runs a job of uploads with two steps, whose second waits for one of `connection_count`
+  // connections and takes 100 ms there. Returns the longest such wait.
+  Duration RunUploadsToStore(size_t operation_count, size_t connection_count) {
+    RecordingJob job(sent_, 1, operation_count, {{64, Transfer::kUpload}, {1}});
+    driver_.Start(job, 0);
+    std::vector<uint32_t> capsule_counts(operation_count);
+    std::vector<TimePoint> idle_times(connection_count);
+    std::multimap<TimePoint, SentCapsule> replies;
+    Duration max_wait{};
+    while (!driver_.TakeResult()) {
+      for (const SentCapsule& capsule : AdvanceTime()) {
+        TimePoint reply_time = now_;
+        if (++capsule_counts[capsule.index] > 64) {
+          TimePoint& idle_time = *std::ranges::min_element(idle_times);
+          reply_time = idle_time = std::max(idle_time, now_) + 100ms;
+        }
+        max_wait = std::max(max_wait, reply_time - now_);
+        replies.emplace(reply_time, capsule);
+      }
+      for (; !replies.empty() && replies.begin()->first <= now_; replies.erase(replies.begin())) {
+        CompleteCapsules({&replies.begin()->second, 1}, Outcome::kEndpointReplied);
+      }
+    }
+    EXPECT_EQ(job.finished_count, operation_count);
+    return max_wait;
+  }
+
+  const std::vector<Step> upload_steps_ = {{64, Transfer::kUpload}, {64, Transfer::kUpload}, {1}};
+  const std::vector<Step> download_steps_ = {
+      {1}, {64, Transfer::kDownload}, {64, Transfer::kDownload}};
   const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = 1s}).value();
   JobDriver driver_{*channel_};
   const TimePoint start_time_ = TimePoint() + 1h;
@@ -151,8 +180,8 @@ TEST_F(JobDriverTest, RefusedAndThrottledAllocationsDelayNoOther) {
   const std::vector<SentCapsule> capsules = AdvanceTime(0ms);
   ASSERT_EQ(capsules.size(), 1);
   EXPECT_EQ(capsules[0].allocation_id, 3);
-  EXPECT_TRUE(driver_.HasBacklog(1));
-  EXPECT_FALSE(driver_.HasBacklog(3));
+  EXPECT_TRUE(driver_.HasBacklog(1, Transfer::kNone));
+  EXPECT_FALSE(driver_.HasBacklog(3, Transfer::kNone));
 }
 
 TEST_F(JobDriverTest, RefusedJobIsUnavailableAfterTheTimeout) {
@@ -225,6 +254,62 @@ TEST_F(JobDriverTest, WaitingLargeValuesFailWhenTheAllocationIsSilent) {
     failed_count += absl::IsUnavailable(result->status) ? 1 : 0;
   }
   EXPECT_EQ(failed_count, 99);
+}
+
+TEST_F(JobDriverTest, UnansweredUploadsDelayNoDownload) {
+  std::vector<SentCapsule> unanswered;
+  std::deque<RecordingJob> uploads;
+  while (uploads.size() < 300)
+    driver_.Start(uploads.emplace_back(unanswered, 1, 1, upload_steps_), 0);
+  AdvanceTime();
+  EXPECT_TRUE(driver_.HasBacklog(1, Transfer::kUpload));
+  EXPECT_FALSE(driver_.HasBacklog(1, Transfer::kDownload));
+  EXPECT_FALSE(driver_.HasBacklog(1, Transfer::kNone));
+  RecordingJob download(sent_, 1, 1, download_steps_);
+  driver_.Start(download, 7);
+  const JobDriver::JobResult result = RunAtRate(1e6);
+  EXPECT_EQ(result.tag, 7);
+  EXPECT_TRUE(result.status.ok());
+  EXPECT_LT(now_ - start_time_, 10ms);
+}
+
+TEST_F(JobDriverTest, WaitingUploadsFailWhileOnlyReadsGetReplies) {
+  std::vector<SentCapsule> unanswered;
+  std::deque<RecordingJob> uploads;
+  while (uploads.size() < 100)
+    driver_.Start(uploads.emplace_back(unanswered, 1, 1, upload_steps_), 0);
+  AdvanceTime();
+  RecordingJob hits(sent_, 1, 1'000'000);
+  RecordingJob downloads(sent_, 1, 1'000'000, download_steps_);
+  driver_.Start(hits, 1);
+  driver_.Start(downloads, 2);
+  while (now_ - start_time_ < 1100ms) CompleteCapsules(AdvanceTime());
+  size_t failed_count = 0;
+  while (const auto result = driver_.TakeResult()) {
+    failed_count += result->tag == 0 && absl::IsUnavailable(result->status) ? 1 : 0;
+  }
+  // Four have sent their parts.
+  EXPECT_EQ(failed_count, 96);
+  EXPECT_GT(downloads.finished_count, 0);
+}
+
+TEST_F(JobDriverTest, UploadsUseEveryConnectionOfAStore) {
+  EXPECT_LT(RunUploadsToStore(/*operation_count=*/640, /*connection_count=*/32), 1s);
+  EXPECT_LT(now_ - start_time_, 3s);
+}
+
+TEST_F(JobDriverTest, UploadsDoNotOverloadAStore) {
+  EXPECT_LT(RunUploadsToStore(/*operation_count=*/200, /*connection_count=*/1), 1s);
+}
+
+TEST_F(JobDriverTest, DirectionsTakeTurnsAtALowRate) {
+  RecordingJob uploads(sent_, 1, 10, upload_steps_);
+  RecordingJob downloads(sent_, 1, 10, download_steps_);
+  driver_.Start(uploads, 0);
+  driver_.Start(downloads, 1);
+  EXPECT_TRUE(RunAtRate(100).status.ok());
+  EXPECT_GE(std::min(uploads.finished_count, downloads.finished_count), 8);
+  EXPECT_TRUE(RunAtRate(100).status.ok());
 }
 
 }  // namespace

@@ -279,6 +279,17 @@ TEST_P(CacheTest, GetKeepsTheCompletionsOfOtherCapsules) {
   EXPECT_EQ(channel_->Poll(std::chrono::seconds(5))[0].tag, 7);
 }
 
+TEST(CacheOperationTest, SendsNoPartAfterOneHasFailed) {
+  const auto silent_origin = Endpoint::Open(kAnyLoopbackPort).value();
+  SimulatedSwitch simulated(Cache::MakeTables(1000).value(), {silent_origin->GetAddress()});
+  Cache cache = Cache::Open(simulated.allocation()).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::milliseconds(10)}).value();
+  // With a capsule of the caller on the channel, the parts are sent one at a time.
+  ASSERT_OK(cache.SubmitInvalidation(*channel, "other", 1));
+  EXPECT_FALSE(cache.Put(*channel, "key", std::string(size_t{64} * 1024, 'v')).ok());
+  EXPECT_EQ(channel->GetCounters().submitted, 2);
+}
+
 TEST_P(CacheTest, GrowthKeepsEveryCachedKey) {
   for (int index = 0; index < 100; ++index) {
     ASSERT_OK(cache_.Put(*channel_, std::to_string(index), std::to_string(-index)));

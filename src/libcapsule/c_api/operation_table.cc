@@ -25,7 +25,9 @@ absl::Status ToSubmitStatus(bool is_submitted) {
 
 capsule_error* OperationTable::Start(uint64_t tag, AllocationId allocation_id,
                                      services::CacheOperation steps) {
-  if (driver_.HasBacklog(allocation_id)) return ToError(ToSubmitStatus(false));
+  if (driver_.HasBacklog(allocation_id, services::CacheJob::GetTransfer(steps))) {
+    return ToError(ToSubmitStatus(false));
+  }
   const uint32_t index = TakeIndex();
   Operation& operation = operations_[index];
   operation.tag = tag;

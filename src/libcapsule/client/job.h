@@ -9,12 +9,16 @@
 
 namespace capsule::client {
 
+// The direction of a large value, which its endpoint holds for a limited time.
+enum class Transfer : uint8_t { kUpload, kDownload, kNone };
+
 // The capsules of an operation that may be in flight together.
 struct Step {
   // 0 when the operation has ended.
   uint32_t capsule_count = 1;
-  // They are parts of a large value, which its endpoint holds for a limited time.
-  bool is_transfer = false;
+  // Unless it is kNone, they are parts of a large value. An operation uses only one direction, and
+  // an upload does not resume after another step.
+  Transfer transfer = Transfer::kNone;
 };
 
 // Independent operations on one allocation: a batch, or a single call. An operation is a sequence

@@ -9,9 +9,11 @@ namespace {
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(50);
 // For a capsule that waits for the channel or for other transfers.
 constexpr Duration kResubmitInterval = std::chrono::milliseconds(1);
-// The parts in flight for one allocation. A value of 64 KiB or more has 64 of them.
+// The parts in flight for one allocation and direction. A value of 64 KiB or more has 64 of them.
 constexpr uint32_t kMaxTransferWeight = 256;
 constexpr uint32_t kMaxThrottledTransferWeight = 64;
+// As many of the largest values as kMaxTransferWeight allows.
+constexpr size_t kInitialUploadCount = 4;
 // Before the higher limit applies again.
 constexpr Duration kMinUnthrottledDuration = std::chrono::milliseconds(100);
 constexpr size_t kMaxWaitingTransferCount = 256;
@@ -33,6 +35,10 @@ uint32_t AddEntry(std::vector<Entry>& entries, std::vector<uint32_t>& free_slots
 
 }  // namespace
 
+bool JobDriver::Queue::WasThrottledRecently(TimePoint now) const {
+  return now <= resume_time + kMinUnthrottledDuration;
+}
+
 void JobDriver::Start(Job& job, uint64_t tag, std::function<bool()> is_cancelled) {
   new_jobs_.push_back({.job = &job,
                        .tag = tag,
@@ -51,14 +57,18 @@ void JobDriver::Advance(TimePoint now) {
   next_advance_time_ = TimePoint::max();
   for (auto& [allocation_id, queue] : queues_) {
     if (queue.job_count == 0) continue;
-    StartTransfers(queue);
+    // While the directions share a limit, they take turns.
+    const size_t first_index = queue.last_transfer == Transfer::kUpload ? 1 : 0;
+    StartTransfers(queue, queue.transfers.at(first_index), now);
+    StartTransfers(queue, queue.transfers.at(1 - first_index), now);
     if (now < queue.resume_time) {
       next_advance_time_ = std::min(next_advance_time_, queue.resume_time);
       continue;
     }
     queue.is_channel_full =
         !SubmitCapsules(queue.throttled, now) || !SubmitCapsules(queue.unsent, now);
-    if (queue.is_channel_full || !queue.waiting_transfers.empty()) {
+    const auto is_waiting = [](const TransferQueue& entry) { return !entry.waiting_slots.empty(); };
+    if (queue.is_channel_full || std::ranges::any_of(queue.transfers, is_waiting)) {
       next_advance_time_ = std::min(next_advance_time_, now + kResubmitInterval);
     }
   }
@@ -78,13 +88,28 @@ void JobDriver::HandleCompletion(const Completion& completion, TimePoint now) {
     if (queue.backoff.IsAtMaxDelay()) queue.allows_parallel_transfers = false;
     return queue.throttled.push_back(id);
   }
-  if (completion.outcome <= Outcome::kFaulted) state.reply_time = queue.reply_time = running_time_;
-  if (!operation.step.is_transfer) {
+  if (completion.outcome <= Outcome::kFaulted) RecordReply(operation, now);
+  if (operation.step.transfer == Transfer::kNone) {
     state.window.RecordCompletion(completion.outcome, operation.submit_time, now);
-  } else if (operation.remaining_count == 1 && queue.resume_time + kMinUnthrottledDuration < now) {
+    if (operation.IsUploaded()) {
+      queue.upload_window.RecordCompletion(completion.outcome, operation.submit_time, now);
+    }
+  } else if (operation.remaining_count == 1 && !queue.WasThrottledRecently(now)) {
     queue.allows_parallel_transfers = true;
   }
   EndCapsule(id.operation_slot, &completion);
+}
+
+void JobDriver::RecordReply(const Operation& operation, TimePoint now) {
+  JobState& state = jobs_[operation.job_slot];
+  Queue& queue = *state.queue;
+  state.reply_time = running_time_;
+  if (queue.is_channel_full || queue.WasThrottledRecently(now)) {
+    // All capsules of the allocation then take turns.
+    for (TransferQueue& transfers : queue.transfers) transfers.reply_time = running_time_;
+  } else if (operation.transfer != Transfer::kNone) {
+    queue.GetTransfers(operation.transfer).reply_time = running_time_;
+  }
 }
 
 std::optional<JobDriver::JobResult> JobDriver::TakeResult() {
@@ -101,11 +126,14 @@ std::optional<TimePoint> JobDriver::GetNextDeadline() const {
   return deadline == TimePoint::max() ? std::nullopt : std::optional(deadline);
 }
 
-bool JobDriver::HasBacklog(AllocationId allocation_id) const {
+bool JobDriver::HasBacklog(AllocationId allocation_id, Transfer transfer) const {
   const auto entry = queues_.find(allocation_id);
   if (entry == queues_.end() || entry->second.job_count == 0) return false;
-  return entry->second.is_channel_full ||
-         entry->second.waiting_transfers.size() >= kMaxWaitingTransferCount;
+  const Queue& queue = entry->second;
+  return queue.is_channel_full ||
+         (transfer != Transfer::kNone &&
+          queue.transfers.at(static_cast<size_t>(transfer)).waiting_slots.size() >=
+              kMaxWaitingTransferCount);
 }
 
 absl::Status JobDriver::Run(Job& job, absl::FunctionRef<void()> check_interrupt) {
@@ -133,6 +161,9 @@ void JobDriver::AddJob(JobState state) {
   Queue& queue = queues_[state.job->allocation_id()];
   if (queue.job_count++ == 0) {
     queue.backoff = {};
+    queue.max_uploaded_weight = 0;
+    queue.upload_window = state.window;
+    queue.upload_window.LimitSize(kInitialUploadCount);
     queue.resume_time = {};
     queue.allows_parallel_transfers = false;
   }
@@ -164,13 +195,23 @@ void JobDriver::StartOperations(uint32_t job_slot) {
 
 void JobDriver::QueueStep(uint32_t slot, Step step) {
   Operation& operation = operations_[slot];
+  JobState& state = jobs_[operation.job_slot];
+  Queue& queue = *state.queue;
+  if (operation.step.transfer == Transfer::kUpload && step.transfer == Transfer::kNone) {
+    uint32_t& uploaded_weight = queue.GetTransfers(Transfer::kUpload).uploaded_weight;
+    uploaded_weight += operation.transfer_weight;
+    queue.max_uploaded_weight = std::max(queue.max_uploaded_weight, uploaded_weight);
+  }
   operation.step = step;
   operation.remaining_count = step.capsule_count;
-  if (!step.is_transfer || operation.transfer_weight > 0) return QueueCapsules(slot);
-  JobState& state = jobs_[operation.job_slot];
+  if (step.transfer == Transfer::kNone || operation.transfer_weight > 0) return QueueCapsules(slot);
+  operation.transfer = step.transfer;
+  const uint32_t uploaded_weight =
+      step.transfer == Transfer::kUpload ? queue.max_uploaded_weight : 0;
   // Each operation that waits holds its value in memory, here or at the endpoint.
-  state.window.LimitSize(2 * kMaxTransferWeight / step.capsule_count);
-  state.queue->waiting_transfers.push_back(slot);
+  state.window.LimitSize((kMaxTransferWeight + std::max(kMaxTransferWeight, uploaded_weight)) /
+                         step.capsule_count);
+  queue.GetTransfers(step.transfer).waiting_slots.push_back(slot);
 }
 
 void JobDriver::QueueCapsules(uint32_t slot) {
@@ -181,20 +222,34 @@ void JobDriver::QueueCapsules(uint32_t slot) {
   }
 }
 
-void JobDriver::StartTransfers(Queue& queue) {
+bool JobDriver::HasRoomForTransfer(Queue& queue, const Operation& operation, TimePoint now) {
+  const TransferQueue& transfers = queue.GetTransfers(operation.transfer);
+  uint32_t used_weight = transfers.weight;
+  if (!queue.allows_parallel_transfers && queue.WasThrottledRecently(now)) {
+    // At a low rate, the parts of the other direction could delay a transfer until it expires.
+    used_weight = queue.transfers[0].weight + queue.transfers[1].weight;
+  } else if (transfers.operation_count < queue.upload_window.size()) {
+    used_weight -= transfers.uploaded_weight;
+  }
   const uint32_t max_weight =
       queue.allows_parallel_transfers ? kMaxTransferWeight : kMaxThrottledTransferWeight;
-  while (!queue.waiting_transfers.empty()) {
-    const uint32_t slot = queue.waiting_transfers.front();
+  return used_weight == 0 || used_weight + operation.step.capsule_count <= max_weight;
+}
+
+void JobDriver::StartTransfers(Queue& queue, TransferQueue& transfers, TimePoint now) {
+  while (!transfers.waiting_slots.empty()) {
+    const uint32_t slot = transfers.waiting_slots.front();
     Operation& operation = operations_[slot];
     const uint32_t weight = operation.step.capsule_count;
-    if (queue.transfer_weight == 0 || queue.transfer_weight + weight <= max_weight) {
-      queue.waiting_transfers.pop_front();
-      queue.transfer_weight += weight;
+    if (HasRoomForTransfer(queue, operation, now)) {
+      transfers.waiting_slots.pop_front();
+      transfers.weight += weight;
+      ++transfers.operation_count;
+      queue.last_transfer = operation.transfer;
       operation.transfer_weight = weight;
       QueueCapsules(slot);
     } else if (HasFailed(jobs_[operation.job_slot]) || HasTimedOut(operation)) {
-      queue.waiting_transfers.pop_front();
+      transfers.waiting_slots.pop_front();
       const Completion completion = {.outcome = Outcome::kUnavailable};
       for (uint32_t count = 0; count < weight; ++count) EndCapsule(slot, &completion);
     } else {
@@ -246,8 +301,14 @@ void JobDriver::EndCapsule(uint32_t slot, const Completion* completion) {
 }
 
 void JobDriver::EndOperation(uint32_t slot) {
-  const uint32_t job_slot = operations_[slot].job_slot;
-  jobs_[job_slot].queue->transfer_weight -= operations_[slot].transfer_weight;
+  const Operation& operation = operations_[slot];
+  const uint32_t job_slot = operation.job_slot;
+  if (operation.transfer_weight > 0) {
+    TransferQueue& transfers = jobs_[job_slot].queue->GetTransfers(operation.transfer);
+    transfers.weight -= operation.transfer_weight;
+    if (operation.IsUploaded()) transfers.uploaded_weight -= operation.transfer_weight;
+    --transfers.operation_count;
+  }
   --jobs_[job_slot].active_count;
   free_operation_slots_.push_back(slot);
   StartOperations(job_slot);
@@ -256,9 +317,10 @@ void JobDriver::EndOperation(uint32_t slot) {
 bool JobDriver::HasTimedOut(const Operation& operation) const {
   const JobState& state = jobs_[operation.job_slot];
   // Large values take turns, so the replies to the others are progress too.
-  const bool is_large = operation.step.is_transfer || operation.transfer_weight > 0;
   const Duration reply_time =
-      is_large ? std::max(state.reply_time, state.queue->reply_time) : state.reply_time;
+      operation.transfer == Transfer::kNone
+          ? state.reply_time
+          : std::max(state.reply_time, state.queue->GetTransfers(operation.transfer).reply_time);
   return running_time_ - reply_time >= channel_.GetTimeout();
 }
 

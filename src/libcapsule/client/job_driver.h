@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -18,8 +19,8 @@ namespace capsule::client {
 //
 // A capsule that the channel refuses or the switch throttles is sent again, until its job has had
 // no reply for the channel's timeout. It then completes as kUnavailable or kThrottled. A job has a
-// BatchWindow of operations in progress. Only a few large values are transferred at once, and the
-// others wait for as long as the allocation replies.
+// BatchWindow of operations in progress. Only a few large values are transferred at once in each
+// direction, and the others wait for as long as those get replies.
 //
 // The owner polls the channel, passes each completion to HandleCompletion, and calls Advance before
 // and after that. Not thread-safe. The methods of a job may call only Start.
@@ -48,8 +49,8 @@ class JobDriver {
   TimePoint next_advance_time() const { return next_advance_time_; }
   // When the channel needs a poll or the driver an Advance. Absent if neither has work.
   std::optional<TimePoint> GetNextDeadline() const;
-  // Whether a caller that can wait should do so before it starts another job.
-  bool HasBacklog(AllocationId allocation_id) const;
+  // Whether a caller that can wait should do so before it starts a job that may need `transfer`.
+  bool HasBacklog(AllocationId allocation_id, Transfer transfer) const;
 
   // Runs `job` to its end, on a channel without other capsules. Calls `check_interrupt` about every
   // 50 ms. If that throws, the driver and the channel may only be destroyed.
@@ -60,19 +61,39 @@ class JobDriver {
     uint32_t operation_slot = 0;
     uint32_t capsule_index = 0;
   };
+  // Of one direction. Uploads can wait for a silent switch or a slow store while downloads succeed.
+  struct TransferQueue {
+    // The slots of the operations whose transfer has not begun.
+    std::deque<uint32_t> waiting_slots;
+    // The sum for the operations whose transfer has begun, and for those of them that have left the
+    // path: the uploads in their last step, which wait for the endpoint.
+    uint32_t weight = 0;
+    uint32_t uploaded_weight = 0;
+    // The number of the former.
+    uint32_t operation_count = 0;
+    // On the running clock: of the last reply for which the waiting operations had to wait.
+    Duration reply_time{};
+  };
   struct Queue {
+    TransferQueue& GetTransfers(Transfer transfer) {
+      return transfers.at(static_cast<size_t>(transfer));
+    }
+    bool WasThrottledRecently(TimePoint now) const;
+
     // Sent first, from `resume_time` on. No capsule is sent before that.
     std::deque<CapsuleId> throttled;
     std::deque<CapsuleId> unsent;
-    // The slots of the operations whose transfer has not begun.
-    std::deque<uint32_t> waiting_transfers;
+    // Indexed by Transfer.
+    std::array<TransferQueue, 2> transfers;
+    // Of the operation that began its transfer last.
+    Transfer last_transfer = Transfer::kNone;
+    // Uploads that wait for the endpoint make room for others, up to this many in all.
+    BatchWindow upload_window{Duration()};
+    // The highest TransferQueue::uploaded_weight since the queue was idle.
+    uint32_t max_uploaded_weight = 0;
     ThrottleBackoff backoff;
     TimePoint resume_time;
-    // On the running clock.
-    Duration reply_time{};
     size_t job_count = 0;
-    // The sum for its operations.
-    uint32_t transfer_weight = 0;
     // The rate limit lets several transfers proceed before any expires.
     bool allows_parallel_transfers = false;
     bool is_channel_full = false;
@@ -90,6 +111,8 @@ class JobDriver {
     size_t active_count = 0;
   };
   struct Operation {
+    bool IsUploaded() const { return transfer == Transfer::kUpload && step.transfer != transfer; }
+
     uint32_t job_slot = 0;
     size_t index = 0;
     Step step{};
@@ -97,6 +120,8 @@ class JobDriver {
     uint32_t remaining_count = 0;
     // The size of its first transfer step, from the beginning of that to the operation's end.
     uint32_t transfer_weight = 0;
+    // Of that step, from the moment at which it is queued.
+    Transfer transfer = Transfer::kNone;
     TimePoint submit_time{};
   };
 
@@ -106,7 +131,9 @@ class JobDriver {
   void StartOperations(uint32_t job_slot);
   void QueueStep(uint32_t slot, Step step);
   void QueueCapsules(uint32_t slot);
-  void StartTransfers(Queue& queue);
+  void StartTransfers(Queue& queue, TransferQueue& transfers, TimePoint now);
+  static bool HasRoomForTransfer(Queue& queue, const Operation& operation, TimePoint now);
+  void RecordReply(const Operation& operation, TimePoint now);
   // Returns false if the channel is full.
   bool SubmitCapsules(std::deque<CapsuleId>& capsules, TimePoint now);
   // Without `completion`, drops the capsule of a job that has failed.

@@ -27,6 +27,9 @@ class CacheJob final : public client::Job {
   absl::StatusOr<client::Step> HandleCompletion(const Completion& completion) override;
   bool IsThrottled(size_t index, const Completion& completion) const override;
 
+  // The transfer that `operation` may need, for client::JobDriver::HasBacklog.
+  static client::Transfer GetTransfer(const CacheOperation& operation);
+
  private:
   static client::Step GetStep(const CacheOperation& operation);
 

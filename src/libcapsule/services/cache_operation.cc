@@ -74,8 +74,9 @@ void CacheOperation::Run(Channel& channel) {
         continue;
       }
       if (!is_throttled) throttled_duration = {};
-      HandleCompletion(completion);
-      ++index;
+      // A failure decides the step, and each further capsule could wait for another timeout.
+      const uint32_t end_index = completion.IsOk() || is_throttled ? index + 1 : count;
+      for (; index < end_index; ++index) HandleCompletion(completion);
     }
   }
 }
@@ -109,8 +110,13 @@ bool CacheJob::IsThrottled(size_t index, const Completion& completion) const {
   return operations_.at(index).steps_->IsThrottled(completion);
 }
 
+client::Transfer CacheJob::GetTransfer(const CacheOperation& operation) {
+  return operation.steps_->GetTransfer();
+}
+
 client::Step CacheJob::GetStep(const CacheOperation& operation) {
-  return {operation.GetCapsuleCount(), operation.steps_->IsTransferring()};
+  return {operation.GetCapsuleCount(),
+          operation.steps_->IsTransferring() ? GetTransfer(operation) : client::Transfer::kNone};
 }
 
 }  // namespace capsule::services

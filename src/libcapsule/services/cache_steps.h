@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/job.h"
 #include "services/cache_chunks.h"
 #include "services/cache_protocol.h"
 
@@ -24,6 +25,8 @@ class CacheSteps {
   bool IsThrottled(const Completion& completion) const;
   // Whether the capsules of the current step are parts of a large value.
   virtual bool IsTransferring() const = 0;
+  // The transfer that this or a later step may be part of.
+  virtual client::Transfer GetTransfer() const = 0;
   const absl::StatusOr<CacheRead>& result() const { return result_; }
 
  protected:
@@ -88,6 +91,7 @@ class ReadSteps final : public CacheSteps {
 
   CacheCapsule MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const override;
   bool IsTransferring() const override { return step_ == Step::kDownload; }
+  client::Transfer GetTransfer() const override { return client::Transfer::kDownload; }
 
  private:
   enum class Step : uint8_t { kReadHead, kReadChunks, kRefetch, kDownload };
@@ -117,6 +121,9 @@ class WriteSteps final : public CacheSteps {
 
   CacheCapsule MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const override;
   bool IsTransferring() const override { return upload_.has_value(); }
+  client::Transfer GetTransfer() const override {
+    return upload_ ? client::Transfer::kUpload : client::Transfer::kNone;
+  }
 
  private:
   void RecordCompletion(const Completion& completion) override;

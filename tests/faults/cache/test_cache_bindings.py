@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from harness import check_promise, start_fleet, try_call
+from harness import check_promise, known_bug, start_fleet, try_call
 from harness.go_programs import build_go_program
 
 import capsule
@@ -149,3 +149,80 @@ def test_batch_of_slow_reads_outlasts_burst():
         values, error = try_call(capsule.Cache(allocation, timeout=TIMEOUT_S).get_many, items)
     check_promise(error is None, f"get_many failed: {error}")
     assert values == list(items.values())
+
+
+# Reads while 400 large writes wait for a store that never returns.
+GO_BLOCKED_WRITES_SOURCE = """
+package main
+
+import (
+    "capsule"
+    "context"
+    "strconv"
+    "time"
+)
+
+type blockedStore struct{ writes chan string }
+
+func (blockedStore) Read(string) (capsule.Item, bool, error) {
+    return capsule.Item{Value: make([]byte, 2000)}, true, nil
+}
+func (s blockedStore) Write(key string, _ capsule.Item) error { s.writes <- key; select {} }
+func (blockedStore) Delete(string) error                      { return nil }
+
+func requireValue[T any](value T, err error) T {
+    if err != nil {
+        panic(err)
+    }
+    return value
+}
+
+func main() {
+    ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+    defer cancel()
+    client := requireValue(capsule.Connect(capsule.ClientOptions{Timeout: time.Minute}))
+    server := requireValue(capsule.StartCacheServer("127.0.0.1:0"))
+    allocation := requireValue(client.CreateAllocation(ctx, capsule.Spec{
+        Layout: capsule.CacheTables{WordCount: 10000}, Endpoints: []string{server.Address()}}))
+    store := blockedStore{make(chan string, 400)}
+    requireValue(0, server.Serve(ctx, allocation, store))
+    channel := requireValue(capsule.OpenChannel(capsule.ChannelOptions{Timeout: time.Hour}))
+    cache := requireValue(channel.OpenCache(allocation))
+    for index := 0; index < 400; index++ {
+        go cache.Put(context.Background(), strconv.Itoa(index), make([]byte, 1<<16), 0)
+    }
+    <-store.writes
+    for index := 0; index < 100; index++ {
+        requireValue(cache.Get(ctx, "other"))
+    }
+}
+"""
+
+
+def test_go_reads_while_large_writes_wait():
+    program = build_go_program(GO_BLOCKED_WRITES_SOURCE)
+    environment = os.environ | {"CAPSULE_PROFILE": start_fleet(1, allocator_count=1).profile}
+    result = subprocess.run([program], env=environment, capture_output=True, text=True)
+    check_promise(result.returncode == 0, f"a read failed: {result.stderr[:300]}")
+
+
+@known_bug("B1102")
+def test_cancelled_writes_leave_room_for_a_large_read():
+    client = start_fleet(1, allocator_count=1).connect_client(timeout=60)
+
+    async def cancel_writes(cache):
+        for _ in range(4000):
+            write = asyncio.create_task(cache.put("cancelled", bytes(1 << 20)))
+            # In these two turns of the loop, the write starts and sends its first parts.
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+            write.cancel()
+            await cache.get("large")
+
+    with capsule.CacheServer() as server:
+        tables = capsule.Cache.make_tables(10_000)
+        allocation = client.create_allocation(tables, endpoints=[server.address])
+        server.serve(allocation, {b"large": bytes(2000)})
+        _, error = try_call(asyncio.run, cancel_writes(aio.Cache(allocation, timeout=600)))
+    assert error is None or "is transferring" in str(error), error
+    check_promise(error is None, f"the read failed: {error}")

@@ -1,0 +1,20 @@
+# B1100, B1101: large writes that waited made reads fail, and failed late themselves
+
+**Found by** a tester of the clients, as regressions of the [job driver](../job-driver.md).
+
+**Symptom.** Eight writes of 64 KiB waited for a silent switch or a slow store. Reads of other keys over 1 KiB on that channel then failed after the
+timeout, and in Go a hit took 4 s behind 600 such writes. Only four reached a store with 32 connections at once (B1100). With a dead origin
+and a switch that answered hits, the last of 100 writes failed after 28 timeouts (B1101).
+
+**Cause.** Uploads and downloads shared one queue and one limit, and an upload counted against it until its store call had ended. C refused every
+operation while 256 transfers waited. Any reply for the allocation counted as progress of the waiting transfers.
+
+**Fix.** Each direction has its own queue, limit and time of progress. They share those only while the allocation is heavily throttled, when one could make
+the other's transfer expire. C and Go refuse only the operations that may need the full queue. An upload that waits for the store makes room for the
+next, within a `BatchWindow` that starts at four and follows the store's latency. Without that window, a thousand concurrent calls would overload a slow store.
+
+**Tests.** `JobDriverTest.UnansweredUploadsDelayNoDownload`, `WaitingUploadsFailWhileOnlyReadsGetReplies`, `UploadsUseEveryConnectionOfAStore`,
+`UploadsDoNotOverloadAStore`, `DirectionsTakeTurnsAtALowRate` and `test_go_reads_while_large_writes_wait`.
+
+**Cost.** A channel can have twice as many parts in flight, and as many large writes in the store as small ones. The window grows only with completions,
+so four writes that hang in the store still hold up further large writes for one timeout. In C and Go a small read waits behind 256 large reads, because its size is unknown.
