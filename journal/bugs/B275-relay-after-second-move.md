@@ -10,3 +10,5 @@ those then followed no change of the access for up to 5 s, which is worse than a
 **Remaining.** A first switch that cannot reach an upgraded current one stops relaying, because it would miss a revocation.
 Passing renewals through the second switch was not tried.
 `test_first_switch_relays_replies_although_the_third_renews_no_lease` is the expected failure.
+
+**Rejected from reading.** A second relay through the handle's current switch would pass that test, but not a NAT that admits only the addresses to which the channel has sent.

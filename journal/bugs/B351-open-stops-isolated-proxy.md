@@ -17,3 +17,6 @@ the fix. The cases `serve` and `drain`, a change that the proxy misses, are the 
 
 **Since [only the switch decides](U1-switch-decides-flows.md),** the pool has a version of its own, and the case `serve` passes. A proxy that has missed a change of the
 servers still waits, because an answer names an index and not an address. A server that goes down or comes up is now such a change.
+
+**Considered, from reading.** The free byte of the completion word could hold the sum of the removal counts, but it wraps, and a server that goes down changes it. A version and an address
+for each index would do, but take 128 more words in every balancer, and a second way for a proxy to trust an answer.

@@ -18,6 +18,12 @@ An endpoint that has missed several rotations answers with its report, and gets 
 The servers of a UDP balancer are endpoints too, so a notice needs a lane or an earlier request of an endpoint at that switch. It costs a datagram for each endpoint and rotation,
 and up to ten a second while a process uses a replaced token.
 
+An endpoint built with release 0.3.0 got 41 notices in two runs and delivered none: it holds a forward until the switch answers a clock query, and stream 0 gets no answer.
+A new endpoint also worked with switches of 0.3.0, which reject a report by token ID and send no notice.
+
+**Still open.** A switch that has sent the endpoint no forward since a move or a new epoch cannot tell it from a plain server, and sends no notice.
+`test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move` is the expected failure. An endpoint could report to each new switch, but it reads its handle only for a forward.
+
 **Limit.** An endpoint that has the new token refuses a bypass with only the replaced one, whose deadline it does not know.
 
 **Rejected.** The replaced secrets in each record: there are up to 256, and a bypass has room for one. The new secret in the answer to a

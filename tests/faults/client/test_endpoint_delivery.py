@@ -7,6 +7,7 @@ from cache.test_cache_fencing import crash_switch
 from harness import (
     add_filter_rules,
     check_promise,
+    known_bug,
     run_in_background,
     run_shell,
     start_fleet,
@@ -89,6 +90,16 @@ def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handl
     )
     if has_forward:
         cache.put("key", "value")
+    check_read_without_the_switch(cache)
+
+
+@known_bug("B372", is_deterministic=False)
+def test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move():
+    _, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    cache = open_cache_with_value(allocation)
+    client.move_allocation(allocation, allocation.info.switch_id % 3 + 1)
+    cut_off_from_allocators(origin)
+    client.rotate_token(allocation, 60)
     check_read_without_the_switch(cache)
 
 
