@@ -1,6 +1,9 @@
 // The blocks that a returning switch keeps for its lost allocations.
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
+#include <random>
+
 #include "allocator/fleet_fixture.h"
 #include "allocator_limits/limits.h"
 
@@ -217,6 +220,64 @@ TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentThatFits) {
   fleet.CrashSwitches({1});
 
   EXPECT_EQ(fleet.CountLost(), 0);
+}
+
+// `row_count` and `array_count`. The first allocation is deleted after the third create, so the
+// layouts are not those that an empty switch would give.
+using Shapes = std::vector<std::pair<uint32_t, uint32_t>>;
+
+// Fills each of `switch_count` switches with as many of `shapes` as fit, and crashes them beside as
+// many empty ones.
+int64_t CountLostBesideEmptySwitches(uint32_t switch_count, const Shapes& shapes) {
+  ReservationFleet fleet({.switches_per_cell = 2 * switch_count + 1});
+  std::vector<SwitchId> switch_ids(2 * switch_count + 1);
+  std::iota(switch_ids.begin(), switch_ids.end(), 1);
+  fleet.KeepOnlyAsVoters(switch_ids);
+  const auto add_switch = [&fleet](SwitchId switch_id) {
+    proto::LedgerRequest addition =
+        MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, switch_id);
+    addition.mutable_change_switch()->set_skip_fill(true);
+    EXPECT_OK(GetStatus(fleet.Run(addition)));
+  };
+  switch_ids.resize(switch_count);
+  for (const SwitchId switch_id : switch_ids) {
+    add_switch(switch_id);
+    std::vector<proto::LedgerResponse> responses;
+    for (const auto& [row_count, array_count] : shapes) {
+      proto::LedgerRequest create = MakeCreate(row_count, array_count);
+      // Each switch has its own rack.
+      auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks();
+      racks.add_allowed_racks(switch_id - 1);
+      for (uint32_t index = 0; index < switch_count; ++index)
+        racks.add_allowed_racks(switch_count + index);
+      responses.push_back(fleet.Run(create));
+      if (responses.size() == 3) fleet.RunChange(MakeDelete(responses[0].change().allocation()));
+    }
+  }
+  for (const SwitchId switch_id : switch_ids) add_switch(switch_count + switch_id);
+
+  fleet.CrashSwitches(switch_ids);
+
+  return fleet.CountLost();
+}
+
+TEST(LostReservationTest, AllocationsThatFilledASwitchKeepTheirStagesOnAnEmptyOne) {
+  const Shapes shapes = {{32768, 5}, {32768, 10}, {49152, 2},  {49152, 2}, {16384, 2},
+                         {8192, 2},  {24576, 2},  {16384, 15}, {49152, 5}, {16384, 10}};
+  for (const uint32_t switch_count : {1, 2})
+    EXPECT_EQ(CountLostBesideEmptySwitches(switch_count, shapes), 0) << switch_count;
+}
+
+TEST(LostReservationTest, RandomAllocationsThatFilledSwitchesFitAsManyEmptyOnes) {
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    Shapes shapes(40);
+    for (auto& [row_count, array_count] : shapes) {
+      row_count = 1 + random() % (kStageWords / 2);
+      array_count = 1 + random() % 12;
+    }
+    EXPECT_EQ(CountLostBesideEmptySwitches(1 + seed % 2, shapes), 0) << "seed " << seed;
+  }
 }
 
 // The expected failure of the known issue B368.

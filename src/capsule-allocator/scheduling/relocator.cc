@@ -193,8 +193,8 @@ absl::Status Relocator::RelocateToFreeMemory(const Record& record,
         const placement::Move move,
         placement::PlanMove(state_.memory(), record.primary().host().switch_id(), record.id(),
                             demand.racks, std::nullopt));
-    TakeSwitch(record,
-               ReviseChoice(context_, state_, record, demand, {move.destination, move.layout}));
+    TakeSwitch(record, ReviseChoice(context_, state_, record, demand,
+                                    {move.destination, move.layout}, /*may_search=*/true));
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
@@ -202,7 +202,7 @@ absl::Status Relocator::RelocateToFreeMemory(const Record& record,
   const bool has_time =
       state_.allocations().unplaced_ids().size() <= placement::kMaxAssignedCount ||
       !slice_.IsOver();
-  TakeSwitch(record, has_time ? ReviseChoice(context_, state_, record, demand, plan) : plan);
+  TakeSwitch(record, ReviseChoice(context_, state_, record, demand, plan, has_time));
   return absl::OkStatus();
 }
 
