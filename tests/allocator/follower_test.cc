@@ -119,6 +119,17 @@ TEST_F(FollowerTest, ATakeoverWithASilentWatchReadsTheLedger) {
   EXPECT_GT(FailOver(), 0);
 }
 
+// B1122. A replica that has just restarted watches another member, which may stop with the leader.
+TEST_F(FollowerTest, ATakeoverDoesNotWaitForAWatchThatHasLongMissedTheLastHead) {
+  const uint32_t leader_id = *fleet_.FindLeader();
+  fleet_.SilenceWatches();
+  fleet_.Create(1000);
+  const uint64_t election_count = fleet_.event_counts["leader_elected"];
+  fleet_.GetReplica(leader_id).is_paused = true;
+  const auto has_successor = [&] { return fleet_.event_counts["leader_elected"] > election_count; };
+  EXPECT_TRUE(fleet_.RunUntil(has_successor, kElectionTimeout + kRankOneDelay + milliseconds(120)));
+}
+
 // Changes the first transaction that writes an allocation.
 class DamagedWatchTest : public FollowerTest,
                          public testing::WithParamInterface<bool (*)(StoreResult&)> {};

@@ -18,6 +18,8 @@ constexpr Duration kWatchRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kReadRetryDelay = std::chrono::seconds(1);
 // etcd resumes a watch that is behind every 100 ms.
 constexpr Duration kCatchUpTimeout = std::chrono::milliseconds(250);
+// After an election. The store's own failover can delay a commit until just before it.
+constexpr Duration kMinCatchUpTimeout = std::chrono::milliseconds(30);
 // A leader publishes its changes at every tick.
 constexpr Duration kRecentChangeLifetime = std::chrono::milliseconds(500);
 
@@ -192,7 +194,9 @@ absl::Status Follower::ApplyWrites(Writes writes) {
 void Follower::BeginTerm(const proto::LedgerHead& head) {
   ledger_.BeginTerm(head);
   status_ = absl::OkStatus();
-  catch_up_deadline_ = context_.now + kCatchUpTimeout;
+  // The watch has had since then for the last head. Its member may have stopped with the leader.
+  catch_up_deadline_ =
+      std::max(context_.head_observation_time + kCatchUpTimeout, context_.now + kMinCatchUpTimeout);
   if (phase_ == Phase::kWatching) ApplyCampaign();
   if (phase_ == Phase::kOutdated) StartRead();
 }

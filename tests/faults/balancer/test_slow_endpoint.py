@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import (
     check_promise,
     known_bug,
@@ -22,6 +23,8 @@ miss:
 """
 
 
+# An endpoint that waits 50 ms for a core at the start counts as dead, and then gets a flood.
+@pytest.mark.own_cores
 def test_slow_endpoint_slows_down_a_program_that_may_also_reply():
     fleet, address = start_fleet(1), "127.0.0.1:9000"
     client = fleet.connect_client()

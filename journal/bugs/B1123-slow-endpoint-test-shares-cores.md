@@ -1,0 +1,8 @@
+# B1123: a test of a slow endpoint needed its endpoint to get a core within 50 ms
+
+**Found by** a repeat with 13 tests on four cores: in `test_slow_endpoint_slows_down_a_program_that_may_also_reply`, 202 of 2,000 forwards timed out.
+
+**Cause.** Until a channel has measured an endpoint's rate, 50 ms of silence mean that it is dead, and the credits double (docs/client.md). Stopping the endpoint for 80 ms
+within the first 15 ms of the burst caused 80 to 332 timeouts. A stop of 40 ms caused none, nor did one of 300 ms later on.
+
+**Fix.** The test gets cores of its own, as the two other tests of that endpoint have. Its workload and assertions are unchanged.
