@@ -8,6 +8,9 @@
 namespace capsule::allocator {
 namespace {
 
+// With more, each change would cost the switch enough time to lengthen its backlog further.
+constexpr size_t kMaxRepeatedChangeCount = 16;
+
 // A mismatch between two builds costs a complete Configure, so this need not be portable.
 uint64_t HashBytes(std::string_view bytes) {
   return bytes.empty() ? 0 : std::hash<std::string_view>()(bytes);
@@ -72,7 +75,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat, bool coun
                          progress_.report_number < heartbeat.report_number();
   if (is_behind && counts_lag) ++progress_.lagging_heartbeat_count;
   route_.HandleHeartbeat(context_->now, progress_.lagging_heartbeat_count);
-  if (is_behind && context_->now - send_time_ >= kMinSwitchResendInterval) {
+  if (is_behind && context_->now >= resend_time_) {
     is_resend_due_ = true;
     ScheduleFlush();
   }
@@ -87,6 +90,9 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   if (report.sequence() > progress_.confirmed_sequence ||
       report.sequence() >= progress_.last_change_sequence) {
     progress_.lagging_heartbeat_count = 0;
+  }
+  if (report.sequence() > progress_.confirmed_sequence && HasLongBacklog()) {
+    resend_time_ = context_->now + kMinSwitchResendInterval;
   }
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
@@ -108,8 +114,12 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   // Never 0, which a switch without a Configure reports.
   const uint64_t digest = (progress_.placement_digest + membership_digest_) | 1;
   const bool is_complete = is_first && progress_.reported_digest != digest;
-  is_resend_due_ = false;
-  send_time_ = context_->now;
+  const bool repeats_changes =
+      std::exchange(is_resend_due_, false) || is_first || !HasLongBacklog();
+  const uint64_t base_sequence =
+      repeats_changes ? progress_.confirmed_sequence : progress_.sent_sequence;
+  if (base_sequence == progress_.confirmed_sequence)
+    resend_time_ = context_->now + kMinSwitchResendInterval;
   progress_.sent_sequence = head.sequence();
 
   proto::NodeMessage message;
@@ -120,7 +130,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_unix_time_ms(context_->GetSteadyTimeMs());
   configure.set_complete(is_complete);
   configure.set_digest(digest);
-  configure.set_base_sequence(progress_.confirmed_sequence);
+  configure.set_base_sequence(base_sequence);
   // An unknown field is serialized as it is, so the receiver finds it in the field of that number.
   auto& fields = *configure.GetReflection()->MutableUnknownFields(&configure);
   if (is_first ? is_complete : !HasConfirmedMembership()) {
@@ -133,6 +143,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
     for (const AllocationId id : ListPlacedIds()) add_placement(progress_.placements.at(id));
   } else if (!is_first) {
     for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
+      if (!repeats_changes && sequence <= base_sequence) continue;
       if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
         add_placement(entry->second);
       } else {
@@ -194,6 +205,10 @@ bool SwitchSession::IsSendDue() const {
                                       : progress_.sent_sequence < progress_.last_change_sequence;
   return has_heartbeat_ && record_.state() != proto::SWITCH_STATE_JOINING &&
          !record_.has_cold_start_sequence() && (has_unsent_changes || is_resend_due_);
+}
+
+bool SwitchSession::HasLongBacklog() const {
+  return progress_.unconfirmed_changes.size() > kMaxRepeatedChangeCount;
 }
 
 void SwitchSession::ScheduleFlush() {

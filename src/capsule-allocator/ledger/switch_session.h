@@ -1,6 +1,7 @@
 // The committed state that one switch must reach, and how far it has got. The session sends a
 // complete Configure first, or an empty one if the switch's digest shows that it is current, and
-// deltas after the switch has confirmed that. Heartbeats drive resends.
+// deltas after the switch has confirmed that. A delta repeats the unconfirmed changes while they
+// are few. Heartbeats drive resends, which repeat all.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -87,6 +88,7 @@ class SwitchSession {
   };
 
   bool IsSendDue() const;
+  bool HasLongBacklog() const;
   void RecordChange(AllocationId id, uint64_t sequence);
   void ScheduleFlush();
   // In ascending order.
@@ -104,7 +106,8 @@ class SwitchSession {
   bool has_heartbeat_ = false;
   bool is_resend_due_ = false;
   bool is_flush_scheduled_ = false;
-  TimePoint send_time_;
+  // No resend is due before it.
+  TimePoint resend_time_;
 };
 
 }  // namespace capsule::allocator
