@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/load_balancer.h"
+#include "client/program_callback.h"
 #include "client_limits/limits.h"
 #include "services/pool_state.h"
 #include "services/stored_pool.h"
@@ -62,12 +63,13 @@ void ReplacePool(const Allocation& allocation, const Pool& pool, TimePoint deadl
   stored_pool.version = spec.metadata_version + 1;
   const absl::StatusOr<AllocationUpdate> update = MakePoolUpdate(spec, stored_pool);
   if (!update.ok()) return callback(update.status());
-  allocation.RequestUpdate(*update, [=](const absl::Status& status) {
+  const auto handle_result = [=](const absl::Status& status) {
     if (!absl::IsAborted(status) || Clock::now() >= deadline) return callback(status);
     // Fetches the conflicting record, in case the watch is late.
     allocation.ConfirmRecord(Clock::now());
     ReplacePool(allocation, pool, deadline, callback);
-  });
+  };
+  allocation.RequestUpdate(*update, client::LibraryCallback<absl::Status>{handle_result});
 }
 
 }  // namespace
