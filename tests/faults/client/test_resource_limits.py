@@ -195,8 +195,9 @@ def test_program_recovers_from_each_failed_acquisition(binding):
         output = run_in_background(process.stdout.readline).result(timeout=60).split()
         check_promise(output, f"the program has ended with call {call_count} failing")
         assert output[:1] == [str(call_count)]
-        poll_until(lambda: not list_library_resources(process.pid), 30, 0.01)
-        assert list_library_resources(process.pid) == []
+        # A detached thread has no name before it runs, so it can appear after an empty list.
+        is_released = poll_until(lambda: not list_library_resources(process.pid), 30, 0.01)
+        assert is_released, list_library_resources(process.pid)
         if output[1] == "0":
             break
     assert 20 < call_count < 999
