@@ -49,6 +49,29 @@ TEST_F(ConsolidatorTest, AWholeSwitchIsGrantedAt60PercentAndEveryWordIsKept) {
   fleet.ExpectConsistent();
 }
 
+TEST_F(ConsolidatorTest, ALargeRequestAfterABurstWaitsForASpareSwitch) {
+  std::vector<std::shared_ptr<Call>> calls;
+  while (calls.size() < 12 * kSwitchCount) calls.push_back(fleet.Submit(MakeCreate(kStageWords)));
+  for (const auto& call : calls) ASSERT_OK(GetStatus(fleet.Wait(call)));
+
+  EXPECT_LE(fleet.RunChange(MakeCreate(kStageWords, kStageCount)).moved_neighbor_count(), 1);
+}
+
+TEST_F(ConsolidatorTest, ARequestWaitsForNoSpareThatCannotBeEmptiedOrThatItMayNotUse) {
+  for (uint32_t rack = 0; rack < kSwitchCount; ++rack) fleet.CreateInRack(rack, kStageWords, 12);
+  fleet.RunFor(seconds(1));
+  proto::LedgerRequest create = MakeCreate(kStageWords, kStageCount);
+  TimePoint start_time = fleet.now();
+  EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_LT(fleet.now() - start_time, 2 * kIdleConsolidationInterval);
+
+  create = MakeCreate(kStageWords, kStageCount);
+  create.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(kSwitchCount - 1);
+  start_time = fleet.now();
+  EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_LT(fleet.now() - start_time, kTickInterval);
+}
+
 TEST_F(ConsolidatorTest, ContinuesAfterAFailoverAndADrain) {
   CreateAllocations(3 * kSwitchCount);
   const uint64_t move_count = fleet.event_counts["consolidation"];

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "allocator_limits/limits.h"
+#include "placement/switch_choice.h"
 #include "scheduling/placer.h"
 
 namespace capsule::allocator {
@@ -18,6 +19,13 @@ void ConsolidationPacer::StartMove(const placement::Move& move) {
   context_.RecordEvent("consolidation", "allocation {:016x} moves from switch {} to switch {}",
                        move.allocation_id, move.source, move.destination);
   StartPlannedMove(state_, move);
+}
+
+placement::ConsolidationPolicy ConsolidationPacer::GetPolicy() const {
+  // No destination reaches a load at which rebalancing would undo the move.
+  return {.max_packets_per_s = context_.options.rebalance_min_packets_per_s / 2,
+          .max_core_share = kMinSaturatedCoreShare,
+          .idle_packets_per_s = placement::kNegligiblePacketsPerS};
 }
 
 void ConsolidationPacer::CheckMove() {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "ledger/ledger_state.h"
-#include "placement/planner.h"
+#include "placement/consolidation.h"
 
 namespace capsule::allocator {
 
@@ -18,6 +18,11 @@ class ConsolidationPacer {
   // Requires CanStartMove().
   void StartMove(const placement::Move& move);
 
+  placement::ConsolidationPolicy GetPolicy() const;
+  // The Consolidator has found no move that empties a spare switch.
+  void RecordIdleConsolidator() { idle_time_ = context_.now; }
+  TimePoint idle_time() const { return idle_time_; }
+
  private:
   // Forgets the move if it has ended, and delays the next one if it has failed.
   void CheckMove();
@@ -25,6 +30,7 @@ class ConsolidationPacer {
   Context& context_;
   LedgerState& state_;
   TimePoint next_move_time_;
+  TimePoint idle_time_;
   // After moves that have failed. Zero after one that has succeeded.
   Duration retry_delay_{};
   std::optional<placement::Move> move_;

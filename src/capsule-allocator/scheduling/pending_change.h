@@ -34,6 +34,8 @@ struct PendingChange {
   std::optional<TimePoint> first_shortage_time = std::nullopt;
   // It waits longer than kPendingReleaseTimeout for the memory that changes in progress free.
   bool awaits_slow_release = false;
+  // Set once it has waited for the spare switches to be emptied. It counts the changes that do.
+  std::shared_ptr<const void> spare_wait = nullptr;
   // The consolidation moves that have started for it.
   uint32_t charged_move_count = 0;
   // Of its next search for a series of moves.
@@ -47,6 +49,8 @@ struct PendingChange {
 
 // For AttemptResult::blocker_id: attempt again once any memory has been freed or unreserved.
 inline constexpr AllocationId kAnyReleaseId = UINT64_MAX;
+// The same: only at AttemptResult::retry_time.
+inline constexpr AllocationId kRetryTimeOnlyId = UINT64_MAX - 1;
 
 // By default: the request has started or has been answered.
 struct AttemptResult {

@@ -16,6 +16,11 @@ constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(800);
 // It covers the restart of a crashed switch, and ends before elastic allocations grow again.
 constexpr Duration kReplanTimeout = std::chrono::seconds(4);
+// A spare with 100 allocations is emptied in this time.
+constexpr Duration kSpareWaitTimeout = std::chrono::seconds(2);
+// These two bound the searches of the requests that wait for the spares.
+constexpr Duration kSpareCheckInterval = std::chrono::milliseconds(100);
+constexpr int64_t kMaxSpareWaitCount = 16;
 // A move takes 20 ms at least, and took up to 56 ms on a busy host.
 constexpr Duration kAdvisedTimePerMove = std::chrono::milliseconds(100);
 // For each unit of work of a search for a series. Searches then take a tenth of the leader's time.
@@ -86,6 +91,17 @@ void RoomMaker::ExpectRepeatedCreates(std::set<uint32_t> tenant_ids) {
   repeat_deadline_ = context_.now + kPendingMoveTimeout;
 }
 
+bool RoomMaker::MayAwaitSpares(const PendingChange& change, const placement::Goal& goal) const {
+  const TimePoint start_time = *change.first_shortage_time;
+  return !change.request.has_move() && !MayQueue(change) &&
+         context_.now < start_time + kSpareWaitTimeout && pacer_.idle_time() <= start_time &&
+         (change.spare_wait || spare_wait_.use_count() <= kMaxSpareWaitCount) &&
+         placement::FitsEmptySpares(
+             state_.memory(), goal,
+             // A burst may have filled the fleet since the Consolidator last chose them.
+             placement::ChooseSpareCount(state_.memory(), pacer_.GetPolicy()));
+}
+
 std::optional<TimePoint> RoomMaker::GetSeriesTime(const PendingChange& change) const {
   if (change.request.has_move()) return std::nullopt;
   if (!MayQueue(change)) return series_search_time_;
@@ -98,7 +114,8 @@ std::optional<AttemptResult> RoomMaker::StartPlan(PendingChange& change, const R
   const uint32_t tenant_id = record.tenant().id();
   const uint32_t own_move_count = change.request.has_move() ? 0 : 1 - change.moved_neighbor_count;
   const std::optional<TimePoint> series_time = GetSeriesTime(change);
-  const bool searches_series = series_time && context_.now >= *series_time;
+  const bool awaits_spares = MayAwaitSpares(change, goal);
+  const bool searches_series = !awaits_spares && series_time && context_.now >= *series_time;
   // No series starts that must outlast the queue timeout.
   const uint64_t allowed_move_count = own_move_count + change.queue_time / kConsolidationInterval;
   goal.max_move_count = searches_series ? UINT32_MAX : own_move_count;
@@ -133,6 +150,12 @@ std::optional<AttemptResult> RoomMaker::StartPlan(PendingChange& change, const R
   if (decision.awaits_reservations || may_be_repeat) {
     AttemptResult result = WaitFor(kAnyReleaseId);
     result.retry_time = context_.now + kWaitCheckInterval;
+    return result;
+  }
+  if (awaits_spares) {
+    change.spare_wait = spare_wait_;
+    AttemptResult result = WaitFor(kRetryTimeOnlyId);
+    result.retry_time = context_.now + kSpareCheckInterval;
     return result;
   }
   if (decision.plan) return RefuseSeries(change, *decision.plan, tenant_id, budget_time, refusal);

@@ -1,9 +1,10 @@
 // Decides what a client's request that finds no free memory may wait for, and runs its plan.
 //
 // A request moves at most one neighbor itself. The first of each tenant in the admission queue also
-// gets consolidation moves.
+// gets consolidation moves. The others may wait for those that empty the spare switches anyway.
 #pragma once
 
+#include <memory>
 #include <set>
 #include <variant>
 #include <vector>
@@ -45,6 +46,8 @@ class RoomMaker {
   // Turns a refusal into a wait until PendingChange::replan_deadline, unless the queue lasts
   // longer.
   AttemptResult PostponeRefusal(const PendingChange& change, AttemptResult result) const;
+  // Whether `change` waits for the Consolidator, whose moves it does not cause, if it gets no plan.
+  bool MayAwaitSpares(const PendingChange& change, const placement::Goal& goal) const;
   // From when `change` may search for a series of moves. Absent if it may not.
   std::optional<TimePoint> GetSeriesTime(const PendingChange& change) const;
   AttemptResult WaitForChange(PendingChange& change, AllocationId blocker_id) const;
@@ -62,6 +65,8 @@ class RoomMaker {
   ConsolidationPacer pacer_{context_, state_};
   MoveBudget budget_;
   CommittedPlans committed_plans_;
+  // Each PendingChange::spare_wait is a copy.
+  const std::shared_ptr<const void> spare_wait_ = std::make_shared<char>();
   // Of ExpectRepeatedCreates.
   std::set<uint32_t> repeating_tenant_ids_;
   TimePoint repeat_deadline_;

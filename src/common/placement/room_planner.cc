@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -298,6 +299,17 @@ class Decider {
 
 RoomDecision PlanRoom(const FleetMemory& memory, const Goal& goal) {
   return Decider(memory, goal).Decide();
+}
+
+bool FitsEmptySpares(const FleetMemory& memory, const Goal& goal, uint32_t spare_count) {
+  const auto is_allowed = [&](const SwitchFullness& spare) {
+    return IsEligible(spare.second, memory.switches().at(spare.second), goal.demand);
+  };
+  const auto& block_counts =
+      goal.in_place_block_counts.empty() ? goal.demand.block_counts : goal.in_place_block_counts;
+  return std::ranges::count_if(memory.accepting_switches() | std::views::take(spare_count),
+                               is_allowed) >= goal.shard_count &&
+         CanFit(FreeBlocks().stage_counts(), block_counts, {});
 }
 
 bool CanUsePlacement(const FleetMemory& memory, const Goal& goal, const Step& placement) {

@@ -87,6 +87,9 @@ struct RoomDecision {
 // several moves, and shrinks with several moves.
 RoomDecision PlanRoom(const FleetMemory& memory, const Goal& goal);
 
+// Whether the goal would fit the `spare_count` emptiest switches if consolidation had emptied them.
+bool FitsEmptySpares(const FleetMemory& memory, const Goal& goal, uint32_t spare_count);
+
 // Whether the goal, which may have changed since `placement` was planned, still fits that room.
 bool CanUsePlacement(const FleetMemory& memory, const Goal& goal, const Step& placement);
 
