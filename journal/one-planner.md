@@ -43,6 +43,23 @@ one call 24,000 in all. Searches for a series that fail are spaced so that they 
 
 The first version gave both searches for a series 8,000 units. With 2,048 switches, the one without shrinks left the other none.
 
+Three more runs at a load of 90 gave 0.01 to 0.02 and 1.1 to 1.5 ms with 48 switches, and 0.7 to 0.9 and 4.0 to 5.3 ms with 2,048. The target of 1 ms is met without a series, and missed with one.
+
+## Refusals under growth
+
+`aging_benchmark` runs the production cores on 48 simulated switches without traffic. Tenants fill 60%, and then grow to the target at 40 changes/s for 60 s. A burst is 3,000 changes at 1,000 a second
+before 30 s of that. Each figure sums seeds 1 to 3 and three size distributions. The target is no refusal below 80% full, and under 2% at 90%.
+
+| Joins and growths refused | Up to 79%, before | After | Up to 90%, before | After |
+|---|---|---|---|---|
+| At 40 changes/s | 2 of 12,133 | 0 of 12,204 | 3 of 13,703 | 0 of 13,637 |
+| After a burst | 0 of 5,520 | 0 of 5,626 | 1 of 5,397 | 0 of 5,812 |
+| After a burst: a whole switch, each second | 3 of 270 | 0 of 270 | 29 of 270 | 0 of 270 |
+| During the burst | 50 of 15,111 | 1 of 15,113 | 201 of 16,786 | 25 of 15,909 |
+
+With a queue timeout of 5 s, the last three rows had no refusal before either. "After" has [the wait for the spares](bugs/J26-refusal-while-spares-are-emptied.md). The slowest request at 40 changes/s took 0.2 s before, and 1.1 s after.
+Real processes were not measured again, nor was the neighbors' latency.
+
 ## The oracle
 
 `tests/support/room_oracle.h` draws fleets of two to five switches with up to four allocations each, with elastic sizes, rack constraints and shards. It tries every set of switches
@@ -59,4 +76,4 @@ The first found that the shrinks of equal donors freed one row of blocks too man
 
 - Rack groups that change their rack are still planned in `group_moves.cc`, which uses `PlanRoom` only for room on one switch. A goal with several demands would replace it (K18, B368).
   K18 also needs a move group with several destinations.
-- The refusal rates of [consolidation](consolidation.md) under growth have not been measured again.
+- A fleet without spares still refuses a request that needs a series and has no queue timeout (K23).

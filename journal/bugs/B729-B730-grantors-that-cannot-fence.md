@@ -36,3 +36,18 @@ is up confirms no command. A switch of 0.3.0 still ends a redirect early when a 
 
 From 128 switches on, the grantors are a sample, and a failure that takes most of one cell's sample blocks that cell's notices. [The proof of K20](K20-most-of-a-cell-silent.md#what-is-impossible)
 applies to any quorum, so only a quorum of the whole fleet ends that. [It costs](../one-lease.md#options) about 1,000 requests for each renewal at 2,048 switches.
+
+A second look built nothing either:
+
+| Option | Why not |
+|---|---|
+| A grantor grants only while it holds a lease itself | A minority that has most of each of its members' samples is still sufficient. The fence would also take two leases, 2.5 s |
+| All switches are grantors up to a larger size | It moves the bound. Each change of a switch would send the whole fleet's addresses to every switch |
+
+The chance that a random minority leaves some cell without a notice, hypergeometric with independent cells:
+
+| Switches | 25% fail | 33% | 40% | 45% |
+|---|---|---|---|---|
+| 128 | 0 | 0.001% | 1% | 15% |
+| 256 | Under 0.001% | 0.1% | 8% | 45% |
+| 2,048 | 0.01% | 4% | 71% | About 100% |

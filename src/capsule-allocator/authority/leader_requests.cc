@@ -138,24 +138,24 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
 }
 
 void Leader::StartChange(RequestIdentity identity, Request request) {
+  // Elastic allocations have shrunk for its first copy.
+  const bool is_admitted = scheduler_.committed_plans().IsSuspended(identity.key);
   if (request.has_recover()) {
     administration_.recovery_job().Start(identity.key, request.recovery_step());
   } else if (request.has_create() && !request.has_tenant()) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Abandon(identity.key, MakeHaltResponse(state_));
-  } else if (!request.has_change_switch() && !state_.fleet().recovering() &&
-             scheduler_.committed_plans().IsSuspended(identity.key)) {
-    // Its first copy was admitted, and elastic allocations have shrunk for it.
-    scheduler_.Submit(std::move(identity), std::move(request));
-  } else if (!request.overload_refusal().empty()) {
+  } else if (!is_admitted && !request.overload_refusal().empty()) {
     proto::LedgerResponse refusal =
         MakeResponse(absl::ResourceExhaustedError(request.overload_refusal()));
     refusal.set_is_discarded(true);
     requests_.Abandon(identity.key, refusal);
   } else if (state_.fleet().recovering() && identity.allocation_id != 0) {
     requests_.Fail(identity.key, DescribeRecovery(request));
-  } else if (const absl::Status status = CheckQuorum(identity, request); !status.ok()) {
+  } else if (const absl::Status status =
+                 is_admitted ? absl::OkStatus() : CheckQuorum(identity, request);
+             !status.ok()) {
     requests_.Fail(identity.key, status);
   } else if (request.has_change_switch()) {
     administration_.ChangeSwitch(identity.key, request.change_switch());
