@@ -16,5 +16,8 @@ next, within a `BatchWindow` that starts at four and follows the store's latency
 **Tests.** `JobDriverTest.UnansweredUploadsDelayNoDownload`, `WaitingUploadsFailWhileOnlyReadsGetReplies`, `UploadsUseEveryConnectionOfAStore`,
 `UploadsDoNotOverloadAStore`, `DirectionsTakeTurnsAtALowRate` and `test_go_reads_while_large_writes_wait`.
 
-**Cost.** A channel can have twice as many parts in flight, and as many large writes in the store as small ones. The window grows only with completions,
+**Cost.** A channel can have twice as many parts in flight, and 32 large writes in the store. The window grows only with completions,
 so four writes that hang in the store still hold up further large writes for one timeout. In C and Go a small read waits behind 256 large reads, because its size is unknown.
+
+**B1195, B1196.** A tester of this fix found that the window grew to 256 under a fast store. If the store then slowed down, a third of the writes failed, and two clients made an origin hold 733 MiB instead of 43.
+The window now ends at 32, the initial size of any batch. The test is `AtMost32UploadsWaitForAFastStore`.

@@ -302,6 +302,11 @@ TEST_F(JobDriverTest, UploadsDoNotOverloadAStore) {
   EXPECT_LT(RunUploadsToStore(/*operation_count=*/200, /*connection_count=*/1), 1s);
 }
 
+TEST_F(JobDriverTest, AtMost32UploadsWaitForAFastStore) {
+  RunUploadsToStore(/*operation_count=*/640, /*connection_count=*/640);
+  EXPECT_GE(now_ - start_time_, 640 / 32 * 100ms);
+}
+
 TEST_F(JobDriverTest, DirectionsTakeTurnsAtALowRate) {
   RecordingJob uploads(sent_, 1, 10, upload_steps_);
   RecordingJob downloads(sent_, 1, 10, download_steps_);

@@ -14,6 +14,8 @@ constexpr uint32_t kMaxTransferWeight = 256;
 constexpr uint32_t kMaxThrottledTransferWeight = 64;
 // As many of the largest values as kMaxTransferWeight allows.
 constexpr size_t kInitialUploadCount = 4;
+// The endpoint holds each value until its store has it, and the store can slow down at any time.
+constexpr size_t kMaxUploadCount = 32;
 // Before the higher limit applies again.
 constexpr Duration kMinUnthrottledDuration = std::chrono::milliseconds(100);
 constexpr size_t kMaxWaitingTransferCount = 256;
@@ -93,6 +95,7 @@ void JobDriver::HandleCompletion(const Completion& completion, TimePoint now) {
     state.window.RecordCompletion(completion.outcome, operation.submit_time, now);
     if (operation.IsUploaded()) {
       queue.upload_window.RecordCompletion(completion.outcome, operation.submit_time, now);
+      queue.upload_window.LimitSize(kMaxUploadCount);
     }
   } else if (operation.remaining_count == 1 && !queue.WasThrottledRecently(now)) {
     queue.allows_parallel_transfers = true;
