@@ -220,6 +220,64 @@ TEST(BoundedWorkTest, RequestsWithoutRoomWaitBesideManyElasticAllocations) {
     EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kResourceExhausted, "no room"));
 }
 
+// Racks of one switch. Rack 0 has failed with `group_count` affinity groups, whose members have one
+// block in each array. Rack N had `free_stage_counts[N - 1]` free stages then.
+class LostGroupFleet : public RunningFleet {
+ public:
+  LostGroupFleet(const std::vector<uint32_t>& free_stage_counts, size_t group_count,
+                 size_t member_count, uint32_t array_count = 1)
+      : RunningFleet({.switches_per_cell = static_cast<uint32_t>(free_stage_counts.size()) + 1,
+                      .idle_switch_step_count = 4}) {
+    std::vector<proto::Allocation> fillers;
+    for (uint32_t rack = 1; rack <= free_stage_counts.size(); ++rack)
+      fillers.push_back(CreateInRack(rack, kStageWords, kStageCount));
+    std::vector<std::shared_ptr<Call>> calls;
+    while (calls.size() < group_count * member_count) {
+      proto::LedgerRequest request = MakeCreate(1, array_count, kLargeTenantId);
+      request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group(
+          std::to_string(calls.size() / member_count));
+      calls.push_back(Submit(std::move(request)));
+      if (calls.size() % 100 == 0) Step();
+    }
+    for (const auto& call : calls) members.push_back(Wait(call).change().allocation());
+    for (uint32_t rack = 1; rack <= free_stage_counts.size(); ++rack) {
+      RunChange(MakeDelete(fillers[rack - 1]));
+      if (const uint32_t count = kStageCount - free_stage_counts[rack - 1]; count > 0)
+        CreateInRack(rack, kStageWords, count);
+    }
+    max_event_work = 0;
+    KillSupervisedSwitch(1);
+    RunFor(seconds(3));
+  }
+
+  size_t CountReplacedMembers() const {
+    return std::ranges::count_if(members, [&](const proto::Allocation& member) {
+      return ServesSecondEpoch(watched_allocations.at(member.id()));
+    });
+  }
+
+  std::vector<proto::Allocation> members;
+};
+
+TEST(BoundedWorkTest, ALargeLostAffinityGroupFitsOnlyInPart) {
+  const LostGroupFleet fleet({2, 2}, 1, 5000);
+  EXPECT_LE(fleet.max_event_work, kMaxEventWork);
+  EXPECT_EQ(fleet.CountReplacedMembers(), 2 * kBlocksPerStage);
+}
+
+TEST(BoundedWorkTest, ALargeLostAffinityGroupIsPlacedInSlicesInTheRackThatFitsIt) {
+  const LostGroupFleet fleet({2, kStageCount, 2}, 1, 5000);
+  EXPECT_LE(fleet.max_event_work, kMaxEventWork);
+  EXPECT_EQ(fleet.CountReplacedMembers(), fleet.members.size());
+}
+
+TEST(BoundedWorkTest, ManyLostAffinityGroupsFitNoneOfManyRacks) {
+  // Each rack has enough free blocks for a group, but in too few stages.
+  const LostGroupFleet fleet(std::vector<uint32_t>(48, 1), 250, 2, kStageCount);
+  EXPECT_LE(fleet.max_event_work, kMaxEventWork);
+  EXPECT_EQ(fleet.CountReplacedMembers(), 0);
+}
+
 TEST(BoundedWorkTest, ATakeoverVisitsFewRecords) {
   LargeFleet fleet;
   fleet.max_takeover_work = 0;

@@ -13,6 +13,17 @@ void UpdateCounts(AllocationIndex::Usage& usage, uint64_t word_count, bool is_ad
   usage.word_count += is_added ? word_count : -word_count;
 }
 
+void UpdateGroup(AllocationIndex::Group& group, const Record& record, bool is_added) {
+  UpdateSet(group.ids, record.id(), is_added);
+  if (record.has_primary()) UpdateSet(group.placed_ids, record.id(), is_added);
+  const auto& racks = record.spec().racks().allowed_racks();
+  if (racks.empty()) return;
+  const auto entry =
+      group.ids_by_allowed_racks.try_emplace(std::vector(racks.begin(), racks.end())).first;
+  UpdateSet(entry->second, record.id(), is_added);
+  if (entry->second.empty()) group.ids_by_allowed_racks.erase(entry);
+}
+
 template <typename Map>
 const typename Map::mapped_type& FindOrEmpty(const Map& map, const typename Map::key_type& key) {
   static const typename Map::mapped_type kEmpty;
@@ -82,8 +93,8 @@ const AllocationIndex::Usage& AllocationIndex::GetSwitchUsage(SwitchId switch_id
   return usage == nullptr ? kEmpty : *usage;
 }
 
-const AllocationIdSet& AllocationIndex::GetGroup(uint32_t tenant_id, GroupKind kind,
-                                                 const std::string& name) const {
+const AllocationIndex::Group& AllocationIndex::GetGroup(uint32_t tenant_id, GroupKind kind,
+                                                        const std::string& name) const {
   return FindOrEmpty(groups_, {tenant_id, kind, name});
 }
 
@@ -118,8 +129,8 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   const auto update_group = [&](GroupKind kind, const std::string& name) {
     if (name.empty() || !IsVisible(record)) return;
     const auto group = groups_.try_emplace({tenant_id, kind, name}).first;
-    UpdateSet(group->second, id, is_added);
-    if (group->second.empty()) groups_.erase(group);
+    UpdateGroup(group->second, record, is_added);
+    if (group->second.ids.empty()) groups_.erase(group);
   };
   update_group(GroupKind::kAffinity, record.spec().racks().affinity_group());
   update_group(GroupKind::kAntiAffinity, record.spec().racks().anti_affinity_group());

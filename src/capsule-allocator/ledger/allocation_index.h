@@ -66,6 +66,13 @@ class AllocationIndex {
     uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
   };
   enum class GroupKind { kAffinity, kAntiAffinity };
+  struct Group {
+    AllocationIdSet ids;
+    // Those of `ids` that have a primary.
+    AllocationIdSet placed_ids;
+    // Those of `ids` that have `allowed_racks`, by that list. No set is empty.
+    std::map<std::vector<uint32_t>, AllocationIdSet> ids_by_allowed_racks;
+  };
 
   // `work` counts each record that is looked up.
   explicit AllocationIndex(WorkMeter& work) : work_(work) {}
@@ -88,8 +95,7 @@ class AllocationIndex {
   // The next Replace invalidates these references.
   const Usage& GetTenantUsage(uint32_t tenant_id) const;
   const Usage& GetSwitchUsage(SwitchId switch_id) const;
-  const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
-                                  const std::string& name) const;
+  const Group& GetGroup(uint32_t tenant_id, GroupKind kind, const std::string& name) const;
 
   // Of all tenants.
   uint64_t spec_byte_count() const { return spec_byte_count_; }
@@ -120,7 +126,7 @@ class AllocationIndex {
   absl::flat_hash_map<AllocationId, RecordPointer> records_;
   absl::flat_hash_map<uint32_t, Usage> tenants_;
   placement::SwitchTable<Usage> switches_;
-  std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
+  std::map<std::tuple<uint32_t, GroupKind, std::string>, Group> groups_;
   uint64_t spec_byte_count_ = 0;
   AllocationIdSet ids_;
   AllocationIdSet moving_ids_;

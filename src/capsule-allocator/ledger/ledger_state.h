@@ -104,6 +104,7 @@ class LedgerState {
   // The cells that have a registered switch, and at least 1.
   size_t CountCells() const { return std::max<size_t>(switch_counts_by_cell_.size(), 1); }
   const AllocationIndex& allocations() const { return allocations_; }
+  WorkMeter& work() const { return context_.work; }
   const placement::FleetMemory& memory() const { return memory_; }
   FailedMoves& failed_moves() { return failed_moves_; }
   SwitchFailures& switch_failures() { return switch_failures_; }

@@ -1,6 +1,7 @@
 #include "scheduling/group_moves.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -19,6 +20,14 @@ using GroupKind = AllocationIndex::GroupKind;
 constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
 static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
 
+// One event plans and starts at most this many members of a group, the largest. For the others it
+// checks only the sum of the free blocks, and they follow one by one.
+constexpr size_t kMaxPlannedMemberCount = 256;
+// Scanning this many switches costs as much as the lookup of a record.
+constexpr size_t kScannedSwitchesPerLookup = 8;
+// Copying a switch, or planning a member, costs as much as this many lookups.
+constexpr size_t kLookupsPerTrialStep = 8;
+
 // kTrialAtMinimum starts nothing, and plans the elastic members on draining switches at their
 // minimum.
 enum class GroupAction : uint8_t { kStart, kTrialAtMinimum };
@@ -26,27 +35,34 @@ enum class GroupAction : uint8_t { kStart, kTrialAtMinimum };
 struct Member {
   RecordPointer record;
   placement::Demand demand;
-  // Absent if it stays on its switch, or returns to its reserved blocks.
+  uint32_t block_count = 0;
+  // Absent if it stays on its switch, returns to its reserved blocks, or is beyond
+  // kMaxPlannedMemberCount.
   std::optional<placement::Plan> plan = std::nullopt;
 };
 
-// Absent unless exactly one member of the affinity group of `record` has a switch.
-std::optional<uint32_t> FindRackOfSoleServingMember(const LedgerState& state,
-                                                    const Record& record) {
-  std::optional<uint32_t> rack;
-  for (const AllocationId id : GetAffinityGroup(state, record)) {
-    const RecordPointer member = state.allocations().Find(id);
-    if (member->has_primary() && std::exchange(rack, member->primary().rack())) return std::nullopt;
-  }
-  return rack;
+const AllocationIndex::Group& GetAffinityIndex(const LedgerState& state, const Record& record) {
+  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
+                                      record.spec().racks().affinity_group());
+}
+
+// Absent if no member of `group` has a switch.
+std::optional<uint32_t> FindRack(const LedgerState& state, const AllocationIndex::Group& group) {
+  if (group.placed_ids.empty()) return std::nullopt;
+  return state.allocations().Find(*group.placed_ids.begin())->primary().rack();
 }
 
 bool CanAffinityGroupMoveTo(const LedgerState& state, const Record& record, uint32_t rack) {
-  for (const AllocationId id : GetAffinityGroup(state, record)) {
-    const RecordPointer member = state.allocations().Find(id);
-    if (member->has_primary()) return member->primary().rack() != rack;
-  }
-  return false;
+  return FindRack(state, GetAffinityIndex(state, record)).value_or(rack) != rack;
+}
+
+// The rack in which `record` needs no free blocks: it stays on its switch, or has reserved blocks.
+std::optional<uint32_t> FindRackOfOwnBlocks(const placement::FleetMemory& memory,
+                                            const Record& record) {
+  const placement::SwitchMemory* host = memory.switches().Find(record.primary().host().switch_id());
+  if (record.has_primary() && host != nullptr && host->accepts_placements)
+    return record.primary().rack();
+  return FindReservedRack(memory, record);
 }
 
 // `record` and the rest of its affinity group, largest first.
@@ -61,28 +77,31 @@ std::vector<Member> ListMembers(const LedgerState& state, const Record& record,
     const bool shrinks = action == GroupAction::kTrialAtMinimum && IsElastic(spec) &&
                          state.draining_switch_ids().contains(member->primary().host().switch_id());
     const Tables tables = shrinks ? MakeElasticTables(spec, 0) : spec.tables();
-    members.push_back({member, MakeDemandWithoutAffinity(state, *member, tables)});
+    placement::Demand demand = MakeDemandWithoutAffinity(state, *member, tables);
+    const uint32_t block_count = placement::SumCounts(demand.block_counts);
+    members.push_back({member, std::move(demand), block_count});
   }
-  std::ranges::stable_sort(members, std::greater<>(), [](const Member& member) {
-    return std::reduce(member.demand.block_counts.begin(), member.demand.block_counts.end());
-  });
+  std::ranges::stable_sort(members, std::greater<>(), &Member::block_count);
   return members;
 }
 
-// Sets the plan of each member. Returns false unless all fit in `rack`.
-bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& members, uint32_t rack) {
+// Sets the plan of each member. Returns false unless all that it plans fit in `rack`.
+bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& members, uint32_t rack,
+                WorkMeter& work) {
   const auto accepts_rack = [&](const Member& member) { return member.demand.racks.Accepts(rack); };
   if (!std::ranges::all_of(members, accepts_rack)) return false;
-  placement::FleetMemory scratch = memory.CopyWithoutResidents();
+  placement::FleetMemory scratch = memory.CopyRack(rack);
+  work.AddLookups(memory.switches().size() / kScannedSwitchesPerLookup +
+                  scratch.switches().size() * kLookupsPerTrialStep);
+  size_t planned_count = 0;
   for (Member& member : members) {
     member.plan.reset();
-    const proto::Residency& primary = member.record->primary();
-    const placement::SwitchMemory* host = memory.switches().Find(primary.host().switch_id());
-    if (member.record->has_primary() && primary.rack() == rack && host != nullptr &&
-        host->accepts_placements) {
+    if (planned_count == kMaxPlannedMemberCount ||
+        FindRackOfOwnBlocks(memory, *member.record) == rack) {
       continue;
     }
-    if (FindReservedRack(memory, *member.record) == rack) continue;
+    ++planned_count;
+    work.AddLookups(kLookupsPerTrialStep);
     placement::Demand demand = member.demand;
     demand.racks.allowed = {rack};
     absl::StatusOr<placement::Plan> plan = placement::PlanCreate(scratch, demand);
@@ -144,7 +163,7 @@ absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
 
 void StoreMoveGroup(LedgerState& state, const std::vector<Member>& members) {
   std::vector<Record> records;
-  for (const auto& [record, demand, plan] : members) {
+  for (const auto& [record, demand, block_count, plan] : members) {
     if (!plan || !record->has_primary()) continue;
     BeginMove(state, records.emplace_back(*record), plan->switch_id, record->spec().tables(),
               plan->layout);
@@ -164,7 +183,7 @@ void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t
   const bool changes_rack = std::ranges::any_of(members, [&](const Member& member) {
     return member.record->has_primary() && member.record->primary().rack() != rack;
   });
-  for (const auto& [record, demand, plan] : members) {
+  for (const auto& [record, demand, block_count, plan] : members) {
     if (plan && record->has_primary()) {
       StartMove(state, *record, plan->switch_id, record->spec().tables(), plan->layout);
     } else if (plan && !changes_rack && AwaitsPlacement(*record) &&
@@ -176,29 +195,58 @@ void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t
   }
 }
 
-bool MoveToOneRack(LedgerState& state, const Record& record, std::optional<uint32_t> excluded_rack,
-                   GroupAction action) {
-  std::vector<Member> members = ListMembers(state, record, action);
-  if (state.fleet().recovering()) return false;
+// The racks that `members` may get and that have enough free blocks for them, best first.
+std::vector<uint32_t> ListCandidateRacks(const LedgerState& state,
+                                         const std::vector<Member>& members) {
+  const placement::FleetMemory& memory = state.memory();
+  state.work().AddLookups(memory.switches().size() / kScannedSwitchesPerLookup);
   std::vector<uint32_t> racks;
   for (const Member& member : members) {
     if (member.record->has_primary()) racks.push_back(member.record->primary().rack());
   }
-  if (racks.size() > 1) {
+  const bool is_rack_fixed = racks.size() > 1;
+  if (is_rack_fixed) {
     racks.erase(racks.begin() + 1, racks.end());
-  } else {
+  } else if (const auto plan = placement::PlanCreate(memory, members.front().demand); plan.ok()) {
     // The planner's choice for the largest member comes first, which spreads the groups.
-    if (const auto plan = placement::PlanCreate(state.memory(), members.front().demand);
-        plan.ok()) {
-      racks.push_back(state.memory().switches().at(plan->switch_id).rack);
-    }
-    for (const SwitchId switch_id : state.memory().ListDestinations()) {
-      const uint32_t rack = state.memory().switches().at(switch_id).rack;
-      if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
-    }
+    racks.push_back(memory.switches().at(plan->switch_id).rack);
   }
-  for (const uint32_t rack : racks) {
-    if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack)) continue;
+  std::map<uint32_t, uint64_t> usable_counts;
+  for (const uint32_t rack : racks) usable_counts[rack] = 0;
+  for (const SwitchId switch_id : memory.ListDestinations()) {
+    const placement::SwitchMemory& host = memory.switches().at(switch_id);
+    if (!is_rack_fixed && !usable_counts.contains(host.rack)) racks.push_back(host.rack);
+    usable_counts[host.rack] += host.free_blocks.total_count();
+  }
+  uint64_t needed_count = 0;
+  for (const Member& member : members) {
+    needed_count += member.block_count;
+    if (const std::optional<uint32_t> rack = FindRackOfOwnBlocks(memory, *member.record))
+      usable_counts[*rack] += member.block_count;
+  }
+  const auto get_usable_count = [&](uint32_t rack) { return usable_counts.at(rack); };
+  std::erase_if(racks, [&](uint32_t rack) { return get_usable_count(rack) < needed_count; });
+  // The members without a plan are most likely to fit the emptiest.
+  if (members.size() > kMaxPlannedMemberCount)
+    std::ranges::stable_sort(racks, std::greater<>(), get_usable_count);
+  return racks;
+}
+
+bool MoveToOneRack(LedgerState& state, const Record& record, std::optional<uint32_t> excluded_rack,
+                   GroupAction action) {
+  std::vector<Member> members = ListMembers(state, record, action);
+  if (state.fleet().recovering()) return false;
+  if (members.size() > kMaxPlannedMemberCount) {
+    // These need a plan: `record`, because the others may not be fenced yet, and a sole member with
+    // a switch, because its move changes the rack of the group.
+    const size_t placed_count = GetAffinityIndex(state, record).placed_ids.size();
+    std::ranges::stable_partition(members, [&](const Member& member) {
+      return member.record->id() == record.id() ||
+             (placed_count == 1 && member.record->has_primary());
+    });
+  }
+  for (const uint32_t rack : ListCandidateRacks(state, members)) {
+    if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack, state.work())) continue;
     if (action == GroupAction::kStart) StartPlans(state, members, rack);
     return true;
   }
@@ -212,7 +260,7 @@ bool FitsInVacatedRack(const LedgerState& state, const placement::FleetMemory& m
   for (Member& member : members) {
     if (member.record->id() == record.id()) member.demand.racks.excluded.clear();
   }
-  return PlanInRack(memory, members, rack);
+  return PlanInRack(memory, members, rack, state.work());
 }
 
 absl::StatusOr<SwitchId> MoveToOneSwitch(LedgerState& state, const Record& record,
@@ -232,7 +280,7 @@ absl::StatusOr<SwitchId> MoveToOneSwitch(LedgerState& state, const Record& recor
     for (Member& member : members) {
       if (member.record->has_primary()) member.demand.switch_id = switch_id;
     }
-    if (!PlanInRack(state.memory(), members, host.rack)) continue;
+    if (!PlanInRack(state.memory(), members, host.rack, state.work())) continue;
     if (excluded_ids.contains(switch_id)) {
       error = MakeError(
           absl::StatusCode::kAborted,
@@ -278,9 +326,10 @@ std::optional<placement::Goal> MakeGoal(const LedgerState& state, const Record& 
 
 bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
   std::vector<RecordPointer> peers;
-  for (const AllocationId id :
-       state.allocations().GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
-                                    record.spec().racks().anti_affinity_group())) {
+  for (const AllocationId id : state.allocations()
+                                   .GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
+                                             record.spec().racks().anti_affinity_group())
+                                   .ids) {
     RecordPointer peer = state.allocations().Find(id);
     if (id != record.id() && peer->has_primary()) peers.push_back(std::move(peer));
   }
@@ -306,8 +355,7 @@ bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
 }  // namespace
 
 const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
-  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
-                                      record.spec().racks().affinity_group());
+  return GetAffinityIndex(state, record).ids;
 }
 
 bool MoveAffinityGroup(LedgerState& state, const Record& record) {
@@ -365,22 +413,19 @@ bool IsAnySwitchDown(const LedgerState& state) {
 }
 
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record) {
-  const AllocationIdSet& ids = GetAffinityGroup(state, record);
-  return ids.size() > 1 && std::ranges::none_of(ids, [&](AllocationId id) {
-           return state.allocations().Find(id)->has_primary();
-         });
+  const AllocationIndex::Group& group = GetAffinityIndex(state, record);
+  return group.ids.size() > 1 && group.placed_ids.empty();
 }
 
 absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record) {
-  const std::optional<uint32_t> rack = FindRackOfSoleServingMember(state, record);
-  if (!rack) return absl::OkStatus();
-  for (const AllocationId id : GetAffinityGroup(state, record)) {
-    const RecordPointer member = state.allocations().Find(id);
-    const auto& allowed_racks = member->spec().racks().allowed_racks();
-    if (allowed_racks.empty() || std::ranges::count(allowed_racks, *rack) > 0) continue;
+  const AllocationIndex::Group& group = GetAffinityIndex(state, record);
+  const std::optional<uint32_t> rack = FindRack(state, group);
+  if (!rack || group.placed_ids.size() > 1) return absl::OkStatus();
+  for (const auto& [allowed_racks, ids] : group.ids_by_allowed_racks) {
+    if (std::ranges::count(allowed_racks, *rack) > 0) continue;
     return MakeError(absl::StatusCode::kResourceExhausted,
                      "its affinity group is in rack {}, which the lost allocation {:016x} excludes",
-                     *rack, id);
+                     *rack, *ids.begin());
   }
   return absl::OkStatus();
 }

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kLookupCost = 8;
 constexpr size_t kFailureCost = 64;
 constexpr size_t kPlacementCost = 512;
+// For each unit of the WorkMeter that the plan for a whole affinity group takes.
+constexpr size_t kGroupWorkCost = 8;
 constexpr size_t kMaxPlacementCostPerTick = 256 * kPlacementCost;
 // The largest allocations are placed within this time. For the others, requests wait only if
 // less than a switch of memory would be left.
@@ -101,6 +103,36 @@ void Relocator::PlaceLostAllocations() {
   // wait for, so it moves before a request can take the room of a returning switch.
   blocked_affinity_groups_.clear();
   MoveGroupsToReservedRacks(state_);
+}
+
+void Relocator::RetryLostAllocations() {
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  const size_t max_cost = tick_work_.cost + kMaxPlacementCostPerTick / 2;
+  for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
+       count > 0 && !unplaced_ids.empty() && !IsLedgerBehind() && tick_work_.cost < max_cost;
+       --count) {
+    Relocate(TakeLostId(lost_cursor_));
+  }
+}
+
+bool Relocator::MoveWholeGroup(const Record& record) {
+  const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
+  // Each member of a large group would otherwise plan for all of them.
+  if (blocked_affinity_groups_.contains(group)) return false;
+  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
+  const size_t unplaced_count = unplaced_ids.size();
+  const uint64_t start_count = context_.work.count();
+  const bool has_rack = MoveAffinityGroup(state_, record);
+  tick_work_.cost += kGroupWorkCost * (context_.work.count() - start_count);
+  if (!has_rack) blocked_affinity_groups_.insert(group);
+  if (const size_t placed_count = unplaced_count - unplaced_ids.size(); placed_count > 1) {
+    // PlaceLostAllocations counts `record`.
+    tick_work_.placed_count += placed_count - 1;
+    for (const AllocationId id : GetAffinityGroup(state_, record)) {
+      if (unplaced_ids.contains(id)) priority_ids_.insert(id);
+    }
+  }
+  return has_rack;
 }
 
 bool Relocator::IsWorthTrying(AllocationId id) {

@@ -33,11 +33,15 @@ absl::Status ApplyAffinity(const LedgerState& state, const Record& record,
   const AllocationIndex& index = state.allocations();
   const std::string& group = record.spec().racks().affinity_group();
   std::optional<uint32_t> rack;
-  for (const AllocationId id : index.GetGroup(record.tenant().id(), GroupKind::kAffinity, group)) {
+  const auto& members = index.GetGroup(record.tenant().id(), GroupKind::kAffinity, group);
+  // A create must not choose another rack for a lost group that is about to return.
+  if (record.id() == 0 && members.placed_ids.empty()) {
+    for (auto id = members.ids.begin(); !rack && id != members.ids.end(); ++id)
+      rack = FindRackOfLostMember(state, record, *index.Find(*id));
+  }
+  for (const AllocationId id : members.placed_ids) {
+    if (id == record.id()) continue;
     const RecordPointer member = index.Find(id);
-    // A create must not choose another rack for a lost group that is about to return.
-    if (record.id() == 0 && !rack) rack = FindRackOfLostMember(state, record, *member);
-    if (id == record.id() || !member->has_primary()) continue;
     if (IsChangingRack(*member)) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "affinity group '{}' is moving to another rack; retry", group);
@@ -63,7 +67,7 @@ void ApplyAntiAffinity(const LedgerState& state, const Record& record,
   const std::optional<uint32_t> own_rack =
       record.has_primary() ? record.primary().rack() : FindReservedRack(state.memory(), record);
   for (const AllocationId id :
-       index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group)) {
+       index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group).ids) {
     if (id == record.id()) continue;
     const RecordPointer member = index.Find(id);
     if (member->has_primary()) filter.excluded.push_back(member->primary().rack());
@@ -138,7 +142,7 @@ std::optional<AllocationId> FindMemberInTwoRacks(const LedgerState& state, const
   const AllocationIndex& index = state.allocations();
   const std::string& group = record.spec().racks().anti_affinity_group();
   for (const AllocationId id :
-       index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group)) {
+       index.GetGroup(record.tenant().id(), GroupKind::kAntiAffinity, group).ids) {
     const RecordPointer member = index.Find(id);
     if (id != record.id() && IsChangingRack(*member)) return id;
   }

@@ -47,11 +47,7 @@ void Relocator::Tick() {
   group_mover_.Tick();
   if (state_.HasUnrecordedLosses()) return;
   for (const AllocationId id : plans_.TakeDueIds()) Relocate(id);
-  const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
-  for (size_t count = std::min(unplaced_ids.size(), kMaxPlacementsPerTick);
-       count > 0 && !unplaced_ids.empty() && !IsLedgerBehind(); --count) {
-    Relocate(TakeLostId(lost_cursor_));
-  }
+  RetryLostAllocations();
   if (std::exchange(tick_work_, {}).is_interrupted) PlaceLostAllocations();
   std::erase_if(drains_, [&](const auto& entry) {
     return !state_.draining_switch_ids().contains(entry.first);
@@ -264,14 +260,6 @@ bool Relocator::MakeRoom(const Record& record, const placement::Demand& demand, 
     case RelocationPlans::Result::kNoRoom:
       break;
   }
-  return false;
-}
-
-bool Relocator::MoveWholeGroup(const Record& record) {
-  const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
-  // Each member of a large group would otherwise plan for all of them.
-  if (!blocked_affinity_groups_.contains(group) && MoveAffinityGroup(state_, record)) return true;
-  blocked_affinity_groups_.insert(group);
   return false;
 }
 

@@ -88,6 +88,8 @@ class Relocator {
   bool NeedsRelocation(const Record& record) const;
   bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
+  // Gives a bounded number of lost allocations their turn, whether or not memory has been freed.
+  void RetryLostAllocations();
   // In the pass, which skips the lost allocations that cannot use the freed memory.
   bool IsWorthTrying(AllocationId id);
   void DetectMassLoss();
@@ -115,6 +117,7 @@ class Relocator {
   void RecordBlockageEvent(std::string_view kind, std::string description);
   void FinishCreate(Record record, const absl::Status& refusal);
   bool IsSearchDue(const Search& search);
+  // Charges its work to `tick_work_`.
   bool MoveWholeGroup(const Record& record);
   bool MoveGroupMembers(const Record& record, Search& search);
   void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
@@ -134,7 +137,8 @@ class Relocator {
   uint64_t seen_admission_count_ = 0;
   // By failed switch: the first switch that one of its allocations has got and that CanReplace it.
   std::map<SwitchId, SwitchId> replacement_switch_ids_;
-  // Its other allocations, which are placed before any that could take their room.
+  // Its other allocations, and the rest of a large affinity group that has got a rack. They are
+  // placed before any that could take their room.
   AllocationIdSet priority_ids_;
   // After a loss of many allocations the largest go first, before small ones divide their room.
   // Those of AllocationIndex::unplaced_sizes() below this have not been tried.

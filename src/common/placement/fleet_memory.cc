@@ -7,9 +7,9 @@ namespace capsule::placement {
 namespace {
 
 // `load` is of a switch or of the fleet, and `part` of a resident or a switch.
-void AddPart(auto& load, const auto& part, double sign) {
-  load.packets_per_s = std::max(0.0, load.packets_per_s + sign * part.packets_per_s);
-  load.core_share = std::max(0.0, load.core_share + sign * part.core_share);
+void AddPart(auto& load, const auto& part, double factor) {
+  load.packets_per_s = std::max(0.0, load.packets_per_s + factor * part.packets_per_s);
+  load.core_share = std::max(0.0, load.core_share + factor * part.core_share);
 }
 
 }  // namespace
@@ -221,14 +221,16 @@ std::vector<SwitchId> FleetMemory::ListDestinations() const {
   return ids;
 }
 
-FleetMemory FleetMemory::CopyWithoutResidents() const {
+FleetMemory FleetMemory::CopyRack(uint32_t rack) const {
   FleetMemory copy;
-  copy.lost_totals_ = lost_totals_;
-  copy.accepting_switches_ = accepting_switches_;
-  copy.unstable_ids_ = unstable_ids_;
-  copy.spare_count_ = spare_count_;
-  copy.total_load_ = total_load_;
   for (const auto& [id, memory] : switches_) {
+    if (memory.rack != rack || !memory.indexed_used_count) continue;
+    if (const auto lost = lost_totals_.find(id); lost != lost_totals_.end())
+      copy.lost_totals_.insert(*lost);
+    copy.accepting_switches_.emplace(*memory.indexed_used_count, id);
+    if (IsAvoided(id)) copy.unstable_ids_.insert(id);
+    if (IsSpare(id)) ++copy.spare_count_;
+    AddPart(copy.total_load_, total_load_, 1.0 / static_cast<double>(accepting_switches_.size()));
     copy.switches_.FindOrInsert(id) = {memory.rack,           memory.accepts_placements,
                                        memory.packets_per_s,  memory.core_share,
                                        memory.has_delays,     {},

@@ -211,8 +211,9 @@ class FleetMemory {
   // An allocation whose change in progress frees blocks of the switch when it ends.
   std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
   bool HasUnsettledResidents() const { return !unsettled_keys_.empty(); }
-  // For trying out several grants. The residents' blocks stay granted.
-  FleetMemory CopyWithoutResidents() const;
+  // For trying out several grants: the switches of `rack` that accept placements, without their
+  // residents, whose blocks stay granted. It has the same mean load, and the spares of that rack.
+  FleetMemory CopyRack(uint32_t rack) const;
 
   const SwitchTable<SwitchMemory>& switches() const { return switches_; }
   // Those that accept placements, emptiest first.
