@@ -21,6 +21,7 @@ def test_stub_declares_every_method_with_its_parameter_names() -> None:
         bound_class = getattr(_native, name)
         methods = {item.name: item for item in node.body if isinstance(item, ast.FunctionDef)}
         bound_names = {key for key in vars(bound_class) if not key.startswith("__")}
+        bound_names |= vars(bound_class).keys() & {"__enter__", "__exit__"}
         assert set(methods) - {"__init__"} == bound_names
         for method_name, method in methods.items():
             bound = getattr(bound_class, method_name)
