@@ -26,3 +26,6 @@ With 16 channels no capsule failed in six local bursts, with payloads of 0 and 5
 
 **Cost.** A local endpoint that stops with a full ring holds up its allocation's capsules that may forward for 500 ms, once, instead of 20 ms.
 On plain UDP, 16 such channels still flood an endpoint, as in 0.3.0: see the limits of [credits](../credits.md).
+
+**B1176.** A tester of that fix found that one overloaded local endpoint made a third of the capsules for the allocation's healthy endpoint fail. One of several local endpoints has the 20 ms again,
+so B1041 remains for those. The test is `EndpointStallTest`.

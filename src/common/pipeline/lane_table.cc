@@ -167,7 +167,8 @@ void LaneTable::ForgetEndpointLanes(AllocationId allocation_id) {
   if (AllocationEntry* entry = allocations_.Find(allocation_id)) entry->endpoint_check_time = {};
 }
 
-LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint now) {
+LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, bool has_peers,
+                                                     TimePoint now) {
   if (lane.writer.HasRoom(kMinForwardRoom)) {
     lane.full_time.reset();
     return EndpointState::kReady;
@@ -177,8 +178,9 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint
       !lane.full_time) {
     lane.full_time = now;
   }
-  return now - *lane.full_time < kEndpointStallTimeout ? EndpointState::kFull
-                                                       : EndpointState::kUnavailable;
+  const Duration timeout =
+      has_peers && !lane.is_relayed ? kPeerEndpointStallTimeout : kEndpointStallTimeout;
+  return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
 }
 
 bool LaneTable::MayWaitForEndpoint(SwitchLane& channel, TimePoint now) {
@@ -214,7 +216,8 @@ LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, 
     if (address == Address{}) continue;
     if (lane != nullptr) SendDueChallenge(*lane, now);
     if (has_lease) check_time = std::min(check_time, lane->lease.GetEndTime());
-    worst = std::max(worst, has_lease ? GetEndpointState(*lane, now) : EndpointState::kUnavailable);
+    worst = std::max(
+        worst, has_lease ? GetEndpointState(*lane, count > 1, now) : EndpointState::kUnavailable);
   }
   entry.endpoint_check_time = worst == EndpointState::kReady ? check_time : TimePoint();
   return worst;

@@ -133,6 +133,8 @@ class LaneTable {
   // An endpoint with a full ring gets its forwards by UDP unless it reads at least this often. That
   // removes their backpressure, so it covers a round trip and the work on a quarter of a ring.
   static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(500);
+  // The same for one of several on the switch's host, because it holds up the others' capsules.
+  static constexpr Duration kPeerEndpointStallTimeout = std::chrono::milliseconds(20);
   // For a channel's lane without outstanding forwards.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
   static constexpr Duration kOutstandingForwardTimeout = std::chrono::seconds(60);
@@ -250,7 +252,7 @@ class LaneTable {
   FrameResult RenewLease(SwitchLane& source, lane::FrameHeader header, TimePoint now);
   std::span<SwitchLane* const> GetEndpointLanes(AllocationId allocation_id) const;
   void SendDueChallenge(SwitchLane& lane, TimePoint now, bool is_in_doubt = false);
-  static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);
+  static EndpointState GetEndpointState(SwitchLane& lane, bool has_peers, TimePoint now);
   void ForgetEndpointLanes(AllocationId allocation_id);
 
   AllocationTable& allocations_;
