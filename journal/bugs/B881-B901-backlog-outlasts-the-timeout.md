@@ -24,3 +24,6 @@ Forwards for such an endpoint waited in the channel for 2.5 timeouts (B901).
 
 **Still open (B901).** A first burst is submitted before any reply shows the endpoint's rate. Refusing it breaks programs that send thousands to a fast endpoint before their first `Poll`,
 and expiring it brings back K17 and B1041. So it waits for as long as replies arrive.
+
+**B1175.** A tester of this fix found that the limit never ended if the endpoint deferred its replies: only a measured delay raised it, and each refusal renewed it. After an overload of 4 s, `Submit` refused
+over 75% of a healthy load for good. Deferred replies now raise it too. The test is `DeferredRepliesRaiseTheLimit`.

@@ -121,6 +121,24 @@ TEST(BacklogLimitTest, PathThatCarriesOnlyExpiredCapsulesAfterAnOutageRecovers) 
   EXPECT_GT(result.replied_count, 990);
 }
 
+TEST(BacklogLimitTest, DeferredRepliesRaiseTheLimit) {
+  client::BacklogLimit limit;
+  const TimePoint start_time{1h};
+  limit.RecordTimeout(/*is_queued=*/true, 20, 1s, start_time);
+  limit.RecordTimeout(/*is_queued=*/true, 20, 1s, start_time + 1s);
+  ASSERT_EQ(limit.limit(), 10);
+
+  limit.RecordInterval({.duration = 100ms,
+                        .reply_count = 10,
+                        .min_delay = Duration::max(),
+                        .held_count = 0,
+                        .round_trip = 1ms,
+                        .timeout = 1s},
+                       start_time + 2s);
+
+  EXPECT_EQ(limit.limit(), 20);
+}
+
 // B901
 TEST(BacklogLimitTest, ForwardsWaitForASlowEndpointForLessThanTheirTimeoutOnceItsRateIsKnown) {
   SlowQueue queue;

@@ -26,7 +26,12 @@ bool BacklogLimit::TryAdmit(uint32_t pending_count, Duration timeout, TimePoint 
 
 void BacklogLimit::RecordInterval(const Interval& interval, TimePoint now) {
   silence_duration_ += interval.duration;
-  if (interval.min_delay != Duration::max()) RecordDelay(interval, now);
+  if (interval.min_delay != Duration::max()) {
+    RecordDelay(interval, now);
+  } else {
+    // Deferred replies show no queue, and would otherwise keep the limit for as long as it refuses.
+    RaiseLimit(interval);
+  }
   RecordHold(interval, now);
   if (interval.reply_count == 0) return;
   silence_duration_ = {};
@@ -39,8 +44,7 @@ void BacklogLimit::RecordDelay(const Interval& interval, TimePoint now) {
   const Duration max_wait = interval.timeout - base_delay_;
   if (wait <= max_wait / 2) {
     late_period_.reset();
-    if (wait <= max_wait / 4 && interval.held_count == 0)
-      limit_ += std::min(interval.reply_count, kNone - limit_);
+    if (wait <= max_wait / 4) RaiseLimit(interval);
     return;
   }
   const Duration gap = now - std::exchange(late_reply_time_, now);
@@ -48,6 +52,10 @@ void BacklogLimit::RecordDelay(const Interval& interval, TimePoint now) {
       late_period_ && gap < interval.timeout
           ? Period{late_period_->duration + gap, late_period_->reply_count + interval.reply_count}
           : Period{};
+}
+
+void BacklogLimit::RaiseLimit(const Interval& interval) {
+  if (interval.held_count == 0) limit_ += std::min(interval.reply_count, kNone - limit_);
 }
 
 void BacklogLimit::RecordHold(const Interval& interval, TimePoint now) {

@@ -50,6 +50,7 @@ class BacklogLimit {
   };
 
   void RecordDelay(const Interval& interval, TimePoint now);
+  void RaiseLimit(const Interval& interval);
   void RecordHold(const Interval& interval, TimePoint now);
   // To what the path delivers in its base delay and half of the rest of `timeout`.
   void SetLimit(double deliveries_per_timeout, Duration timeout, TimePoint now);
