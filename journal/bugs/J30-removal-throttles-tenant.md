@@ -12,3 +12,6 @@ would then fail. So after 0.5 s without progress an update sends ordinary capsul
 That checker is outside the repository. `PoolUpdatePriorityTest` covers starvation.
 
 **Cost.** Beside a tenant at its limit, a pool change starts 0.5 s later and takes twice as long.
+
+**B1177.** A tester of this fix found that any one admission counted as progress, so beside 98% of the rate a removal took 72 s instead of 2. An update now also competes if it gets under 1,000 capsules/s.
+The test is `UpdateThatGetsFewAdmissionsCompetesToo`.

@@ -9,27 +9,49 @@
 namespace capsule::services {
 
 // The capsules have Request::is_background, so they use only the rate that the tenant leaves. While
-// it leaves none, they compete with its other capsules for half of the time, so the update ends.
+// it leaves too little, they compete with its other capsules for half of the time.
 class PoolUpdatePriority {
  public:
+  // Fewer admissions within kUpdateStarvationTimeout are starvation.
+  static constexpr uint32_t kMinAdmissionCount = 500;
+
   bool IsBackground(TimePoint now) const { return now >= foreground_end_time_; }
 
-  void RecordAdmission() { consecutive_throttled_count_ = 0; }
+  void RecordAdmission() {
+    stall_ = {};
+    if (++admission_count_ < kMinAdmissionCount) return;
+    admission_count_ = 0;
+    shortage_ = {};
+  }
 
   // Returns false if the update must fail, because no capsule has been admitted for too long.
   bool RecordThrottling(TimePoint now) {
-    if (consecutive_throttled_count_++ == 0) throttling_start_time_ = now;
     // More than one window, so a pause of this process does not count as starvation.
-    if (consecutive_throttled_count_ <= 2 * kMaxPendingCapsules) return true;
-    const Duration duration = now - throttling_start_time_;
-    if (duration >= kUpdateStarvationTimeout) foreground_end_time_ = now + kUpdateStarvationTimeout;
-    return consecutive_throttled_count_ <= kMaxConsecutiveThrottledCount ||
-           duration < kThrottledUpdateTimeout;
+    if (IsBackground(now) && shortage_.AddThrottling(now) >= kUpdateStarvationTimeout &&
+        shortage_.throttled_count > 2 * kMaxPendingCapsules) {
+      foreground_end_time_ = now + kUpdateStarvationTimeout;
+      shortage_ = {};
+    }
+    return stall_.AddThrottling(now) < kThrottledUpdateTimeout ||
+           stall_.throttled_count <= kMaxConsecutiveThrottledCount;
   }
 
  private:
-  uint32_t consecutive_throttled_count_ = 0;
-  TimePoint throttling_start_time_;
+  struct Period {
+    // Returns the time since the first.
+    Duration AddThrottling(TimePoint now) {
+      if (throttled_count++ == 0) start_time = now;
+      return now - start_time;
+    }
+
+    uint32_t throttled_count = 0;
+    TimePoint start_time;
+  };
+
+  // Since the last admission, and since `admission_count_` was 0.
+  Period stall_;
+  Period shortage_;
+  uint32_t admission_count_ = 0;
   TimePoint foreground_end_time_;
 };
 
