@@ -11,7 +11,7 @@ operation while 256 transfers waited. Any reply for the allocation counted as pr
 
 **Fix.** Each direction has its own queue, limit and time of progress. They share those only while the allocation is heavily throttled, when one could make
 the other's transfer expire. C and Go refuse only the operations that may need the full queue. An upload that waits for the store makes room for the
-next, within a `BatchWindow` that starts at four and follows the store's latency. Without that window, a thousand concurrent calls would overload a slow store.
+next, within a window that starts at four and follows the store's latency. Without that window, a thousand concurrent calls would overload a slow store.
 
 **Tests.** `JobDriverTest.UnansweredUploadsDelayNoDownload`, `WaitingUploadsFailWhileOnlyReadsGetReplies`, `UploadsUseEveryConnectionOfAStore`,
 `UploadsDoNotOverloadAStore`, `DirectionsTakeTurnsAtALowRate` and `test_go_reads_while_large_writes_wait`.
@@ -20,4 +20,4 @@ next, within a `BatchWindow` that starts at four and follows the store's latency
 so four writes that hang in the store still hold up further large writes for one timeout. In C and Go a small read waits behind 256 large reads, because its size is unknown.
 
 **B1195, B1196.** A tester of this fix found that the window grew to 256 under a fast store. If the store then slowed down, a third of the writes failed, and two clients made an origin hold 733 MiB instead of 43.
-The window now ends at 32, the initial size of any batch. The test is `AtMost32UploadsWaitForAFastStore`.
+A limit of 32 alone still failed once a write took 50 ms. `UploadWindow` now grows only while a store is slow and shows no queue. The tests are `UploadWindowTest` and `AtMost32UploadsWaitForAStore`.

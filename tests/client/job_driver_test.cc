@@ -302,7 +302,19 @@ TEST_F(JobDriverTest, UploadsDoNotOverloadAStore) {
   EXPECT_LT(RunUploadsToStore(/*operation_count=*/200, /*connection_count=*/1), 1s);
 }
 
-TEST_F(JobDriverTest, AtMost32UploadsWaitForAFastStore) {
+TEST(UploadWindowTest, StaysSmallForAFastStoreAndForOneWithAQueue) {
+  UploadWindow fast_window;
+  UploadWindow queued_window;
+  queued_window.RecordLatency(20ms);
+  for (int count = 0; count < 100; ++count) {
+    fast_window.RecordLatency(1ms);
+    queued_window.RecordLatency(20ms * queued_window.size());
+  }
+  EXPECT_EQ(fast_window.size(), 4);
+  EXPECT_EQ(queued_window.size(), 4);
+}
+
+TEST_F(JobDriverTest, AtMost32UploadsWaitForAStore) {
   RunUploadsToStore(/*operation_count=*/640, /*connection_count=*/640);
   EXPECT_GE(now_ - start_time_, 640 / 32 * 100ms);
 }

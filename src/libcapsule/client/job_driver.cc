@@ -12,10 +12,6 @@ constexpr Duration kResubmitInterval = std::chrono::milliseconds(1);
 // The parts in flight for one allocation and direction. A value of 64 KiB or more has 64 of them.
 constexpr uint32_t kMaxTransferWeight = 256;
 constexpr uint32_t kMaxThrottledTransferWeight = 64;
-// As many of the largest values as kMaxTransferWeight allows.
-constexpr size_t kInitialUploadCount = 4;
-// The endpoint holds each value until its store has it, and the store can slow down at any time.
-constexpr size_t kMaxUploadCount = 32;
 // Before the higher limit applies again.
 constexpr Duration kMinUnthrottledDuration = std::chrono::milliseconds(100);
 constexpr size_t kMaxWaitingTransferCount = 256;
@@ -93,9 +89,8 @@ void JobDriver::HandleCompletion(const Completion& completion, TimePoint now) {
   if (completion.outcome <= Outcome::kFaulted) RecordReply(operation, now);
   if (operation.step.transfer == Transfer::kNone) {
     state.window.RecordCompletion(completion.outcome, operation.submit_time, now);
-    if (operation.IsUploaded()) {
-      queue.upload_window.RecordCompletion(completion.outcome, operation.submit_time, now);
-      queue.upload_window.LimitSize(kMaxUploadCount);
+    if (operation.IsUploaded() && completion.outcome == Outcome::kEndpointReplied) {
+      queue.upload_window.RecordLatency(now - operation.submit_time);
     }
   } else if (operation.remaining_count == 1 && !queue.WasThrottledRecently(now)) {
     queue.allows_parallel_transfers = true;
@@ -165,8 +160,7 @@ void JobDriver::AddJob(JobState state) {
   if (queue.job_count++ == 0) {
     queue.backoff = {};
     queue.max_uploaded_weight = 0;
-    queue.upload_window = state.window;
-    queue.upload_window.LimitSize(kInitialUploadCount);
+    queue.upload_window = {};
     queue.resume_time = {};
     queue.allows_parallel_transfers = false;
   }

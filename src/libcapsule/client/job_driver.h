@@ -12,6 +12,7 @@
 #include "client/batch_window.h"
 #include "client/job.h"
 #include "client/throttle_backoff.h"
+#include "client/upload_window.h"
 
 namespace capsule::client {
 
@@ -88,7 +89,7 @@ class JobDriver {
     // Of the operation that began its transfer last.
     Transfer last_transfer = Transfer::kNone;
     // Uploads that wait for the endpoint make room for others, up to this many in all.
-    BatchWindow upload_window{Duration()};
+    UploadWindow upload_window;
     // The highest TransferQueue::uploaded_weight since the queue was idle.
     uint32_t max_uploaded_weight = 0;
     ThrottleBackoff backoff;
