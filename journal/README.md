@@ -35,6 +35,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The client's data channel](client-channel.md)
 - [A dead switch must not delay the others](client-backlog.md)
 - [What the client says when a switch goes silent](client-notices.md)
+- [The signal masks of callbacks](signal-masks.md)
 - [Objects that a fork inherits](forked-clients.md)
 - [Merging separate tenants' traffic between hosts](host-agent.md), and its replacement: [lanes between hosts](remote-lanes.md), and [their speed](remote-lane-speed.md)
 - [Pacing a link by its path](link-pacing.md), [fewer bytes on it](frame-encoding.md), and [the library on slow paths](slow-paths.md)
