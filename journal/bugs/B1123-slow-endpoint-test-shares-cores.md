@@ -6,3 +6,6 @@
 within the first 15 ms of the burst caused 80 to 332 timeouts. A stop of 40 ms caused none, nor did one of 300 ms later on.
 
 **Fix.** The test gets cores of its own, as the two other tests of that endpoint have. Its workload and assertions are unchanged.
+
+**Measured.** With 30 copies on 14 cores of a busy machine it failed 27 of 30 runs, with as few as 1 timeout, so stalls at the start may not be the only cause.
+With 10 copies it failed none of 10, and with four cores each none of 24. The library is unchanged: a slow endpoint on an overloaded host can still cause timeouts.
