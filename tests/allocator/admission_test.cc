@@ -227,6 +227,29 @@ TEST(AdmissionTest, ACancelledRequestNeverRunsEvenIfItArrivesLate) {
   EXPECT_EQ(fleet.List().allocations_size(), 0);
 }
 
+TEST(AdmissionTest, ANewRequestOvertakesNoQueuedOneThatFitsAmongManyTenants) {
+  constexpr uint32_t kTenantCount = 700;
+  for (const bool is_growth : {false, true}) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    const proto::Allocation deleted = fleet.Create(kStageWords / 4, kStageCount);
+    const proto::Allocation grown = fleet.Create(kStageWords / 4 * 3, kStageCount);
+    for (uint32_t tenant_id = 2; tenant_id <= kTenantCount; ++tenant_id)
+      fleet.Submit(MakeQueuedCreate(kStageWords, tenant_id, seconds(60)));
+    proto::LedgerRequest growth = MakeResize(grown, {kStageWords});
+    growth.mutable_resize()->set_queue_timeout_ms(2000);
+    const auto queued =
+        fleet.Submit(is_growth ? growth : MakeQueuedCreate(kStageWords / 4, 1, seconds(2)));
+    fleet.RunFor(milliseconds(500));
+    ASSERT_EQ(fleet.GetCellStatus().queued_request_count(), kTenantCount);
+
+    fleet.RunChange(MakeDelete(deleted));
+
+    EXPECT_THAT(fleet.Run(MakeCreate(kStageWords / 4, kStageCount, kTenantCount + 1)),
+                FailsWith(StatusCode::kResourceExhausted, "no room"));
+    EXPECT_OK(GetStatus(fleet.Wait(queued)));
+  }
+}
+
 TEST(AdmissionTest, AQueuedGrowthDoesNotBlockTheDeletionOfItsAllocation) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation allocation = fleet.Create(kTenthRows, kStageCount);

@@ -28,5 +28,27 @@ TEST(KnownIssueTest, ATenantsOwnResultsDisplaceNoRecentOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
 }
 
+// B1060.
+TEST(KnownIssueTest, ANewRequestOvertakesNoQueuedOneAmongManyForAFullRack) {
+  constexpr uint32_t kTenantCount = 700;
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation deleted = fleet.CreateInRack(0, kStageWords, kStageCount);
+  fleet.CreateInRack(1, kStageWords, kStageCount);
+  for (uint32_t tenant_id = 1; tenant_id <= kTenantCount; ++tenant_id) {
+    proto::LedgerRequest request = MakeCreate(kStageWords, kStageCount, tenant_id);
+    request.mutable_create()->set_queue_timeout_ms(60'000);
+    if (tenant_id < kTenantCount)
+      request.mutable_create()->mutable_spec()->mutable_racks()->add_allowed_racks(1);
+    fleet.Submit(request);
+  }
+  fleet.RunFor(milliseconds(500));
+  ASSERT_EQ(fleet.GetCellStatus().queued_request_count(), kTenantCount);
+  fleet.RunChange(MakeDelete(deleted));
+
+  const absl::Status status =
+      GetStatus(fleet.Run(MakeCreate(kStageWords, kStageCount, kTenantCount + 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -7,6 +7,20 @@
 #include "ledger/validation.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A lower bound of the free words that the valid create or resize `change` needs on one switch.
+uint64_t CountMinNeededWords(const LedgerState& state, const PendingChange& change) {
+  if (change.request.has_create())
+    return CountGrantedWords(change.request.create().spec().tables());
+  const RecordPointer record = state.allocations().Find(change.identity.allocation_id);
+  const Tables& tables = record->spec().tables();
+  const uint64_t target_count =
+      CountGrantedWords(ReplaceRowCounts(tables, change.request.resize().row_counts()));
+  return target_count - std::min(target_count, CountGrantedWords(tables));
+}
+
+}  // namespace
 
 Duration GetQueueTimeout(const proto::LedgerRequest& request) {
   return std::chrono::milliseconds(request.has_create() ? request.create().queue_timeout_ms()
@@ -159,16 +173,24 @@ void Scheduler::ServeQueue() {
       context_.work.RequestTurn();
     }
   }
-  while (attempts_since_tick_ < kMaxQueueAttemptsPerTick && queue_.size() > 0 && !slice_.IsOver()) {
-    const std::optional<std::string> key = queue_.TakeTurn();
+  ServeHeads(UINT64_MAX, slice_, attempts_since_tick_);
+  // A long round takes many ticks, in which a new request would take the memory that these fit.
+  ServeHeads(uint64_t{state_.memory().FindMaxFreeCount()} * kBlockWords, early_slice_,
+             early_attempts_since_tick_);
+}
+
+void Scheduler::ServeHeads(uint64_t max_word_count, WorkSlice& slice, size_t& attempt_count) {
+  while (attempt_count < kMaxQueueAttemptsPerTick && queue_.size() > 0 && !slice.IsOver()) {
+    const std::optional<std::string> key = queue_.TakeTurn(max_word_count);
     if (!key) return;
-    ++attempts_since_tick_;
+    ++attempt_count;
     if (!entries_.at(*key).blocker_id) Attempt(*key);
   }
 }
 
 void Scheduler::Tick() {
   attempts_since_tick_ = 0;
+  early_attempts_since_tick_ = 0;
   // A change must not start between the slices of a recovery.
   while (!state_.IsHalted() && !retry_times_.empty() &&
          retry_times_.begin()->first <= context_.now && !slice_.IsOver()) {
@@ -292,7 +314,7 @@ void Scheduler::UnblockAllocation(AllocationId id, const std::string& key) {
 
 bool Scheduler::Enqueue(const std::string& key, Entry& entry) {
   if (entry.is_queued) return true;
-  if (!queue_.Push(entry.tenant_id, key)) {
+  if (!queue_.Push(entry.tenant_id, key, CountMinNeededWords(state_, entry.change))) {
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
                           "the admission queue is full ({} requests for a tenant, {} in all): {}",
                           kMaxTenantAdmissionQueueSize, kMaxAdmissionQueueSize, entry.shortage));

@@ -91,6 +91,9 @@ class Scheduler {
     std::string shortage;
   };
 
+  // Attempts the heads of the round that need at most `max_word_count`, until `slice` is over or
+  // `attempt_count` has reached the limit of a tick.
+  void ServeHeads(uint64_t max_word_count, WorkSlice& slice, size_t& attempt_count);
   // Elastic allocations shrink for the request, which has not started.
   bool AwaitsShrinks(const std::string& key);
   void ResumeWaiters(AllocationId id);
@@ -143,6 +146,9 @@ class Scheduler {
   std::set<std::pair<TimePoint, std::string>> renewal_times_;
   uint64_t served_release_count_ = 0;
   size_t attempts_since_tick_ = 0;
+  // For the heads that may fit the free memory as it is, beyond those attempts and `slice_`.
+  size_t early_attempts_since_tick_ = 0;
+  WorkSlice early_slice_{context_.options, context_.work};
 };
 
 }  // namespace capsule::allocator
