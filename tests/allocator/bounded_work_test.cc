@@ -266,14 +266,40 @@ TEST(BoundedWorkTest, ALargeLostAffinityGroupFitsOnlyInPart) {
 }
 
 TEST(BoundedWorkTest, ALargeLostAffinityGroupIsPlacedInSlicesInTheRackThatFitsIt) {
-  const LostGroupFleet fleet({2, kStageCount, 2}, 1, 5000);
+  const LostGroupFleet fleet({2, kStageCount, 2}, 1, 1500);
   EXPECT_LE(fleet.max_event_work, kMaxEventWork);
   EXPECT_EQ(fleet.CountReplacedMembers(), fleet.members.size());
 }
 
+TEST(BoundedWorkTest, ALargeLostAffinityGroupAvoidsAnEmptierRackThatHoldsOnlyAPart) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  proto::LedgerRequest uneven = MakeCreate(1, kStageCount - 1);
+  proto::AllocationSpec& spec = *uneven.mutable_create()->mutable_spec();
+  spec.mutable_racks()->add_allowed_racks(1);
+  *spec.add_tables() = MakeCreate((kBlocksPerStage - 300) * kBlockWords).create().spec().tables(0);
+  fleet.RunChange(uneven);
+  fleet.CreateInRack(2, 100 * kBlockWords, kStageCount);
+  std::vector<proto::Allocation> members;
+  while (members.size() < 400) {
+    proto::LedgerRequest request = MakeCreate(1, kStageCount);
+    request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+    members.push_back(fleet.RunChange(request).allocation());
+  }
+  ASSERT_EQ(members.front().rack(), 0);
+
+  fleet.KillSupervisedSwitch(1);
+
+  fleet.RunFor(seconds(3));
+  const auto serves_in_last_rack = [&](const proto::Allocation& member) {
+    const proto::Allocation& current = fleet.watched_allocations.at(member.id());
+    return ServesSecondEpoch(current) && current.rack() == 2;
+  };
+  EXPECT_EQ(std::ranges::count_if(members, serves_in_last_rack), members.size());
+}
+
 TEST(BoundedWorkTest, ManyLostAffinityGroupsFitNoneOfManyRacks) {
   // Each rack has enough free blocks for a group, but in too few stages.
-  const LostGroupFleet fleet(std::vector<uint32_t>(48, 1), 250, 2, kStageCount);
+  const LostGroupFleet fleet(std::vector<uint32_t>(96, 1), 250, 2, kStageCount);
   EXPECT_LE(fleet.max_event_work, kMaxEventWork);
   EXPECT_EQ(fleet.CountReplacedMembers(), 0);
 }

@@ -20,9 +20,10 @@ using GroupKind = AllocationIndex::GroupKind;
 constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
 static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
 
-// One event plans and starts at most this many members of a group, the largest. For the others it
-// checks only the sum of the free blocks, and they follow one by one.
-constexpr size_t kMaxPlannedMemberCount = 256;
+// One event places at most this many lost members of a group.
+constexpr size_t kMaxPlacedMemberCount = 256;
+// A large group tries only the emptiest racks: as many as take this many plans, and at least two.
+constexpr size_t kMaxTrialPlanCount = 65'536;
 // Scanning this many switches costs as much as the lookup of a record.
 constexpr size_t kScannedSwitchesPerLookup = 8;
 // Copying a switch, or planning a member, costs as much as this many lookups.
@@ -36,8 +37,7 @@ struct Member {
   RecordPointer record;
   placement::Demand demand;
   uint32_t block_count = 0;
-  // Absent if it stays on its switch, returns to its reserved blocks, or is beyond
-  // kMaxPlannedMemberCount.
+  // Absent if it stays on its switch, or returns to its reserved blocks.
   std::optional<placement::Plan> plan = std::nullopt;
 };
 
@@ -85,7 +85,7 @@ std::vector<Member> ListMembers(const LedgerState& state, const Record& record,
   return members;
 }
 
-// Sets the plan of each member. Returns false unless all that it plans fit in `rack`.
+// Sets the plan of each member. Returns false unless all fit in `rack`.
 bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& members, uint32_t rack,
                 WorkMeter& work) {
   const auto accepts_rack = [&](const Member& member) { return member.demand.racks.Accepts(rack); };
@@ -93,14 +93,9 @@ bool PlanInRack(const placement::FleetMemory& memory, std::vector<Member>& membe
   placement::FleetMemory scratch = memory.CopyRack(rack);
   work.AddLookups(memory.switches().size() / kScannedSwitchesPerLookup +
                   scratch.switches().size() * kLookupsPerTrialStep);
-  size_t planned_count = 0;
   for (Member& member : members) {
     member.plan.reset();
-    if (planned_count == kMaxPlannedMemberCount ||
-        FindRackOfOwnBlocks(memory, *member.record) == rack) {
-      continue;
-    }
-    ++planned_count;
+    if (FindRackOfOwnBlocks(memory, *member.record) == rack) continue;
     work.AddLookups(kLookupsPerTrialStep);
     placement::Demand demand = member.demand;
     demand.racks.allowed = {rack};
@@ -177,8 +172,10 @@ void StoreMoveGroup(LedgerState& state, const std::vector<Member>& members) {
   state.StoreAllocations(std::move(records));
 }
 
-void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t rack) {
-  if (HasBusyMember(members)) return;
+DeferredPlans StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t rack) {
+  if (HasBusyMember(members)) return {};
+  DeferredPlans deferred_plans;
+  size_t placed_count = 0;
   // The lost members follow once that move has ended.
   const bool changes_rack = std::ranges::any_of(members, [&](const Member& member) {
     return member.record->has_primary() && member.record->primary().rack() != rack;
@@ -188,11 +185,16 @@ void StartPlans(LedgerState& state, const std::vector<Member>& members, uint32_t
       StartMove(state, *record, plan->switch_id, record->spec().tables(), plan->layout);
     } else if (plan && !changes_rack && AwaitsPlacement(*record) &&
                !state.IsEpochTooEarly(*record, record->epoch())) {
+      if (++placed_count > kMaxPlacedMemberCount) {
+        deferred_plans.emplace(record->id(), *plan);
+        continue;
+      }
       Record next = *record;
       AssignPrimary(state, next, *plan);
       state.StoreAllocation(std::move(next));
     }
   }
+  return deferred_plans;
 }
 
 // The racks that `members` may get and that have enough free blocks for them, best first.
@@ -226,31 +228,24 @@ std::vector<uint32_t> ListCandidateRacks(const LedgerState& state,
   }
   const auto get_usable_count = [&](uint32_t rack) { return usable_counts.at(rack); };
   std::erase_if(racks, [&](uint32_t rack) { return get_usable_count(rack) < needed_count; });
-  // The members without a plan are most likely to fit the emptiest.
-  if (members.size() > kMaxPlannedMemberCount)
+  if (const size_t max_count = std::max<size_t>(2, kMaxTrialPlanCount / members.size());
+      racks.size() > max_count) {
     std::ranges::stable_sort(racks, std::greater<>(), get_usable_count);
+    racks.erase(racks.begin() + static_cast<ptrdiff_t>(max_count), racks.end());
+  }
   return racks;
 }
 
-bool MoveToOneRack(LedgerState& state, const Record& record, std::optional<uint32_t> excluded_rack,
-                   GroupAction action) {
+std::optional<DeferredPlans> MoveToOneRack(LedgerState& state, const Record& record,
+                                           std::optional<uint32_t> excluded_rack,
+                                           GroupAction action) {
   std::vector<Member> members = ListMembers(state, record, action);
-  if (state.fleet().recovering()) return false;
-  if (members.size() > kMaxPlannedMemberCount) {
-    // These need a plan: `record`, because the others may not be fenced yet, and a sole member with
-    // a switch, because its move changes the rack of the group.
-    const size_t placed_count = GetAffinityIndex(state, record).placed_ids.size();
-    std::ranges::stable_partition(members, [&](const Member& member) {
-      return member.record->id() == record.id() ||
-             (placed_count == 1 && member.record->has_primary());
-    });
-  }
+  if (state.fleet().recovering()) return std::nullopt;
   for (const uint32_t rack : ListCandidateRacks(state, members)) {
     if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack, state.work())) continue;
-    if (action == GroupAction::kStart) StartPlans(state, members, rack);
-    return true;
+    return action == GroupAction::kStart ? StartPlans(state, members, rack) : DeferredPlans();
   }
-  return false;
+  return std::nullopt;
 }
 
 // Whether `record` and its affinity group would fit in `rack` but for its anti-affinity group.
@@ -358,9 +353,9 @@ const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& 
   return GetAffinityIndex(state, record).ids;
 }
 
-bool MoveAffinityGroup(LedgerState& state, const Record& record) {
-  return !record.spec().racks().affinity_group().empty() &&
-         MoveToOneRack(state, record, std::nullopt, GroupAction::kStart);
+std::optional<DeferredPlans> MoveAffinityGroup(LedgerState& state, const Record& record) {
+  if (record.spec().racks().affinity_group().empty()) return std::nullopt;
+  return MoveToOneRack(state, record, std::nullopt, GroupAction::kStart);
 }
 
 absl::StatusOr<SwitchId> StartMoveGroup(LedgerState& state, const Record& record,

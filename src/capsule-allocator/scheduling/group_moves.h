@@ -1,15 +1,22 @@
 // Moves for a member of a rack group that the other members leave no switch for.
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "ledger/ledger_state.h"
 #include "placement/room_planner.h"
 
 namespace capsule::allocator {
 
+// For the lost members of a large group that one event leaves unplaced. Nothing reserves their
+// room.
+using DeferredPlans = std::map<AllocationId, placement::Plan>;
+
 // Gives the affinity group of `record` one rack that has room for all members. Separate moves do
-// not end at one instant, so this changes its rack only if at most one member has a switch. Returns
-// false if no rack will do, and true, with nothing started, while a member is busy.
-bool MoveAffinityGroup(LedgerState& state, const Record& record);
+// not end at one instant, so this changes its rack only if at most one member has a switch. Absent
+// if no rack will do. Starts nothing while a member is busy.
+std::optional<DeferredPlans> MoveAffinityGroup(LedgerState& state, const Record& record);
 
 // If several members of the affinity group of `record` have a switch, moves
 // them as a proto::MoveGroup to one switch in another rack that has room for all members. Returns
@@ -44,7 +51,7 @@ bool IsAffinityGroupLost(const LedgerState& state, const Record& record);
 absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record);
 
 // Takes the first step toward freeing, for `record`, a rack that another member of its
-// anti-affinity group holds. Returns as MoveAffinityGroup.
+// anti-affinity group holds. Returns false if there is none, and true while a member is busy.
 bool VacateRack(LedgerState& state, const Record& record);
 
 // Whether one of the steps above would start for `record` if the elastic members on draining

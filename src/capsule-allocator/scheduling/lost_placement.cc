@@ -122,17 +122,41 @@ bool Relocator::MoveWholeGroup(const Record& record) {
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   const size_t unplaced_count = unplaced_ids.size();
   const uint64_t start_count = context_.work.count();
-  const bool has_rack = MoveAffinityGroup(state_, record);
+  std::optional<DeferredPlans> plans = MoveAffinityGroup(state_, record);
   tick_work_.cost += kGroupWorkCost * (context_.work.count() - start_count);
-  if (!has_rack) blocked_affinity_groups_.insert(group);
-  if (const size_t placed_count = unplaced_count - unplaced_ids.size(); placed_count > 1) {
-    // PlaceLostAllocations counts `record`.
-    tick_work_.placed_count += placed_count - 1;
-    for (const AllocationId id : GetAffinityGroup(state_, record)) {
-      if (unplaced_ids.contains(id)) priority_ids_.insert(id);
-    }
+  if (!plans) {
+    blocked_affinity_groups_.insert(group);
+    return false;
   }
-  return has_rack;
+  // PlaceLostAllocations counts `record`.
+  tick_work_.placed_count += std::max<size_t>(unplaced_count - unplaced_ids.size(), 1) - 1;
+  for (auto& [id, plan] : *plans) {
+    priority_ids_.insert(id);
+    deferred_plans_.insert_or_assign(id, std::move(plan));
+    // So they are placed in bulk, for which requests wait.
+    tick_work_.is_interrupted = true;
+  }
+  return true;
+}
+
+bool Relocator::ApplyDeferredPlan(const Record& record, const placement::Demand& demand) {
+  const auto deferred = deferred_plans_.extract(record.id());
+  if (!deferred) return false;
+  const placement::Plan& plan = deferred.mapped();
+  const placement::SwitchMemory* host = state_.memory().switches().Find(plan.switch_id);
+  if (host == nullptr || !placement::CanReceive(plan.switch_id, *host, demand) ||
+      placement::CountByArray(plan.layout) != demand.block_counts) {
+    return false;
+  }
+  std::optional<placement::BlockLayout> layout =
+      placement::FitSameStages(host->free_blocks, plan.layout);
+  if (!layout) return false;
+  searches_.erase(record.id());
+  plans_.Erase(record.id());
+  Record next = record;
+  AssignPrimary(state_, next, {plan.switch_id, *std::move(layout)});
+  state_.StoreAllocation(std::move(next));
+  return true;
 }
 
 bool Relocator::IsWorthTrying(AllocationId id) {
@@ -140,6 +164,7 @@ bool Relocator::IsWorthTrying(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
   if (!record || CountGrantedWords(record->spec().tables()) > CountMaxFreeWords(memory))
     return false;
+  if (deferred_plans_.contains(id)) return true;
   const auto search = searches_.find(id);
   if (search != searches_.end() && search->second.awaits_move_of_member) return true;
   // No request can take its room, so it waits for its turn in a tick.

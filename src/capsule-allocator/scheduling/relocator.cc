@@ -62,6 +62,7 @@ void Relocator::Tick() {
   state_.switch_failures().ForgetExpired(context_.now);
   blocked_affinity_groups_.clear();
   if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
+  if (priority_ids_.empty() || state_.allocations().unplaced_ids().empty()) deferred_plans_.clear();
 }
 
 void Relocator::EraseEndedSearches() {
@@ -194,6 +195,7 @@ absl::Status Relocator::RelocateToFreeMemory(const Record& record,
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
+  if (ApplyDeferredPlan(record, demand)) return absl::OkStatus();
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(record, demand));
   const bool has_time =
       state_.allocations().unplaced_ids().size() <= placement::kMaxAssignedCount ||

@@ -19,6 +19,7 @@
 
 #include "request_handling/request_log.h"
 #include "scheduling/group_mover.h"
+#include "scheduling/group_moves.h"
 #include "scheduling/placer.h"
 #include "scheduling/relocation_plans.h"
 
@@ -106,6 +107,8 @@ class Relocator {
   // fit together, while those of several may fit in no other assignment.
   absl::StatusOr<placement::Plan> PlanNewEpoch(const Record& record,
                                                const placement::Demand& demand) const;
+  // Returns false unless the lost `record` has a deferred plan that still fits, which it then gets.
+  bool ApplyDeferredPlan(const Record& record, const placement::Demand& demand);
   // The lost `record` is about to get `switch_id`.
   void RecordReplacement(const Record& record, SwitchId switch_id);
   // Gives `record` the switch and the blocks of `plan`.
@@ -140,6 +143,8 @@ class Relocator {
   // Its other allocations, and the rest of a large affinity group that has got a rack. They are
   // placed before any that could take their room.
   AllocationIdSet priority_ids_;
+  // Of that rest.
+  DeferredPlans deferred_plans_;
   // After a loss of many allocations the largest go first, before small ones divide their room.
   // Those of AllocationIndex::unplaced_sizes() below this have not been tried.
   std::pair<uint64_t, AllocationId> size_cursor_;
