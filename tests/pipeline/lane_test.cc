@@ -258,11 +258,11 @@ TEST_F(PipelineLaneTest, RefusesWhatMayForwardUntilEveryEndpointHasALane) {
 TEST_F(PipelineLaneTest, WaitsForAFullEndpointOnlyWhileItReads) {
   TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
   const Word executed_count = ServeUntilBlocked(forward_);
-  AdvanceTime(std::chrono::milliseconds(100));  // B1041: its work on the last forwards.
+  AdvanceTime(LaneTable::kEndpointStallTimeout / 2);
+  EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
+  AdvanceTime(LaneTable::kEndpointStallTimeout / 2);
   EXPECT_EQ(channel_.Serve(), FrameResult::kConsumed);
-  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kBusy);
-  AdvanceTime(LaneTable::kEndpointStallTimeout);
-  EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kNeedsUdp);
+  EXPECT_EQ(channel_.ReceiveOnlyFrame().reply.status, ReplyStatus::kNeedsUdp);
   EXPECT_EQ(GetCount(), executed_count);
   EXPECT_THAT(endpoint.Receive(), SizeIs(executed_count));
   channel_.WriteCapsule(target_, forward_, {0});
@@ -282,7 +282,7 @@ TEST_F(PipelineLaneTest, AFullEndpointOnAnotherHostHoldsUpALaneBrieflyAndCausesU
   EXPECT_EQ(refusal.flags, wire::kEndpointFlag);
   EXPECT_EQ(channel_.RunCapsule(target_, forward_, {0}).reply.status, ReplyStatus::kBusy);
   EXPECT_THAT(channel_.RunCapsule(target_, count_, {0}).results, ElementsAre(executed_count + 1));
-  AdvanceTime(LaneTable::kEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));
+  AdvanceTime(LaneTable::kRelayedEndpointStallTimeout - LaneTable::kMaxEndpointWait - Duration(1));
   channel_.WriteCapsule(target_, forward_, {0});
   EXPECT_EQ(channel_.Serve(), FrameResult::kBlocked);
   AdvanceTime(Duration(1));

@@ -167,8 +167,7 @@ void LaneTable::ForgetEndpointLanes(AllocationId allocation_id) {
   if (AllocationEntry* entry = allocations_.Find(allocation_id)) entry->endpoint_check_time = {};
 }
 
-LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, bool has_peers,
-                                                     TimePoint now) {
+LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, TimePoint now) {
   if (lane.writer.HasRoom(kMinForwardRoom)) {
     lane.full_time.reset();
     return EndpointState::kReady;
@@ -178,8 +177,7 @@ LaneTable::EndpointState LaneTable::GetEndpointState(SwitchLane& lane, bool has_
       !lane.full_time) {
     lane.full_time = now;
   }
-  const Duration timeout =
-      has_peers && !lane.is_relayed ? kPeerEndpointStallTimeout : kEndpointStallTimeout;
+  const Duration timeout = lane.is_relayed ? kRelayedEndpointStallTimeout : kEndpointStallTimeout;
   return now - *lane.full_time < timeout ? EndpointState::kFull : EndpointState::kUnavailable;
 }
 
@@ -216,8 +214,7 @@ LaneTable::EndpointState LaneTable::UpdateEndpointLanes(AllocationEntry& entry, 
     if (address == Address{}) continue;
     if (lane != nullptr) SendDueChallenge(*lane, now);
     if (has_lease) check_time = std::min(check_time, lane->lease.GetEndTime());
-    worst = std::max(
-        worst, has_lease ? GetEndpointState(*lane, count > 1, now) : EndpointState::kUnavailable);
+    worst = std::max(worst, has_lease ? GetEndpointState(*lane, now) : EndpointState::kUnavailable);
   }
   entry.endpoint_check_time = worst == EndpointState::kReady ? check_time : TimePoint();
   return worst;

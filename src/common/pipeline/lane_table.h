@@ -130,11 +130,10 @@ class LaneTable {
   // A frame that waits for a full endpoint holds up the channel's other allocations. After this
   // time it is refused, and so is each further one that would wait, for as long again.
   static constexpr Duration kMaxEndpointWait = std::chrono::milliseconds(20);
-  // An endpoint with a full ring gets its forwards by UDP unless it reads at least this often. That
-  // removes their backpressure, so it covers a round trip and the work on a quarter of a ring.
-  static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(500);
-  // The same for one of several on the switch's host, because it holds up the others' capsules.
-  static constexpr Duration kPeerEndpointStallTimeout = std::chrono::milliseconds(20);
+  // An endpoint with a full ring gets its forwards by UDP unless it reads at least this often.
+  static constexpr Duration kEndpointStallTimeout = std::chrono::milliseconds(20);
+  // The same for one on another host, whose reads are known only a round trip later.
+  static constexpr Duration kRelayedEndpointStallTimeout = std::chrono::milliseconds(500);
   // For a channel's lane without outstanding forwards.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
   static constexpr Duration kOutstandingForwardTimeout = std::chrono::seconds(60);
@@ -252,7 +251,7 @@ class LaneTable {
   FrameResult RenewLease(SwitchLane& source, lane::FrameHeader header, TimePoint now);
   std::span<SwitchLane* const> GetEndpointLanes(AllocationId allocation_id) const;
   void SendDueChallenge(SwitchLane& lane, TimePoint now, bool is_in_doubt = false);
-  static EndpointState GetEndpointState(SwitchLane& lane, bool has_peers, TimePoint now);
+  static EndpointState GetEndpointState(SwitchLane& lane, TimePoint now);
   void ForgetEndpointLanes(AllocationId allocation_id);
 
   AllocationTable& allocations_;
