@@ -71,7 +71,8 @@ def test_replica_learns_of_a_deletion_that_it_did_not_hear():
     tenant = fleet.connect_api(leader, profile)
     allocation = tenant.create_allocation()
     tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=1)
-    fleet.partition([follower], [leader])
+    # An allocator that still reached both would take over, and tell the follower.
+    fleet.partition([follower], [node for node in fleet.allocators if node != follower])
     time.sleep(1)
     tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=4)
     tenant.call("DeleteAllocation", allocation_id=allocation.id)
