@@ -152,3 +152,8 @@ The tail at 14.4 M/s belongs to a few hosts whose capsules are refused although 
 | Four times the size, with 8% | 100, 99.5, 99.4% | 79, 90, 228 |
 
 The hosts' noise exceeds the effect. Larger rings would also quadruple the memory that a tenant can make a switch hold, so they were not kept. The next step is to count refusals by tenant and cause.
+
+## The last table
+
+**The question for a cluster.** About 30 fixes have changed the links and lanes since 101e97b5. Do they still carry the whole load on the same 27 hosts?
+And with 2,048 switches on those hosts, does every client with a handle get its notice when a quarter fails with the leader (J8), and how soon (B654)?
