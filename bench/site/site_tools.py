@@ -128,7 +128,8 @@ def summarize_reports(arguments: argparse.Namespace) -> None:
     reports = [json.loads(path.read_text()) for path in arguments.reports]
     records = [list(map(json.loads, path.read_text().splitlines())) for path in arguments.records]
     print(f"{sum(report['passed'] for report in reports)} of {len(reports)} shards passed")
-    for key in ("tenant", "violation", "loss_notice", "unnotified", "unrecovered"):
+    loss_keys = ("loss_notice", "unnotified", "lost_without_handle", "unrecovered")
+    for key in ("tenant", "violation", *loss_keys):
         print(f"{key}_count: {sum(report[f'{key}_count'] for report in reports)}")
     for key in ("utilization", "end_utilization", "cpu_steal_ratio"):
         print(f"{key}: {format_spread([report[key] for report in reports])}")

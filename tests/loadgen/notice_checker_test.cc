@@ -20,6 +20,11 @@ class NoticeCheckerTest : public testing::Test {
   void Notify(NoticeKind kind, int64_t time_ms) {
     checker_.RecordNotice({kind, 1, kind == NoticeKind::kLost ? 2U : 1U}, time_ms * kMs);
   }
+  void RecordEpoch(uint32_t epoch, int64_t time_ms) {
+    AllocationInfo info = {.id = 1, .revision = epoch, .switch_id = 6};
+    info.epoch = epoch;
+    checker_.RecordAllocation(info, time_ms * kMs);
+  }
   std::vector<std::string> ListViolations() const {
     return checker_.ComputeVerdict(false).violations;
   }
@@ -68,6 +73,27 @@ TEST_F(NoticeCheckerTest, RejectsAMissingNoticeOfAnExternalFault) {
   EXPECT_THAT(checker_.ComputeVerdict(true).violations, ElementsAre(HasSubstr("0 of its 1")));
   Notify(NoticeKind::kLost, 1001);
   EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, RequiresANoticeOfEachLostEpoch) {
+  RecordEpoch(2, 1000);
+  Notify(NoticeKind::kLost, 1001);
+  RecordEpoch(3, 9000);
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, ElementsAre(HasSubstr("at 9.000 s")));
+  checker_.RecordNotice({NoticeKind::kLost, 1, 3}, 9001 * kMs);
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, CountsALossBeforeTheFirstHandleSeparately) {
+  RecordEpoch(2, 1000);
+  checker_.RecordHandles(1, /*epoch=*/2);
+  // The allocation is deleted before the notice of its second loss is due.
+  RecordEpoch(3, 9000);
+  checker_.RecordLeave(1, 9001 * kMs);
+  const NoticeVerdict verdict = checker_.ComputeVerdict(true);
+  EXPECT_THAT(verdict.violations, IsEmpty());
+  EXPECT_EQ(verdict.unnotified_count, 0);
+  EXPECT_EQ(verdict.lost_without_handle_count, 1);
 }
 
 TEST_F(NoticeCheckerTest, RequiresNoNoticeAfterACreateWithAnUnknownOutcome) {

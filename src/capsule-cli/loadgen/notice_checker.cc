@@ -46,8 +46,8 @@ void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns)
     }
     if (history.switch_id != 0) RecordArrival(history, info.switch_id, now_ns);
   }
-  if (history.served_epoch != 0 && info.epoch > history.served_epoch && !history.first_loss_ns) {
-    history.first_loss_ns = now_ns;
+  if (history.served_epoch != 0 && info.epoch > history.served_epoch) {
+    history.loss_times_ns.try_emplace(history.served_epoch, now_ns);
   }
   if (HasContents(info.state) && info.state != AllocationState::kDeleted &&
       info.epoch > history.served_epoch && std::exchange(history.served_epoch, info.epoch) != 0) {
@@ -145,25 +145,36 @@ std::optional<int64_t> NoticeChecker::FindClientNoticeTime(const History& histor
   return unreachable_ns;
 }
 
+size_t NoticeChecker::CountNotifiedClients(const History& history, uint32_t lost_epoch) {
+  std::set<uint32_t> client_indexes;
+  for (const auto& [time_ns, client_index, notice] : history.notices) {
+    if (notice.kind == NoticeKind::kLost && notice.epoch > lost_epoch)
+      client_indexes.insert(client_index);
+  }
+  return client_indexes.size();
+}
+
 void NoticeChecker::CountLosses(AllocationId id, const History& history,
                                 NoticeVerdict& verdict) const {
-  if (!history.first_loss_ns) return;
+  if (history.loss_times_ns.empty()) return;
   std::ranges::copy(history.recovery_times_ns, std::back_inserter(verdict.recovery_times_ns));
   if (history.leave_ns == INT64_MAX && history.epoch > history.served_epoch) {
     ++verdict.unrecovered_count;
   }
-  std::set<uint32_t> told_clients;
-  for (const ReceivedNotice& received : history.notices) {
-    if (received.notice.kind == NoticeKind::kLost) told_clients.insert(received.client_index);
+  bool has_loss_without_handle = false;
+  for (const auto& [epoch, loss_ns] : history.loss_times_ns) {
+    if (history.leave_ns <= loss_ns + kNoticeDeadlineNs) break;
+    if (epoch < history.first_handle_epoch.value_or(UINT32_MAX)) {
+      has_loss_without_handle = true;
+    } else if (const size_t count = CountNotifiedClients(history, epoch); count < client_count_) {
+      ++verdict.unnotified_count;
+      verdict.violations.push_back(fmt::format(
+          "P3: allocation {:#x} was lost at {:.3f} s, and only {} of its {} clients got a notice",
+          id, loss_ns / 1e9, count, client_count_));
+      return;
+    }
   }
-  if (history.epoch > history.first_handle_epoch.value_or(UINT32_MAX) &&
-      told_clients.size() < client_count_ &&
-      history.leave_ns > *history.first_loss_ns + kNoticeDeadlineNs) {
-    ++verdict.unnotified_count;
-    verdict.violations.push_back(fmt::format(
-        "P3: allocation {:#x} was lost at {:.3f} s, and only {} of its {} clients got a notice", id,
-        *history.first_loss_ns / 1e9, told_clients.size(), client_count_));
-  }
+  verdict.lost_without_handle_count += has_loss_without_handle ? 1 : 0;
 }
 
 void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,

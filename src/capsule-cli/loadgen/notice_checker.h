@@ -28,6 +28,9 @@ struct NoticeVerdict {
   uint64_t unrecovered_count = 0;
   // Allocations whose record shows a loss, of which a client was not told. Each is a violation.
   uint64_t unnotified_count = 0;
+  // Other allocations with a loss that no client had a handle of, and that therefore needs no
+  // notice.
+  uint64_t lost_without_handle_count = 0;
   std::vector<std::string> violations;
 };
 
@@ -85,9 +88,10 @@ class NoticeChecker {
     uint64_t revision = 0;
     int64_t leave_ns = INT64_MAX;
     std::optional<uint32_t> first_handle_epoch;
-    // The last epoch that was seen to serve, or 0, and when a record first showed a later one.
+    // The last epoch that was seen to serve, or 0.
     uint32_t served_epoch = 0;
-    std::optional<int64_t> first_loss_ns;
+    // By each epoch that was seen to serve: when a record first showed a later one.
+    std::map<uint32_t, int64_t> loss_times_ns;
     std::vector<int64_t> recovery_times_ns;
     std::vector<Exposure> exposures;
     std::vector<ReceivedNotice> notices;
@@ -101,6 +105,7 @@ class NoticeChecker {
                                               uint32_t client_index) const;
   // When the last client was told. Absent if one was not.
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
+  static size_t CountNotifiedClients(const History& history, uint32_t lost_epoch);
   void CountLosses(AllocationId id, const History& history, NoticeVerdict& verdict) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
                     NoticeVerdict& verdict) const;

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BystanderSummary, name, p99_increases_us, los
                                    pooled_p99_increase_us, pooled_loss_increase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeCounts, completed, refused)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeVerdict, loss_times_ns, recovery_times_ns,
-                                   unrecovered_count, unnotified_count, violations)
+                                   unrecovered_count, unnotified_count, lost_without_handle_count,
+                                   violations)
 // The fields that a tenant process measures, apart from those with histograms.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, setup, thread_verified_counts, sent_count,
                                    batch_count, generator_busy_ratio, start_utilization,
@@ -165,6 +166,7 @@ absl::Status ProcessExchange::MergeResult(uint32_t process_index, RunState& stat
   std::ranges::sort(notices.recovery_times_ns);
   notices.unrecovered_count += part.notices.unrecovered_count;
   notices.unnotified_count += part.notices.unnotified_count;
+  notices.lost_without_handle_count += part.notices.lost_without_handle_count;
   return absl::OkStatus();
 }
 

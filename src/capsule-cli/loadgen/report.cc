@@ -150,7 +150,8 @@ Json DescribeLosses(const NoticeVerdict& verdict) {
           {"loss_notice_groups", DescribeNoticeGroups(verdict.loss_times_ns)},
           {"recovery_groups", DescribeNoticeGroups(verdict.recovery_times_ns)},
           {"unrecovered_count", verdict.unrecovered_count},
-          {"unnotified_count", verdict.unnotified_count}};
+          {"unnotified_count", verdict.unnotified_count},
+          {"lost_without_handle_count", verdict.lost_without_handle_count}};
 }
 
 Json DescribeFaults(const Measurements& measurements) {
