@@ -12,6 +12,3 @@
 The comparison uses a copy's request time, which no later call can undercut. A new time for every record was rejected: it misses abandoned creations, and looks like an eviction in a large fleet.
 
 **Tests.** `test_later_recovery_replays_no_change_that_an_earlier_one_gave_up`, `test_kept_credentials_are_those_of_the_previous_recovery`, `test_recovery_replays_no_change_of_another_store` and `test_backup_of_release_0_3_0_brings_no_former_default_networks_back`. Each fails without the fixes.
-
-**B1185 (open).** A second tester found the rest of B1083. If the earlier recovery gave up a change of the tenant, that copy outranks the revocation, and `--keep-credentials` revives the credential.
-Letting the revoked copy win would undo real changes when an operator restores a wrong backup first, and then the right one. The credential would have to be merged apart from the rest of the record.

@@ -12,6 +12,7 @@ capsule_add_test(call_slots_test SOURCES call_slots_test.cc DEPENDS capsule_repl
 capsule_add_test(request_scan_test SOURCES request_scan_test.cc DEPENDS capsule_replica)
 capsule_add_test(task_test SOURCES task_test.cc DEPENDS capsule_replica)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
+capsule_add_test(recovery_evidence_test SOURCES recovery_evidence_test.cc DEPENDS capsule_replica)
 capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replica)
 capsule_add_test(tenant_directory_test SOURCES tenant_directory_test.cc LABEL cluster
                  DEPENDS capsule_launcher capsule_replica)

@@ -107,7 +107,9 @@ void EvidenceCollector::HandleTenantLog(Address sender, const proto::TenantLog& 
   RecoveryEvidence& evidence = collection->second;
   if (evidence.incarnations.contains(sender)) return;
   evidence.AddAnswer(sender, log);
-  tenant_log_.MergeEntries(log, evidence.history_id, evidence.copies);
+  for (const proto::TenantLogEntry& entry : tenant_log_.ParseEntries(log, evidence.history_id)) {
+    evidence.AddCopy(entry.name(), entry.record());
+  }
 }
 
 void EvidenceCollector::HandleReplicaMessage(const proto::ReplicaMessage& message) {

@@ -33,10 +33,10 @@ absl::StatusOr<std::set<Address>> ListRecoverySwitches(const Fleet& fleet,
 
 }  // namespace
 
-Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecordsByName copies,
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, RecoveryEvidence evidence,
                                                     bool keep_credentials, HaltFence& fence) {
   uint32_t max_id = 0;
-  for (const auto& [name, copy] : copies) {
+  for (const auto& [name, copy] : evidence.copies) {
     max_id = std::max({max_id, copy.tenant().id(), copy.deleted_tenant_id()});
     // The store may have lost an advance of the clock, and new calls must follow the replayed ones.
     clock_.AdvanceTo(GetMaxRequestTimeMs(copy));
@@ -52,9 +52,7 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecords
   Semaphore slots(kMaxConcurrentReplays);
   absl::Status status;
   const auto executor = co_await asio::this_coro::executor;
-  for (auto& [name, copy] : copies) {
-    // Another copy of the call may have finished its revocation without having seen this record.
-    if (!keep_credentials) copy.set_credential_nonce(RotateNonce(copy.credential_nonce()));
+  for (auto& [name, copy] : evidence.copies) {
     // A recovery of release 0.2.0 issued IDs again.
     const bool is_id_unused = names.try_emplace(copy.tenant().id(), name).first->second == name;
     const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
@@ -62,7 +60,14 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, TenantRecords
     // After a recovery, a call with an earlier request time is refused.
     const bool is_abandoned = copy.change_unix_us() > record.change_unix_us() &&
                               GetMaxRequestTimeMs(copy) < previous_recovery_time_ms;
-    const bool is_lost = IsNewerRecord(copy, record) && !is_abandoned;
+    if (is_abandoned) copy = record;
+    if (keep_credentials) {
+      evidence.ApplyLastRevocation(name, copy);
+    } else {
+      // Another copy of the call may have finished its revocation without having seen this record.
+      copy.set_credential_nonce(RotateNonce(copy.credential_nonce()));
+    }
+    const bool is_lost = IsNewerRecord(copy, record);
     asio::co_spawn(
         executor,
         is_lost ? ReplayTenant(caller, name, std::move(copy), is_id_unused, fence)
@@ -97,7 +102,7 @@ Task<absl::Status> OperatorApi::PrepareRecovery(Caller caller,
       RecoveryEvidence evidence,
       co_await collector_.Collect(fleet, node_addresses, recovery, caller.deadline));
   step.set_min_unix_time_ms(evidence.unix_time_ms);
-  CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, std::move(evidence.copies),
+  CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, std::move(evidence),
                                                           recovery.keep_credentials(), fence));
   // A copy of the call on another replica needs the new time for its own wait at the end.
   co_await clock_.WaitUntilShared();

@@ -49,7 +49,7 @@ class OperatorApi {
                                      const proto::LedgerResponse& status, proto::RecoveryStep& step,
                                      HaltFence& fence);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
-  Task<absl::Status> ReplayTenantChanges(Caller caller, TenantRecordsByName copies,
+  Task<absl::Status> ReplayTenantChanges(Caller caller, RecoveryEvidence evidence,
                                          bool keep_credentials, HaltFence& fence);
   Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy,
                                   bool is_id_unused, HaltFence& fence);

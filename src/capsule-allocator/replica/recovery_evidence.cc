@@ -8,12 +8,31 @@
 #include <vector>
 
 #include "allocator_limits/limits.h"
+#include "replica/tenant_directory.h"
+#include "replica/tenant_keys.h"
 
 namespace capsule::replica {
 namespace {
 
 // A longer list would make an error exceed the limit of gRPC's trailers.
 constexpr size_t kMaxNamedSwitches = 12;
+
+// Unlike IsNewerRecord, it also orders a revocation after a change that its store had lost.
+bool IsWrittenLater(const proto::TenantRecord& first, const proto::TenantRecord& second) {
+  const auto get_time_ms = [](const proto::TenantRecord& record) {
+    return std::max(GetMaxRequestTimeMs(record), record.revocation_time_ms());
+  };
+  if (get_time_ms(first) == get_time_ms(second)) return IsNewerRecord(first, second);
+  return get_time_ms(first) > get_time_ms(second);
+}
+
+void CopyLaterRevocation(const proto::TenantRecord& source, proto::TenantRecord& record) {
+  if (source.tenant().id() == record.tenant().id() &&
+      source.revocation_time_ms() > record.revocation_time_ms() && IsWrittenLater(source, record)) {
+    record.set_credential_nonce(source.credential_nonce());
+    record.set_revocation_time_ms(source.revocation_time_ms());
+  }
+}
 
 // Each function that describes a gap returns an empty string if there is none.
 
@@ -103,6 +122,31 @@ void RecoveryEvidence::AddAnswer(Address sender, const proto::TenantLog& log) {
   if (log.has_holders() && (!holders || get_rank(log.holders()) > get_rank(*holders))) {
     holders = log.holders();
   }
+}
+
+void RecoveryEvidence::AddCopy(const std::string& name, const proto::TenantRecord& copy) {
+  proto::TenantRecord& newest = copies[name];
+  proto::RequestHistory history = std::move(*newest.mutable_requests());
+  if (copy.has_last_request()) {
+    requests::HistoryEntry request = copy.last_request();
+    request.set_result(copy.SerializeAsString());
+    AddMissingResult(std::move(request), history);
+  }
+  if (IsNewerRecord(copy, newest)) newest = copy;
+  *newest.mutable_requests() = std::move(history);
+
+  if (!copy.has_tenant()) return;
+  proto::TenantRecord& last_written = last_written_copies[{name, copy.tenant().id()}];
+  if (IsWrittenLater(copy, last_written)) last_written = copy;
+}
+
+void RecoveryEvidence::ApplyLastRevocation(const std::string& name,
+                                           proto::TenantRecord& record) const {
+  if (!record.has_tenant()) return;
+  const auto copy = last_written_copies.find({name, record.tenant().id()});
+  if (copy != last_written_copies.end()) CopyLaterRevocation(copy->second, record);
+  const auto stored = stored_records.find(name);
+  if (stored != stored_records.end()) CopyLaterRevocation(stored->second, record);
 }
 
 absl::Status RecoveryEvidence::Check(const proto::RecoverFleetRequest& request) const {

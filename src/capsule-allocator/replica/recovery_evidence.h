@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/status.h"
 #include "capsule/address.h"
@@ -17,6 +18,13 @@ namespace capsule::replica {
 struct RecoveryEvidence {
   // Takes everything but the entries.
   void AddAnswer(Address sender, const proto::TenantLog& log);
+  // Takes one entry, in any order.
+  void AddCopy(const std::string& name, const proto::TenantRecord& copy);
+
+  // Gives `record` the credential of a later revocation of the same tenant, if a copy or the store
+  // has one. A revocation can follow a change that its recovery gave up, so the record with the
+  // newest change may lack it.
+  void ApplyLastRevocation(const std::string& name, proto::TenantRecord& record) const;
 
   // FAILED_PRECONDITION names each kind of evidence that is missing, unless `request` gives it up.
   absl::Status Check(const proto::RecoverFleetRequest& request) const;
@@ -34,8 +42,11 @@ struct RecoveryEvidence {
 
   // Of the switches that have answered, by node address.
   std::map<Address, uint64_t> incarnations;
-  // The newest copy of each tenant record, by name.
+  // The newest copy of each tenant record, by name. Its `requests` has the results that follow
+  // from all copies.
   std::map<std::string, proto::TenantRecord> copies;
+  // The copy that a call or a revocation has written last, by name and tenant ID.
+  std::map<std::pair<std::string, uint32_t>, proto::TenantRecord> last_written_copies;
   // The newest announcement.
   std::optional<proto::TenantLogHolders> holders;
   // The highest values in any answer.

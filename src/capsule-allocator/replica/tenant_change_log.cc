@@ -368,8 +368,9 @@ Task<void> TenantChangeLog::RemoveObsoleteSets() {
   if (record.ok()) log_record_ = *std::move(record);
 }
 
-void TenantChangeLog::MergeEntries(const proto::TenantLog& log, std::optional<uint64_t> history_id,
-                                   Records& records) const {
+std::vector<proto::TenantLogEntry> TenantChangeLog::ParseEntries(
+    const proto::TenantLog& log, std::optional<uint64_t> history_id) const {
+  std::vector<proto::TenantLogEntry> entries;
   for (const std::string& bytes : log.entries()) {
     const std::string mac = bytes.substr(0, kMacBytes);
     const std::string body = bytes.substr(mac.size());
@@ -377,16 +378,9 @@ void TenantChangeLog::MergeEntries(const proto::TenantLog& log, std::optional<ui
     if (!AreEqualInConstantTime(mac, ComputeEntryMac(body)) || !entry.ParseFromString(body))
       continue;
     if (history_id && entry.history_id() != 0 && entry.history_id() != *history_id) continue;
-    proto::TenantRecord& newest = records[entry.name()];
-    proto::RequestHistory history = std::move(*newest.mutable_requests());
-    if (entry.record().has_last_request()) {
-      requests::HistoryEntry request = entry.record().last_request();
-      request.set_result(entry.record().SerializeAsString());
-      AddMissingResult(std::move(request), history);
-    }
-    if (IsNewerRecord(entry.record(), newest)) newest = entry.record();
-    *newest.mutable_requests() = std::move(history);
+    entries.push_back(std::move(entry));
   }
+  return entries;
 }
 
 // The prefix keeps a MAC from being valid in a credential.

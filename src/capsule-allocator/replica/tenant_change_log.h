@@ -46,10 +46,9 @@ class TenantChangeLog {
   // Takes a switch's answer to the read of an Append.
   void ConfirmAppend(Address sender, const proto::TenantLog& log);
 
-  // Keeps the newest record of each name in `records`. Its `requests` has the results that follow
-  // from all copies. With a `history_id`, it skips the entries that name another.
-  void MergeEntries(const proto::TenantLog& log, std::optional<uint64_t> history_id,
-                    Records& records) const;
+  // Returns the authentic entries. With a `history_id`, it skips those that name another.
+  std::vector<proto::TenantLogEntry> ParseEntries(const proto::TenantLog& log,
+                                                  std::optional<uint64_t> history_id) const;
 
   // While this replica leads a confirmed ledger, sends the stored records to each holder that
   // is new or has restarted, and announces the holders once one of them has all. Repeats both

@@ -1,7 +1,7 @@
 """A recovery takes the right copy of a tenant after an earlier recovery or another store."""
 
 import pytest
-from harness import check_promise, known_bug, start_fleet, wait_until
+from harness import start_fleet, wait_until
 from harness.store import (
     RESTART_OVERRIDES,
     list_announced_holders,
@@ -35,7 +35,7 @@ def test_later_recovery_replays_no_change_that_an_earlier_one_gave_up():
     assert states == {"deleted": False, "suspended": True}
 
 
-@pytest.mark.parametrize("gives_up_change", [False, pytest.param(True, marks=known_bug("B1185"))])
+@pytest.mark.parametrize("gives_up_change", [False, True])
 def test_kept_credentials_are_those_of_the_previous_recovery(gives_up_change):
     fleet = start_fleet(1, allocator_count=1)
     revoked_profile = fleet.create_tenant("acme")
@@ -57,8 +57,7 @@ def test_kept_credentials_are_those_of_the_previous_recovery(gives_up_change):
         code = fleet.connect_api(profile=profile).try_call("ListAllocations").code
         return code in ("OK", "UNAUTHENTICATED") and code
 
-    code = wait_until(lambda: get_code(revoked_profile))
-    check_promise(code == "UNAUTHENTICATED", f"the revoked credential gets {code}")
+    assert wait_until(lambda: get_code(revoked_profile)) == "UNAUTHENTICATED"
     assert wait_until(lambda: get_code(fleet.directory / "profiles/acme.toml")) == "OK"
 
 
