@@ -8,8 +8,3 @@
 A short backlog is still repeated, because the next change then repairs a lost message at once. Switches need no change.
 
 **Tests.** `SwitchSessionTest`, and the tester's script.
-
-## B1064 (open)
-
-Shown once by the same tester: 10,200 allocations on one switch, each with 64 endpoints and 35 replaced tokens. After a failover the complete `Configure` had 27 MB, which exceeds the largest message, so that switch took no command.
-Sending it in parts needs a switch that applies them together.

@@ -2,8 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "net/message_bus.h"
+#include "switch/configure_assembler.h"
+
 namespace capsule::allocator {
 namespace {
+
+constexpr int kLargePlacementCount = 100;
 
 class SwitchSessionTest : public testing::Test {
  protected:
@@ -23,6 +28,7 @@ class SwitchSessionTest : public testing::Test {
     session_.Flush(head_);
     proto::NodeMessage message;
     for (const OutgoingMessage& sent : std::exchange(context_.effects.node_messages, {})) {
+      EXPECT_LE(sent.message.ByteSizeLong(), kMaxMessageBytes);
       message.ParseFromString(sent.message.SerializeAsString());
     }
     return message.configure();
@@ -37,8 +43,32 @@ class SwitchSessionTest : public testing::Test {
     return Flush();
   }
 
-  proto::Configure SendHeartbeat() {
-    session_.HandleHeartbeat({}, /*counts_lag=*/true);
+  // One transaction adds more bytes than fit a message.
+  proto::Configure AddLargePlacements() {
+    head_.set_sequence(head_.sequence() + 1);
+    proto::Placement placement;
+    placement.mutable_access()->mutable_token()->resize(kMaxMessageBytes / kLargePlacementCount);
+    for (AllocationId id = 1001; id <= 1000 + kLargePlacementCount; ++id) {
+      placement.set_allocation_id(id);
+      session_.SetPlacement(id, placement.SerializeAsString(), head_.sequence());
+    }
+    return Flush();
+  }
+
+  // Answers `configure` and the following parts as a switch does. Returns their concatenation.
+  proto::Configure ReceiveParts(proto::Configure configure) {
+    control::ConfigureAssembler assembler;
+    while (configure.has_part()) {
+      if (auto whole = assembler.AddPart(configure.part())) return *std::move(whole);
+      proto::Heartbeat heartbeat;
+      assembler.ReportProgress(heartbeat);
+      configure = SendHeartbeat(heartbeat);
+    }
+    return {};
+  }
+
+  proto::Configure SendHeartbeat(const proto::Heartbeat& heartbeat = {}) {
+    session_.HandleHeartbeat(heartbeat, /*counts_lag=*/true);
     return Flush();
   }
 
@@ -76,6 +106,30 @@ TEST_F(SwitchSessionTest, RepeatsALongBacklogOnlyIfTheSwitchMakesNoProgress) {
 
   EXPECT_EQ(configure.base_sequence(), 2);
   EXPECT_EQ(configure.placements_size(), 199);
+}
+
+TEST_F(SwitchSessionTest, SendsAConfigureThatExceedsAMessageInParts) {
+  const proto::Configure first_part = AddLargePlacements();
+  EXPECT_FALSE(AddPlacement().has_part());
+
+  const proto::Configure configure = ReceiveParts(first_part);
+
+  EXPECT_EQ(configure.sequence(), 2);
+  EXPECT_EQ(configure.placements_size(), kLargePlacementCount);
+  EXPECT_FALSE(session_.IsStalled());
+  Confirm(2);
+  EXPECT_EQ(Flush().placements_size(), 1);
+}
+
+TEST_F(SwitchSessionTest, SendsNoPartsOfADeltaWhoseBaseTheSwitchMayLack) {
+  AddPlacement();
+  EXPECT_FALSE(AddLargePlacements().has_part());
+  context_.now += kMinSwitchResendInterval;
+
+  const proto::Configure configure = ReceiveParts(SendHeartbeat());
+
+  EXPECT_EQ(configure.base_sequence(), 1);
+  EXPECT_EQ(configure.placements_size(), kLargePlacementCount + 1);
 }
 
 }  // namespace

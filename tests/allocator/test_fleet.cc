@@ -157,6 +157,8 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
     min_fleet_time_ms = std::max(min_fleet_time_ms, time_ms);
   };
   options.max_slice_work = shape_.max_slice_work;
+  options.max_configure_bytes = shape_.max_configure_bytes;
+  options.configure_part_bytes = shape_.configure_part_bytes;
   options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
   Replica& replica = GetReplica(replica_id);
   replica.authority = std::make_unique<Authority>(std::move(options), replica.now);

@@ -35,6 +35,8 @@ struct FleetShape {
   // fleets.
   uint32_t idle_switch_step_count = 1;
   uint64_t max_slice_work = LedgerOptions().max_slice_work;
+  size_t max_configure_bytes = LedgerOptions().max_configure_bytes;
+  size_t configure_part_bytes = LedgerOptions().configure_part_bytes;
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.

@@ -39,6 +39,10 @@ struct LedgerOptions {
   // or after 3 ms on this clock, which stands still in a simulation.
   uint64_t max_slice_work = 8000;
   std::function<TimePoint()> get_work_time = [] { return TimePoint(); };
+  // A larger Configure is sent in parts. This is 64 KiB below the bus's kMaxMessageBytes, which
+  // leaves room for the envelope of a relay.
+  size_t max_configure_bytes = (size_t{24} << 20) - (size_t{64} << 10);
+  size_t configure_part_bytes = size_t{4} << 20;
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.
   double rebalance_min_packets_per_s = 500'000;
 };

@@ -10,6 +10,8 @@ namespace {
 
 // With more, each change would cost the switch enough time to lengthen its backlog further.
 constexpr size_t kMaxRepeatedChangeCount = 16;
+// The copies of a part would delay the next one on a slow link.
+constexpr Duration kPartResendInterval = std::chrono::milliseconds(500);
 
 // A mismatch between two builds costs a complete Configure, so this need not be portable.
 uint64_t HashBytes(std::string_view bytes) {
@@ -71,6 +73,10 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat, bool coun
     if (progress_.placements.contains(move.allocation_id()))
       progress_.sealed_move_versions[move.allocation_id()] = move.move_version();
   }
+  if (progress_.splitter && progress_.splitter->HandleHeartbeat(heartbeat)) {
+    progress_.lagging_heartbeat_count = 0;
+    resend_time_ = context_->now;
+  }
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
   if (is_behind && counts_lag) ++progress_.lagging_heartbeat_count;
@@ -96,6 +102,7 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   }
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
+  if (report.sequence() >= progress_.sent_sequence) progress_.splitter.reset();
   progress_.holds_lease = report.holds_lease();
   absl::erase_if(progress_.unconfirmed_changes,
                  [&](const auto& change) { return change.second <= report.sequence(); });
@@ -110,24 +117,34 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
 void SwitchSession::Flush(const proto::LedgerHead& head) {
   is_flush_scheduled_ = false;
   if (!IsSendDue()) return;
+  const bool is_resend = std::exchange(is_resend_due_, false);
+  if (progress_.splitter) return SendNextPart(*progress_.splitter, head.term());
+  const bool repeats_changes = is_resend || progress_.confirmed_sequence == 0 || !HasLongBacklog();
+  const uint64_t base_sequence =
+      repeats_changes ? progress_.confirmed_sequence : progress_.sent_sequence;
+  const bool is_base_confirmed = base_sequence == progress_.confirmed_sequence;
+  if (is_base_confirmed) resend_time_ = context_->now + kMinSwitchResendInterval;
+  progress_.sent_sequence = head.sequence();
+
+  proto::Configure configure = MakeConfigure(head, base_sequence);
+  if (configure.ByteSizeLong() <= context_->options.max_configure_bytes)
+    return SendConfigure(std::move(configure));
+  // The switch may never get another base, so that delta is left to the next resend.
+  if (!is_base_confirmed) return;
+  SendNextPart(progress_.splitter.emplace(configure, context_->options.configure_part_bytes),
+               head.term());
+}
+
+proto::Configure SwitchSession::MakeConfigure(const proto::LedgerHead& head,
+                                              uint64_t base_sequence) const {
   const bool is_first = progress_.confirmed_sequence == 0;
   // Never 0, which a switch without a Configure reports.
   const uint64_t digest = (progress_.placement_digest + membership_digest_) | 1;
   const bool is_complete = is_first && progress_.reported_digest != digest;
-  const bool repeats_changes =
-      std::exchange(is_resend_due_, false) || is_first || !HasLongBacklog();
-  const uint64_t base_sequence =
-      repeats_changes ? progress_.confirmed_sequence : progress_.sent_sequence;
-  if (base_sequence == progress_.confirmed_sequence)
-    resend_time_ = context_->now + kMinSwitchResendInterval;
-  progress_.sent_sequence = head.sequence();
-
-  proto::NodeMessage message;
-  proto::Configure& configure = *message.mutable_configure();
+  proto::Configure configure;
   configure.set_incarnation(record_.incarnation());
   configure.set_term(head.term());
   configure.set_sequence(head.sequence());
-  configure.set_unix_time_ms(context_->GetSteadyTimeMs());
   configure.set_complete(is_complete);
   configure.set_digest(digest);
   configure.set_base_sequence(base_sequence);
@@ -143,7 +160,7 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
     for (const AllocationId id : ListPlacedIds()) add_placement(progress_.placements.at(id));
   } else if (!is_first) {
     for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
-      if (!repeats_changes && sequence <= base_sequence) continue;
+      if (base_sequence != progress_.confirmed_sequence && sequence <= base_sequence) continue;
       if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
         add_placement(entry->second);
       } else {
@@ -151,6 +168,23 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
       }
     }
   }
+  return configure;
+}
+
+void SwitchSession::SendNextPart(const ConfigureSplitter& splitter, uint64_t term) {
+  resend_time_ = context_->now + kPartResendInterval;
+  proto::Configure configure;
+  configure.set_incarnation(record_.incarnation());
+  configure.set_term(term);
+  configure.set_base_sequence(UINT64_MAX);
+  *configure.mutable_part() = splitter.MakeNextPart();
+  SendConfigure(std::move(configure));
+}
+
+void SwitchSession::SendConfigure(proto::Configure configure) {
+  configure.set_unix_time_ms(context_->GetSteadyTimeMs());
+  proto::NodeMessage message;
+  *message.mutable_configure() = std::move(configure);
   context_->Send(record_.spec().node_address(), std::move(message), route_.TakeNumber());
 }
 
@@ -199,8 +233,9 @@ bool SwitchSession::IsQuiescent() const {
 }
 
 bool SwitchSession::IsSendDue() const {
-  // Changes made while the first Configure is in flight wait for its confirmation.
-  const bool has_unsent_changes = progress_.confirmed_sequence == 0
+  // Changes made while the first Configure, or one in parts, is in flight wait for its
+  // confirmation.
+  const bool has_unsent_changes = progress_.confirmed_sequence == 0 || progress_.splitter
                                       ? progress_.sent_sequence == 0
                                       : progress_.sent_sequence < progress_.last_change_sequence;
   return has_heartbeat_ && record_.state() != proto::SWITCH_STATE_JOINING &&

@@ -1,16 +1,19 @@
 // The committed state that one switch must reach, and how far it has got. The session sends a
 // complete Configure first, or an empty one if the switch's digest shows that it is current, and
 // deltas after the switch has confirmed that. A delta repeats the unconfirmed changes while they
-// are few. Heartbeats drive resends, which repeat all.
+// are few. Heartbeats drive resends, which repeat all. A Configure that exceeds a message is sent
+// in parts, one for each heartbeat that confirms the previous one, and later changes wait for it.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "ledger/command_route.h"
+#include "ledger/configure_splitter.h"
 #include "ledger/context.h"
 
 namespace capsule::allocator {
@@ -81,12 +84,17 @@ class SwitchSession {
     // 0 until the switch has confirmed the first Configure.
     uint64_t confirmed_sequence = 0;
     uint64_t sent_sequence = 0;
+    // Has the Configure of `sent_sequence` until the switch confirms it, if it is sent in parts.
+    std::optional<ConfigureSplitter> splitter;
     uint64_t report_number = 0;
     // Heartbeats that found the switch behind, since it last made progress.
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
   };
 
+  proto::Configure MakeConfigure(const proto::LedgerHead& head, uint64_t base_sequence) const;
+  void SendNextPart(const ConfigureSplitter& splitter, uint64_t term);
+  void SendConfigure(proto::Configure configure);
   bool IsSendDue() const;
   bool HasLongBacklog() const;
   void RecordChange(AllocationId id, uint64_t sequence);

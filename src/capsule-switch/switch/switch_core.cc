@@ -41,6 +41,7 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
   SetTime(now);
   switch (message.body_case()) {
     case proto::NodeMessage::kConfigure:
+      if (message.configure().has_part()) return HandleConfigurePart(sender, message.configure());
       return HandleConfigure(sender, message.configure());
     case proto::NodeMessage::kTransfer:
       if (AllocationDriver* driver = ActivateDriver(message.transfer().allocation_id())) {
@@ -114,6 +115,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   if (!leader_) next_traffic_time_ = context_.now + kTrafficInterval;
   // The last leader may not have stored its newest counts.
   if (configure.term() != term_) context_.tenant_counters.RequestFullReport();
+  configure_assembler_.Clear();
   leader_ = sender;
   term_ = configure.term();
   sequence_ = configure.sequence();
@@ -141,6 +143,15 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   ApplyMoveCancellations();
   std::erase_if(move_cancellations_,
                 [this](const auto& entry) { return entry.second.sequence() < sequence_; });
+}
+
+void SwitchCore::HandleConfigurePart(Address sender, const proto::Configure& envelope) {
+  report_recipients_.insert(sender);
+  if (envelope.incarnation() != context_.incarnation || envelope.term() < term_) return;
+  if (std::optional<proto::Configure> configure = configure_assembler_.AddPart(envelope.part())) {
+    configure->set_unix_time_ms(envelope.unix_time_ms());
+    HandleConfigure(sender, *configure);
+  }
 }
 
 void SwitchCore::HandleMoveCancellation(const proto::MoveCancellation& cancellation) {
@@ -353,6 +364,7 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_configure_digest(digest_);
+  configure_assembler_.ReportProgress(heartbeat);
   heartbeat.set_report_number(report_number_);
   for (const auto& [allocation_id, cancellation] : move_cancellations_) {
     const auto driver = drivers_.find(allocation_id);

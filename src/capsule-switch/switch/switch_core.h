@@ -17,6 +17,7 @@
 
 #include "memory/simple_jobs.h"
 #include "switch/allocation_driver.h"
+#include "switch/configure_assembler.h"
 #include "switch/effects.h"
 #include "switch/liveness.h"
 #include "switch/load_meter.h"
@@ -53,6 +54,7 @@ class SwitchCore {
  private:
   void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
+  void HandleConfigurePart(Address sender, const proto::Configure& envelope);
   void HandleMoveCancellation(const proto::MoveCancellation& cancellation);
   void ApplyMoveCancellations();
   void DetectPeerFailures(const proto::Membership& membership);
@@ -80,6 +82,7 @@ class SwitchCore {
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
   std::optional<Address> leader_;
+  ConfigureAssembler configure_assembler_;
   // Each is kept until a Configure includes it, because a delayed one could start its move.
   std::map<AllocationId, proto::MoveCancellation> move_cancellations_;
   // The IDs and incarnations of Membership.grantors.

@@ -106,12 +106,13 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
     return;
   }
   is_configure_new_ |= message.has_configure();
-  const bool has_membership = message.configure().has_membership();
+  const bool may_have_membership =
+      message.configure().has_membership() || message.configure().has_part();
   const bool is_transfer = message.has_transfer();
   if (is_transfer) YieldPeriodically();
   core_.HandleMessage(Clock::now(), sender, std::move(message));
   if (is_transfer) YieldPeriodically();
-  if (has_membership) {
+  if (may_have_membership) {
     asio::post(liveness_thread_.io_context(), [this] { liveness_thread_.Poll(); });
   }
 }

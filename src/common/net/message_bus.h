@@ -26,8 +26,7 @@
 
 namespace capsule {
 
-// The largest serialized NodeMessage. A complete Configure for a switch with an allocation in each
-// block, each with the most endpoints, has about 19 MB.
+// The largest serialized NodeMessage. A larger Configure is sent in parts.
 inline constexpr size_t kMaxMessageBytes = size_t{24} << 20;
 
 // The serialized bytes that may wait for one recipient.
