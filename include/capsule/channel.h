@@ -97,8 +97,9 @@ struct Request {
   // For a program that replies, without any effect, only while it cannot forward yet. The channel
   // treats that reply as ReplyStatus::kBusy: it sends the capsule again until the timeout.
   bool retry_on_reply = false;
-  // The channel treats ReplyStatus::kThrottled as kBusy. For the few capsules of an endpoint that
-  // finish a request which has passed the rate limit.
+  // The channel treats ReplyStatus::kThrottled as kBusy, and the switch then admits the capsule
+  // before the tenant's others. For the few capsules of an endpoint that finish a request which has
+  // passed the rate limit.
   bool retry_on_throttle = false;
 };
 

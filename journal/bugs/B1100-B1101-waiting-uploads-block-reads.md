@@ -17,7 +17,15 @@ next, within a window that starts at four and follows the store's latency. Witho
 `UploadsDoNotOverloadAStore`, `DirectionsTakeTurnsAtALowRate` and `test_go_reads_while_large_writes_wait`.
 
 **Cost.** A channel can have twice as many parts in flight, and 32 large writes in the store. The window grows only with completions,
-so four writes that hang in the store still hold up further large writes for one timeout. In C and Go a small read waits behind 256 large reads, because its size is unknown.
+so four writes that hang in the store still hold up further large writes for one timeout.
 
 **B1195, B1196.** A tester of this fix found that the window grew to 256 under a fast store. If the store then slowed down, a third of the writes failed, and two clients made an origin hold 733 MiB instead of 43.
 A limit of 32 alone still failed once a write took 50 ms. `UploadWindow` now grows only while a store is slow and shows no queue. The tests are `UploadWindowTest` and `AtMost32UploadsWaitForAStore`.
+
+**Third fix.** The waiting uploads timed out just before the four hung writes did. They now wait for the outcome of those, and the first timeout counts as progress once,
+so a store that hangs for every key fails them after two timeouts instead of one. A waiting download no longer allocates its value, so C and Go refuse reads at 65,536 of them instead of 256.
+A C program that submits large reads until it is refused thus has more of them dropped at the origin, and read twice.
+The tests are `UploadsOutlastWritesThatHangInTheStore`, `UploadsFailAfterTwoTimeoutsIfEveryWriteHangs` and `WaitingDownloadsStopNoOtherRead`.
+
+**Still open.** If the next four writes hang too, the rest fail (`UploadsOutlastTwoRoundsOfWritesThatHang`). Starting further uploads before the timeout was rejected: a store with four
+connections that takes 0.9 timeouts for a write looks the same until then, and its writes would fail.

@@ -21,8 +21,13 @@ and up to ten a second while a process uses a replaced token.
 An endpoint built with release 0.3.0 got 41 notices in two runs and delivered none: it holds a forward until the switch answers a clock query, and stream 0 gets no answer.
 A new endpoint also worked with switches of 0.3.0, which reject a report by token ID and send no notice.
 
-**Still open.** A switch that has sent the endpoint no forward since a move or a new epoch cannot tell it from a plain server, and sends no notice.
-`test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move` is the expected failure. An endpoint could report to each new switch, but it reads its handle only for a forward.
+**Third fix.** A switch that had sent the endpoint no forward since a move or a new epoch could not tell it from a plain server, and sent no notice.
+The probes of a process whose endpoint accepts the allocation now have a hint bit, which release 0.3.0 ignores. It costs no datagram.
+The tests are `ProbeOfItsProcessMakesAnEndpointKnown`, `ProbesTellTheSwitchOfAnEndpoint` and `test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move`.
+The former version of that test silenced the switch at once, so it raced with the first probe. It now lets only the origin reach the switch until a bypass succeeds.
+
+**Still open.** No probe of the endpoint's process reaches the new switch before that falls silent. A move could carry the fact to the new switch, but a new epoch could not.
+`test_origin_that_was_paused_in_a_move_and_a_rotation_accepts_a_bypass` is the expected failure.
 
 **Limit.** An endpoint that has the new token refuses a bypass with only the replaced one, whose deadline it does not know.
 

@@ -15,3 +15,7 @@ lease therefore sees the same state whether it was replaced or not. Resuming, as
 
 **Fixed part.** A tenant's updates looked like the record of a takeover too. With the [origin generation](../cache-origin-generation.md)
 they do not, and the two tests `test_origin_without_its_switch_outlasts_updates_...` pass. A recovery now marks that generation as unknown.
+
+**Considered again.** An origin that saw the unknown generation while its lease lasted could wait for the new epoch, because any later takeover changes the record.
+But calls about allocations get `UNAVAILABLE` from the halt until the new epochs serve, so it sees nothing in that time. A successor whose record was lost could have
+served in a lost epoch on another switch, so the origin's own switch is no witness either. A fix needs every switch to report its caches' owner words to the recovery before it empties itself.

@@ -17,3 +17,5 @@ of sockets, so it is only likely that it had this cause.
 **Test.** The case `True` of that test in `tests/faults/test_memcached_takeover.py` fails without the fix.
 
 **Cost.** A local client of the origin whose port is outside the ephemeral range causes about 12 empty connections to the origin.
+
+`TcpStreamTest.ResetsAConnectionWhosePortIsSharedOnAnOlderKernel` is the expected failure for the limit. A seccomp filter hides the option.

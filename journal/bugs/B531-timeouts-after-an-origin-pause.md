@@ -18,3 +18,5 @@ lanes and UDP, and a load average of 100.
 
 The first 0.5 s have a cause: the origin dates a request from when it reads it, so its backlog looks new and goes to the store first. The later failures need no pause.
 The original load is outside the repository and was not repeated, so the issue stays listed.
+
+`test_origin_drops_requests_that_have_timed_out_during_its_pause` is the expected failure for that cause. A fix needs the time of the switch in each forward, and a write in a lane has none.

@@ -1,6 +1,7 @@
 // The driver on a fake clock. The jobs record their capsules instead of sending them.
 #include "client/job_driver.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -122,6 +123,35 @@ class JobDriverTest : public testing::Test {
     return max_wait;
   }
 
+  // Runs 100 separate uploads. The writes of the first `hung_count` time out in the store.
+  size_t CountFailedUploads(size_t hung_count) {
+    std::vector<std::vector<SentCapsule>> sent(100);
+    std::deque<RecordingJob> jobs;
+    for (auto& capsules : sent) driver_.Start(jobs.emplace_back(capsules, 1, 1, upload_steps_), 0);
+    std::vector<size_t> capsule_counts(jobs.size());
+    std::multimap<TimePoint, SentCapsule> writes;
+    size_t failed_count = 0;
+    for (size_t result_count = 0; result_count < jobs.size();) {
+      AdvanceTime();
+      for (size_t index = 0; index < jobs.size(); ++index) {
+        for (const SentCapsule& capsule : std::exchange(sent[index], {})) {
+          if (++capsule_counts[index] > 128 && index < hung_count) {
+            writes.emplace(now_ + 1s, capsule);
+          } else {
+            CompleteCapsules({&capsule, 1}, Outcome::kEndpointReplied);
+          }
+        }
+      }
+      for (; !writes.empty() && writes.begin()->first <= now_; writes.erase(writes.begin())) {
+        CompleteCapsules({&writes.begin()->second, 1}, Outcome::kTimeout);
+      }
+      for (; const auto result = driver_.TakeResult(); ++result_count) {
+        failed_count += result->status.ok() ? 0 : 1;
+      }
+    }
+    return failed_count;
+  }
+
   const std::vector<Step> upload_steps_ = {{64, Transfer::kUpload}, {64, Transfer::kUpload}, {1}};
   const std::vector<Step> download_steps_ = {
       {1}, {64, Transfer::kDownload}, {64, Transfer::kDownload}};
@@ -150,6 +180,21 @@ TEST_F(JobDriverTest, BatchUsesTheWholeRateWithFewThrottledCapsules) {
   EXPECT_LE(job.max_active_count, 256);
   EXPECT_LT(now_ - start_time_, 10'200ms);
   EXPECT_LT(throttled_count_, 400'000);
+}
+
+TEST(ThrottleBackoffTest, RoundsOfTwoClientsDoNotKeepTheirOrder) {
+  std::array<ThrottleBackoff, 2> backoffs;
+  std::array<TimePoint, 2> times = {TimePoint(1h), TimePoint(1h + 100us)};
+  int overtake_count = 0;
+  for (int round = 0; round < 30; ++round) {
+    const bool was_ahead = times[0] < times[1];
+    for (size_t index = 0; index < 2; ++index) {
+      backoffs[index].RecordCompletion(/*is_throttled=*/true);
+      times[index] += backoffs[index].EndRound(times[index]);
+    }
+    overtake_count += was_ahead != (times[0] < times[1]) ? 1 : 0;
+  }
+  EXPECT_GT(overtake_count, 0);
 }
 
 TEST_F(JobDriverTest, ThrottledJobFailsAfterTheTimeout) {
@@ -291,6 +336,37 @@ TEST_F(JobDriverTest, WaitingUploadsFailWhileOnlyReadsGetReplies) {
   // Four have sent their parts.
   EXPECT_EQ(failed_count, 96);
   EXPECT_GT(downloads.finished_count, 0);
+}
+
+TEST_F(JobDriverTest, WaitingDownloadsStopNoOtherRead) {
+  std::deque<RecordingJob> jobs;
+  while (jobs.size() < 5000) driver_.Start(jobs.emplace_back(sent_, 1, 1, download_steps_), 0);
+  CompleteCapsules(AdvanceTime());
+  AdvanceTime();
+  EXPECT_FALSE(driver_.HasBacklog(1, Transfer::kDownload));
+}
+
+TEST_F(JobDriverTest, UploadsOutlastWritesThatHangInTheStore) {
+  EXPECT_EQ(CountFailedUploads(/*hung_count=*/4), 4);
+}
+
+// The expected failure of the known issue B1100.
+TEST_F(JobDriverTest, UploadsOutlastTwoRoundsOfWritesThatHang) {
+  const size_t failed_count = CountFailedUploads(/*hung_count=*/8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 8), "failed_count");
+}
+
+TEST_F(JobDriverTest, UploadsFailAfterTwoTimeoutsIfEveryWriteHangs) {
+  EXPECT_EQ(CountFailedUploads(/*hung_count=*/100), 100);
+  EXPECT_LT(now_ - start_time_, 2100ms);
+}
+
+TEST_F(JobDriverTest, RestartedUploadCountsAsATransferAgain) {
+  RecordingJob job(sent_, 1, 100, {{64, Transfer::kUpload}, {1}, {64, Transfer::kUpload}, {1}});
+  driver_.Start(job, 0);
+  EXPECT_TRUE(RunAtRate(1e7).status.ok());
+  EXPECT_LE(job.max_active_count, 32);
+  EXPECT_EQ(CountFailedUploads(/*hung_count=*/100), 100);
 }
 
 TEST_F(JobDriverTest, UploadsUseEveryConnectionOfAStore) {

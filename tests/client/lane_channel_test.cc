@@ -58,6 +58,11 @@ class LaneChannelTest : public testing::Test {
   std::unique_ptr<Channel> channel_;
 };
 
+TEST_F(LaneChannelTest, CapsuleThatIsRepeatedWhenThrottledHasPriority) {
+  Submit(42, {.retry_on_throttle = true});
+  EXPECT_EQ(lane_->ReadCapsules().at(0).flags, lane::kPriorityFlag);
+}
+
 TEST_F(LaneChannelTest, SubmitWritesTheCapsuleAndItIsNeverRetransmitted) {
   Submit(42, {.payload = "text", .is_background = true});
   const LaneRequest request = lane_->ReadCapsules().at(0);

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <set>
 
+#include "capsule/endpoint.h"
 #include "client/notice_queue.h"
 #include "client/probe_rounds.h"
 #include "client/scripted_switch.h"
@@ -47,6 +48,18 @@ TEST_F(ProberTest, SilenceIsUnreachableAndNotLost) {
   EXPECT_FALSE(allocation.GetNotice());
   EXPECT_TRUE(allocation.IsSwitchAvailable());
   EXPECT_GT(refresh_count, 0);
+}
+
+TEST_F(ProberTest, ProbesTellTheSwitchOfAnEndpoint) {
+  const auto receives_probe = [&](uint8_t hints) {
+    return std::ranges::any_of(source.Receive(), [&](const ReceivedRequest& request) {
+      return request.header.type == wire::RecordType::kProbe && request.header.hints == hints;
+    });
+  };
+  EXPECT_TRUE(WaitUntil([&] { return receives_probe(0); }));
+  const auto endpoint = Endpoint::Open(Address::Parse("127.0.0.1:0").value()).value();
+  ASSERT_TRUE(endpoint->Accept(allocation).ok());
+  EXPECT_TRUE(WaitUntil([&] { return receives_probe(wire::kEndpointHint); }));
 }
 
 // B1042

@@ -1,4 +1,6 @@
-capsule_add_test(memcached_command_test SOURCES command_test.cc DEPENDS capsule_memcached)
+capsule_add_test(memcached_command_test
+  SOURCES command_test.cc tcp_stream_test.cc
+  DEPENDS capsule_memcached)
 
 capsule_add_test(memcached_cluster_test LABEL cluster
   SOURCES connection_test.cc front_end_test.cc

@@ -52,6 +52,19 @@ class TokenNoticeTest : public testing::Test {
   const uint64_t secret_ = wire::DeriveForwardSecret(target_.token);
 };
 
+// As after a move or in a new epoch.
+TEST_F(TokenNoticeTest, ProbeOfItsProcessMakesAnEndpointKnown) {
+  switch_.SubmitProbe(target_);
+  RotateToken(1, expiry_);
+  EXPECT_THAT(TakeNotices(), testing::IsEmpty());
+  wire::SendBuffer buffer({}, 1);
+  buffer.AppendProbe(target_, 0, wire::kEndpointHint);
+  switch_.SubmitDatagram(buffer.bytes(), kClient);
+  EXPECT_THAT(TakeNotices(), testing::ElementsAre(secret_));
+  RotateToken(2, expiry_);
+  EXPECT_THAT(TakeNotices(), testing::ElementsAre(wire::DeriveForwardSecret({1})));
+}
+
 TEST_F(TokenNoticeTest, EndpointGetsTheNewSecretOnlyDuringAGracePeriod) {
   SubmitTokenReport(target_.token, secret_);
   RotateToken(1, TimePoint::max());

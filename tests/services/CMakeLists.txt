@@ -10,8 +10,8 @@ capsule_add_test(services_test
   DEPENDS capsule_service_test_support)
 
 capsule_add_test(cache_simulation_test
-  SOURCES cache_simulation_test.cc cache_world.cc hit_ratio_test.cc simulated_origin.cc
-          store_queue_test.cc
+  SOURCES cache_simulation_test.cc cache_transfers_test.cc cache_world.cc hit_ratio_test.cc
+          simulated_origin.cc store_queue_test.cc
   DEPENDS capsule_services capsule_pipeline)
 target_include_directories(cache_simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 

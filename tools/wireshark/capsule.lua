@@ -50,7 +50,7 @@ for _, name in ipairs({
   "format_version", "instruction_count", "constant_count", "register_count", "argument_count",
   "result_count", "program_index", "instruction.destination", "instruction.array",
   "instruction.immediate", "trace.stage", "trace.instruction_index", "trace.array",
-  "is_background",
+  "is_background", "hints",
 }) do
   declare_field(name, ProtoField.uint8, 1)
 end
@@ -126,7 +126,7 @@ end
 
 local function dissect_request(tree, range, header_bytes)
   add_fields(tree, range, { "type", "flags", "argument_count", "program_index", "payload_size",
-    "is_background", 1,                         "request_id" })
+    "is_background", "hints", "request_id" })
   if header_bytes > TARGET_OFFSET then
     add_fields(tree, range(TARGET_OFFSET), { "allocation_id", "tenant_id", "epoch", "token" })
   end

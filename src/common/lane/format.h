@@ -47,6 +47,8 @@ enum class FrameType : uint8_t {
 inline constexpr uint8_t kOneWayFlag = 128;
 // In a kCapsule: see Request::is_background.
 inline constexpr uint8_t kBackgroundFlag = 64;
+// In a kCapsule: see wire::kPriorityHint.
+inline constexpr uint8_t kPriorityFlag = 32;
 // In a kReturnedReply: the channel's lane is full, so send the reply again later. Without this flag
 // the lane is closed, so send it by UDP.
 inline constexpr uint8_t kRetryFlag = 128;

@@ -100,7 +100,7 @@ bool Pipeline::EmitLaneForward(const AdmittedRequest& request, const Capsules& c
   const wire::RequestHeader& header = *request.header;
   SwitchLane* const endpoint = request.entry->endpoint_lanes[endpoint_index];
   // Any other capsule was admitted only because every endpoint had a lane with room.
-  if (header.is_one_way != 0 &&
+  if ((header.hints & wire::kOneWayHint) != 0 &&
       (endpoint == nullptr || !endpoint->writer.HasRoom(LaneTable::kMinRoom))) [[unlikely]] {
     return false;
   }

@@ -40,11 +40,16 @@ bool IsServed(const wire::Target& target, Address client, const PublishedBounds&
          bounds.state == ServingState::kServing;
 }
 
+Priority GetPriority(const wire::RequestHeader& header) {
+  if (header.is_background != 0) return Priority::kBackground;
+  return (header.hints & wire::kPriorityHint) != 0 ? Priority::kHigh : Priority::kNormal;
+}
+
 // Takes a token from the tenant's bucket, if it has a limit.
 bool TryAcquireRate(const wire::RequestHeader& header, AllocationEntry& entry, TimePoint now) {
   const uint32_t rate_per_s = entry.bounds.max_packets_per_s;
   return rate_per_s == 0 ||
-         entry.rate_limiter->capsules.TryAcquire(now, rate_per_s, header.is_background != 0);
+         entry.rate_limiter->capsules.TryAcquire(now, rate_per_s, GetPriority(header));
 }
 
 }  // namespace
@@ -128,12 +133,14 @@ void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
 
 wire::RequestView Pipeline::CopyFrame(lane::FrameHeader header, const lane::CapsuleView& view) {
   Word* const record = &frame_copies_.words[frame_copies_.word_count];
-  const Word flags = header.flags() & ~(lane::kOneWayFlag | lane::kBackgroundFlag);
+  const Word flags =
+      header.flags() & ~(lane::kOneWayFlag | lane::kBackgroundFlag | lane::kPriorityFlag);
   const Word is_background = (header.flags() & lane::kBackgroundFlag) != 0 ? 1 : 0;
-  const Word is_one_way = (header.flags() & lane::kOneWayFlag) != 0 ? 1 : 0;
+  const Word hints = ((header.flags() & lane::kOneWayFlag) != 0 ? wire::kOneWayHint : 0) |
+                     ((header.flags() & lane::kPriorityFlag) != 0 ? wire::kPriorityHint : 0);
   StoreWords(record, static_cast<Word>(wire::RecordType::kCapsule) | flags << 8 |
                          Word{header.argument_count()} << 16 | Word{header.payload_size()} << 32 |
-                         is_background << 48 | is_one_way << 56);
+                         is_background << 48 | hints << 56);
   // The rest of a frame has the layout of a record. The first line is always there.
   const size_t word_count = lane::kFrameWords<lane::CapsuleFrame> + view.arguments.size() +
                             lane::CountWords(view.payload.size());
@@ -269,7 +276,10 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   ReplyStatus status = CheckServing(*request.target, entry->bounds);
   if (status == ReplyStatus::kOk && !is_probe) status = CheckCapsule(header, program, *entry);
   if (status != ReplyStatus::kOk || is_probe) [[unlikely]] {
-    if (is_probe) RepeatTokenNotice(request, *entry);
+    if (is_probe) {
+      entry->has_endpoint_request |= (header.hints & wire::kEndpointHint) != 0;
+      RepeatTokenNotice(request, *entry);
+    }
     AnswerUnexecuted(header, status, *entry, client);
     return nullptr;
   }

@@ -120,6 +120,13 @@ struct Target {
 };
 inline constexpr size_t kTargetWords = sizeof(Target) / sizeof(Word);
 
+// Only in a switch's copy of a lane's frame. A datagram's is ignored.
+inline constexpr uint8_t kOneWayHint = 1;
+// See Request::retry_on_throttle.
+inline constexpr uint8_t kPriorityHint = 2;
+// In a probe: an Endpoint of the sender accepts the allocation, and needs token notices.
+inline constexpr uint8_t kEndpointHint = 4;
+
 // Followed by the Target, the arguments and the payload. A probe has only the Target.
 struct RequestHeader {
   RecordType type = RecordType::kCapsule;
@@ -130,8 +137,8 @@ struct RequestHeader {
   uint16_t payload_size = 0;
   // See Request::is_background. It is no flag, because release 0.2.0 refuses unknown flags.
   uint8_t is_background = 0;
-  // Only in a switch's copy of a lane's frame. A datagram's is ignored.
-  uint8_t is_one_way = 0;
+  // Bits that a switch ignores unless it knows them.
+  uint8_t hints = 0;
   uint64_t request_id = 0;
 
   constexpr bool IsCapsule() const {

@@ -55,8 +55,9 @@ class SendBuffer {
                      uint8_t flags = 0);
   // Takes the result of a RequestWriter, as a datagram of its own.
   bool AppendDatagram(std::span<const std::byte> datagram);
-  bool AppendProbe(const Target& target, uint64_t request_id) {
-    return AppendControlRequest({.type = RecordType::kProbe, .request_id = request_id}, target, {});
+  bool AppendProbe(const Target& target, uint64_t request_id, uint8_t hints = 0) {
+    return AppendControlRequest(
+        {.type = RecordType::kProbe, .hints = hints, .request_id = request_id}, target, {});
   }
   // For a request that has no program. Sets the count and `payload_size` of the header.
   bool AppendControlRequest(const RequestHeader& header, const Target& target,

@@ -33,6 +33,7 @@ class CapsuleEncoder {
     if (header->HasTarget()) SetTarget(slot.flow->epoch(), header->target());
     header->flags = flags | (slot.options.trace ? wire::kTraceFlag : 0);
     header->is_background = slot.options.is_background ? 1 : 0;
+    header->hints = slot.options.retry_on_throttle ? wire::kPriorityHint : 0;
     header->request_id = capsules_.MaskRequestId(request_id);
     previous_ = slot.flow;
     return Result::kAppended;

@@ -52,6 +52,7 @@ absl::Status Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) 
               is_same_allocation ? accepted.acceptance_number : change_count_.load(),
               accepted.lane_id};
   ++change_count_;
+  allocation.route_->RecordEndpoint();
   ReportStart(accepted);
   return absl::OkStatus();
 }

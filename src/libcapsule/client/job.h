@@ -16,8 +16,7 @@ enum class Transfer : uint8_t { kUpload, kDownload, kNone };
 struct Step {
   // 0 when the operation has ended.
   uint32_t capsule_count = 1;
-  // Unless it is kNone, they are parts of a large value. An operation uses only one direction, and
-  // an upload does not resume after another step.
+  // Unless it is kNone, they are parts of a large value. An operation uses only one direction.
   Transfer transfer = Transfer::kNone;
 };
 

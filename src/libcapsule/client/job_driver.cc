@@ -14,7 +14,10 @@ constexpr uint32_t kMaxTransferWeight = 256;
 constexpr uint32_t kMaxThrottledTransferWeight = 64;
 // Before the higher limit applies again.
 constexpr Duration kMinUnthrottledDuration = std::chrono::milliseconds(100);
-constexpr size_t kMaxWaitingTransferCount = 256;
+// An upload holds its value while it waits. A download holds none, and its limit stops small reads
+// too.
+constexpr size_t kMaxWaitingUploadCount = 256;
+constexpr size_t kMaxWaitingDownloadCount = 65'536;
 // Up to this many queues are kept without a job, which saves their allocation.
 constexpr size_t kMaxIdleQueueCount = 8;
 constexpr int kCapsuleIndexShift = 32;
@@ -82,16 +85,14 @@ void JobDriver::HandleCompletion(const Completion& completion, TimePoint now) {
   const bool is_throttled = state.job->IsThrottled(operation.index, completion);
   queue.backoff.RecordCompletion(is_throttled);
   if (is_throttled && !HasTimedOut(operation)) {
-    if (now >= queue.resume_time) queue.resume_time = now + queue.backoff.EndRound();
+    if (now >= queue.resume_time) queue.resume_time = now + queue.backoff.EndRound(now);
     if (queue.backoff.IsAtMaxDelay()) queue.allows_parallel_transfers = false;
     return queue.throttled.push_back(id);
   }
   if (completion.outcome <= Outcome::kFaulted) RecordReply(operation, now);
   if (operation.step.transfer == Transfer::kNone) {
     state.window.RecordCompletion(completion.outcome, operation.submit_time, now);
-    if (operation.IsUploaded() && completion.outcome == Outcome::kEndpointReplied) {
-      queue.upload_window.RecordLatency(now - operation.submit_time);
-    }
+    if (operation.IsUploaded()) RecordStoreOutcome(operation, completion.outcome, now);
   } else if (operation.remaining_count == 1 && !queue.WasThrottledRecently(now)) {
     queue.allows_parallel_transfers = true;
   }
@@ -107,6 +108,17 @@ void JobDriver::RecordReply(const Operation& operation, TimePoint now) {
     for (TransferQueue& transfers : queue.transfers) transfers.reply_time = running_time_;
   } else if (operation.transfer != Transfer::kNone) {
     queue.GetTransfers(operation.transfer).reply_time = running_time_;
+  }
+}
+
+void JobDriver::RecordStoreOutcome(const Operation& operation, Outcome outcome, TimePoint now) {
+  Queue& queue = *jobs_[operation.job_slot].queue;
+  if (outcome == Outcome::kEndpointReplied) {
+    queue.upload_window.RecordLatency(now - operation.submit_time);
+    queue.has_store_timeout = false;
+  } else if (outcome == Outcome::kTimeout && !std::exchange(queue.has_store_timeout, true)) {
+    // The store may hang only for these keys, so the next uploads get their turn, but only once.
+    queue.GetTransfers(Transfer::kUpload).reply_time = running_time_;
   }
 }
 
@@ -131,7 +143,7 @@ bool JobDriver::HasBacklog(AllocationId allocation_id, Transfer transfer) const 
   return queue.is_channel_full ||
          (transfer != Transfer::kNone &&
           queue.transfers.at(static_cast<size_t>(transfer)).waiting_slots.size() >=
-              kMaxWaitingTransferCount);
+              (transfer == Transfer::kUpload ? kMaxWaitingUploadCount : kMaxWaitingDownloadCount));
 }
 
 absl::Status JobDriver::Run(Job& job, absl::FunctionRef<void()> check_interrupt) {
@@ -161,6 +173,7 @@ void JobDriver::AddJob(JobState state) {
     queue.backoff = {};
     queue.max_uploaded_weight = 0;
     queue.upload_window = {};
+    queue.has_store_timeout = false;
     queue.resume_time = {};
     queue.allows_parallel_transfers = false;
   }
@@ -194,12 +207,13 @@ void JobDriver::QueueStep(uint32_t slot, Step step) {
   Operation& operation = operations_[slot];
   JobState& state = jobs_[operation.job_slot];
   Queue& queue = *state.queue;
-  if (operation.step.transfer == Transfer::kUpload && step.transfer == Transfer::kNone) {
-    uint32_t& uploaded_weight = queue.GetTransfers(Transfer::kUpload).uploaded_weight;
-    uploaded_weight += operation.transfer_weight;
-    queue.max_uploaded_weight = std::max(queue.max_uploaded_weight, uploaded_weight);
-  }
+  TransferQueue& uploads = queue.GetTransfers(Transfer::kUpload);
+  if (operation.IsUploaded()) uploads.uploaded_weight -= operation.transfer_weight;
   operation.step = step;
+  if (operation.IsUploaded()) {
+    uploads.uploaded_weight += operation.transfer_weight;
+    queue.max_uploaded_weight = std::max(queue.max_uploaded_weight, uploads.uploaded_weight);
+  }
   operation.remaining_count = step.capsule_count;
   if (step.transfer == Transfer::kNone || operation.transfer_weight > 0) return QueueCapsules(slot);
   operation.transfer = step.transfer;
@@ -238,6 +252,7 @@ void JobDriver::StartTransfers(Queue& queue, TransferQueue& transfers, TimePoint
     const uint32_t slot = transfers.waiting_slots.front();
     Operation& operation = operations_[slot];
     const uint32_t weight = operation.step.capsule_count;
+    const bool awaits_store_outcome = transfers.uploaded_weight > 0 && !queue.has_store_timeout;
     if (HasRoomForTransfer(queue, operation, now)) {
       transfers.waiting_slots.pop_front();
       transfers.weight += weight;
@@ -245,7 +260,8 @@ void JobDriver::StartTransfers(Queue& queue, TransferQueue& transfers, TimePoint
       queue.last_transfer = operation.transfer;
       operation.transfer_weight = weight;
       QueueCapsules(slot);
-    } else if (HasFailed(jobs_[operation.job_slot]) || HasTimedOut(operation)) {
+    } else if (HasFailed(jobs_[operation.job_slot]) ||
+               (HasTimedOut(operation) && !awaits_store_outcome)) {
       transfers.waiting_slots.pop_front();
       const Completion completion = {.outcome = Outcome::kUnavailable};
       for (uint32_t count = 0; count < weight; ++count) EndCapsule(slot, &completion);

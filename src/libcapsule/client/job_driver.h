@@ -21,7 +21,8 @@ namespace capsule::client {
 // A capsule that the channel refuses or the switch throttles is sent again, until its job has had
 // no reply for the channel's timeout. It then completes as kUnavailable or kThrottled. A job has a
 // BatchWindow of operations in progress. Only a few large values are transferred at once in each
-// direction, and the others wait for as long as those get replies.
+// direction, and the others wait for as long as those get replies. Uploads also outlast one timeout
+// of the writes that precede them.
 //
 // The owner polls the channel, passes each completion to HandleCompletion, and calls Advance before
 // and after that. Not thread-safe. The methods of a job may call only Start.
@@ -98,6 +99,8 @@ class JobDriver {
     // The rate limit lets several transfers proceed before any expires.
     bool allows_parallel_transfers = false;
     bool is_channel_full = false;
+    // The last step of an upload has timed out, and none has got a reply since.
+    bool has_store_timeout = false;
   };
   struct JobState {
     Job* job = nullptr;
@@ -135,6 +138,8 @@ class JobDriver {
   void StartTransfers(Queue& queue, TransferQueue& transfers, TimePoint now);
   static bool HasRoomForTransfer(Queue& queue, const Operation& operation, TimePoint now);
   void RecordReply(const Operation& operation, TimePoint now);
+  // For the last step of an upload.
+  void RecordStoreOutcome(const Operation& operation, Outcome outcome, TimePoint now);
   // Returns false if the channel is full.
   bool SubmitCapsules(std::deque<CapsuleId>& capsules, TimePoint now);
   // Without `completion`, drops the capsule of a job that has failed.

@@ -240,6 +240,7 @@ inline void LaneTransport::WriteAttempt(ChannelLane& lane, uint32_t slot_index,
   lane::WriteCapsule(lane.writer,
                      (options.trace ? wire::kTraceFlag : 0) |
                          (options.is_background ? lane::kBackgroundFlag : 0) |
+                         (options.retry_on_throttle ? lane::kPriorityFlag : 0) |
                          (options.expect_reply ? 0 : lane::kOneWayFlag),
                      capsules_.MaskRequestId(slot.GetRequestId(slot_index, attempt_count)),
                      slot.flow->target, segment, contents.arguments, contents.payload,

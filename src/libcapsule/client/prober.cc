@@ -55,6 +55,7 @@ class Prober::Impl {
 
     std::weak_ptr<AllocationTracker> tracker;
     RouteState route;
+    uint8_t hints = 0;
     // Unanswered probes in a row, this one included until it is answered.
     uint32_t miss_count = 0;
     // The answer to this probe, if it was a refusal.
@@ -110,6 +111,7 @@ class Prober::Impl {
       const RouteState route = tracker->GetRoute()->Load();
       if (route.deleted || route.adopted_epoch < route.latest_epoch) continue;
       Probe probe{.tracker = tracker, .route = route, .miss_count = 1, .wait_start_time = now};
+      if (tracker->GetRoute()->HasEndpoint()) probe.hints = wire::kEndpointHint;
       if (const auto miss = misses.find(probe.GetKey()); miss != misses.end()) {
         probe.miss_count += miss->second->miss_count;
         if (!miss->second->is_answered) probe.wait_start_time = miss->second->wait_start_time;
@@ -138,7 +140,7 @@ class Prober::Impl {
         const wire::Target target{route.allocation_id, route.tenant_id, route.adopted_epoch,
                                   route.GetToken()};
         while (buffer == nullptr || buffer->destination() != route.GetSwitchAddress() ||
-               !buffer->AppendProbe(target, first_request_id + i)) {
+               !buffer->AppendProbe(target, first_request_id + i, probes_[i].hints)) {
           buffer = &send.OpenBuffer(route.GetSwitchAddress());
         }
       }

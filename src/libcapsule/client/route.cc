@@ -40,6 +40,7 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
   route->tracker_ = std::move(tracker);
   if (route->owner_.IsInherited()) route->owner_ = {};
   route->SetPathDelay({});
+  route->has_endpoint_ = false;
   return route;
 }
 

@@ -121,6 +121,9 @@ class alignas(64) Route {
   void RecordLaneAnswer(TimePoint time) {
     if (time > GetLaneAnswerTime()) lane_answer_time_.store(time, std::memory_order_relaxed);
   }
+  // Whether an Endpoint has accepted the allocation through this route.
+  bool HasEndpoint() const { return has_endpoint_.load(std::memory_order_relaxed); }
+  void RecordEndpoint() { has_endpoint_.store(true, std::memory_order_relaxed); }
 
   // Null when the route no longer belongs to `allocation_id`. Takes a lock.
   std::shared_ptr<AllocationTracker> FindTracker(AllocationId allocation_id);
@@ -143,6 +146,7 @@ class alignas(64) Route {
   ProcessOwner owner_;
   std::atomic<PathDelay> path_delay_;
   std::atomic<TimePoint> lane_answer_time_;
+  std::atomic<bool> has_endpoint_ = false;
   ForkSafeMutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };

@@ -21,17 +21,20 @@ class ThrottleBackoff {
     balance_ = std::min(balance_ + (is_throttled ? -1 : 1), kMaxBalance);
   }
 
-  // Returns the delay before the next round.
-  Duration EndRound() {
+  // Returns the delay before the next round. Without its jitter, a client whose rounds follow those
+  // of another would find the bucket empty in each of them.
+  Duration EndRound(TimePoint now) {
     delay_ = std::clamp(balance_ < 0 ? delay_ * 2 : delay_ / 2, kMinDelay, kMaxDelay);
     balance_ = 0;
-    return delay_;
+    const uint64_t random = now.time_since_epoch().count() * kHashMultiplier >> 32;
+    return delay_ - Duration(random % (delay_ / 2).count());
   }
 
   bool IsAtMaxDelay() const { return delay_ == kMaxDelay; }
 
  private:
   static constexpr int64_t kMaxBalance = 256;
+  static constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
   Duration delay_{};
   // The admitted capsules of the round minus the throttled ones.

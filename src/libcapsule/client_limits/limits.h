@@ -129,6 +129,12 @@ inline constexpr size_t kMaxStoreCount = 1024;
 // an idle transfer lasts.
 inline constexpr size_t kMaxTransferBytes = 256 << 20;
 inline constexpr int kTransferTimeoutCount = 2;
+// The transfers that wait for room at one origin.
+inline constexpr size_t kMaxQueuedTransferCount = 65'536;
+// While transfers wait for room, a client that is silent for this long counts as gone.
+inline constexpr Duration kTransferIdleTimeout = std::chrono::milliseconds(500);
+// The longest time for which room is reserved for a client that reads the store again.
+inline constexpr Duration kMaxRefetchDuration = std::chrono::seconds(5);
 // A step's datagrams fit the default receive buffer of a socket.
 inline constexpr size_t kMaxPartsPerStep = 64;
 // In a new epoch, the requests to an origin without a lease wait this long for the allocator.

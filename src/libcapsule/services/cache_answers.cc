@@ -15,16 +15,15 @@ bool CacheAnswers::SendAnswer(const CacheMiss& miss, const StoreResult& result, 
 
 [[gnu::noinline]] bool CacheAnswers::SendOtherAnswer(const CacheMiss& miss,
                                                      const StoreResult& result, TimePoint now) {
-  const std::string_view value = result.value.value_or("");
-  const absl::StatusOr<Word> id =
-      result.status.ok() ? transfers_.AddDownload(value, miss.timing.timeout, now) : result.status;
-  if (id.ok()) {
-    Send(miss, std::array<Word, 3>{kOriginLarge, value.size(), *id}, {}, now);
+  if (result.status.ok()) {
+    const std::string_view value = result.value.value_or("");
+    const Word id = transfers_.AddDownload(miss, value, now);
+    Send(miss, std::array<Word, 3>{kOriginLarge, value.size(), id}, {}, now);
   } else {
     Send(miss, std::array<Word, 1>{kOriginFailed},
-         GetMessage(id.status()).substr(0, kMaxErrorBytes), now);
+         GetMessage(result.status).substr(0, kMaxErrorBytes), now);
   }
-  return id.ok();
+  return result.status.ok();
 }
 
 void CacheAnswers::Send(const CacheMiss& miss, std::span<const Word> results,

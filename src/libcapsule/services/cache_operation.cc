@@ -68,7 +68,7 @@ void CacheOperation::Run(Channel& channel) {
       const bool is_throttled = steps_->IsThrottled(completion);
       backoff.RecordCompletion(is_throttled);
       if (is_throttled && throttled_duration < channel.GetTimeout()) {
-        const Duration delay = backoff.EndRound();
+        const Duration delay = backoff.EndRound(Clock::now());
         std::this_thread::sleep_for(delay);
         throttled_duration += delay;
         continue;

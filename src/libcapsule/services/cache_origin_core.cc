@@ -17,7 +17,7 @@ void OriginCore::HandleForward(const Forward& forward) {
   if (IsCacheWrite(forward)) {
     is_valid = HandleWrite(forward);
   } else {
-    is_valid = IsCachePart(forward) ? transfers_.HandlePart(forward, io_) : HandleRead(forward);
+    is_valid = IsCachePart(forward) ? transfers_.HandlePart(forward) : HandleRead(forward);
   }
   if (!is_valid && !sizer_.HandleForward(forward)) ++counters_.malformed_forwards;
 }
@@ -62,7 +62,7 @@ void OriginCore::HandleStoreResult(const StoreCall& call, const StoreResult& res
   if (now < ownership_.next_maintenance_time()) return;
   ownership_.Maintain(now);
   answers_.RemoveOldAnswers(now);
-  transfers_.RemoveExpiredTransfers(now);
+  transfers_.Maintain(now);
   RefuseOverdueMisses(now);
   if (sizer_.IsReportDue(now) && !ownership_.is_replaced()) sizer_.ReportDesiredSize(now);
   // A store that ends with its process fences only the origins of other processes.

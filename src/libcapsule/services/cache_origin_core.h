@@ -131,7 +131,7 @@ class OriginCore {
   PendingOperations operations_;
   // Operations that wait for a slot or for the channel.
   std::deque<uint32_t> waiting_indexes_;
-  CacheTransfers transfers_{ownership_.generation()};
+  CacheTransfers transfers_{io_, ownership_.generation()};
   FenceState fence_state_ = FenceState::kUnfenced;
   CacheSizer sizer_;
 };

@@ -42,7 +42,9 @@ bool OriginCore::HandleWrite(const Forward& forward) {
     std::memcpy(&id, value.data(), sizeof(id));
     std::optional<std::string> upload = transfers_.TakeUpload(id);
     if (!upload) {
-      AbortOperation(*index, absl::NotFoundError("the origin lacks a part of the value"));
+      ReleaseOperation(*index);
+      ++counters_.aborted_writes;
+      io_.SendReply(forward.target, kOriginRetry, "the origin lacks a part of the value");
       return true;
     }
     write.value = *std::move(upload);

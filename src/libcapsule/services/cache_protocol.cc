@@ -237,7 +237,7 @@ const Program* AssembleRead(const CacheLayout& layout, ReadMode mode, Admission 
 OriginCode GetOriginCode(const Completion& completion) {
   const std::span<const Word> words = completion.results;
   if (completion.outcome != Outcome::kEndpointReplied || words.empty()) return kOriginFailed;
-  const bool is_valid = words[0] <= kOriginFailed
+  const bool is_valid = words[0] <= kOriginFailed || words[0] == kOriginRetry
                             ? words.size() == 1
                             : (words[0] == kOriginLarge && words.size() == 3 && words[1] > 0 &&
                                words[1] <= kMaxOriginValueBytes) ||
@@ -248,7 +248,7 @@ OriginCode GetOriginCode(const Completion& completion) {
 [[gnu::cold]] absl::Status MakeOriginError(const Completion& completion) {
   if (!completion.IsOk()) return ToStatus(completion);
   const OriginCode code = GetOriginCode(completion);
-  if (code == kOriginAborted) {
+  if (code == kOriginAborted || code == kOriginRetry) {
     return MakeError(absl::StatusCode::kAborted, "the write was not applied: {}",
                      completion.payload);
   }

@@ -127,6 +127,9 @@ enum OriginCode : uint8_t {
   kOriginLarge,
   // The part's index follows. The payload is the part of a download.
   kOriginPart,
+  // For a part: its transfer waits for room, so send it again. For a write: it was not applied,
+  // because the origin lacks a part, so upload the value again.
+  kOriginRetry,
 };
 
 inline constexpr size_t kMaxErrorBytes = 256;

@@ -5,8 +5,9 @@
 namespace capsule::services {
 namespace {
 
-// The origin may drop a download while it waits for the client's other transfers.
-constexpr uint8_t kMaxDownloadRestartCount = 3;
+// An origin that is short of room drops idle transfers, and keeps no value for a download that
+// waits.
+constexpr uint8_t kMaxRestartCount = 8;
 
 }  // namespace
 
@@ -44,7 +45,9 @@ std::optional<size_t> PartTransfer::RecordCompletion(const Completion& completio
     has_part_[completion.results[1]] = has_progress_ = true;
     return completion.results[1];
   }
-  if (code == kOriginAborted) {
+  if (code == kOriginRetry) {
+    is_waiting_ = true;
+  } else if (code == kOriginAborted) {
     is_aborted_ = true;
     status_.Update(absl::UnavailableError(std::string(completion.payload)));
   } else if (completion.outcome != Outcome::kThrottled) {
@@ -54,13 +57,13 @@ std::optional<size_t> PartTransfer::RecordCompletion(const Completion& completio
 }
 
 uint32_t PartTransfer::StartStep() {
-  if (!std::exchange(has_progress_, false)) {
-    status_.Update(ToStatus({.outcome = Outcome::kThrottled}));
-  }
+  if (!has_progress_ && !is_waiting_) status_.Update(ToStatus({.outcome = Outcome::kThrottled}));
+  const size_t max_count = has_progress_ ? kMaxPartsPerStep : 1;
+  has_progress_ = is_waiting_ = false;
   part_indexes_.clear();
   for (uint32_t index = 0; status_.ok() && index < has_part_.size(); ++index) {
     if (!has_part_[index]) part_indexes_.push_back(index);
-    if (part_indexes_.size() == kMaxPartsPerStep) break;
+    if (part_indexes_.size() == max_count) break;
   }
   return part_indexes_.size();
 }
@@ -85,6 +88,8 @@ void ReadSteps::RecordCompletion(const Completion& completion) {
   if (step_ != Step::kDownload) return;
   if (const std::optional<size_t> index = download_->RecordCompletion(completion)) {
     std::string& value = assembler_.value();
+    // A download that waits for its turn holds no memory.
+    value.resize(download_->value_size());
     completion.payload.copy(&value[*index * kMaxCapsuleValueBytes], GetPart(value, *index).size());
   }
 }
@@ -102,7 +107,6 @@ uint32_t ReadSteps::FinishStep(const Completion& completion) {
     return assembler_.GetChunkCount();
   }
   if (GetOriginCode(completion) == kOriginLarge) {
-    assembler_.value().resize(completion.results[1]);
     download_.emplace(completion.results[2], completion.results[1], /*is_upload=*/false);
     step_ = Step::kDownload;
     return ContinueDownload();
@@ -114,7 +118,7 @@ uint32_t ReadSteps::FinishStep(const Completion& completion) {
 
 uint32_t ReadSteps::ContinueDownload() {
   if (const uint32_t count = download_->StartStep()) return count;
-  if (download_->is_aborted() && restart_count_++ < kMaxDownloadRestartCount) {
+  if (download_->is_aborted() && restart_count_++ < kMaxRestartCount) {
     step_ = Step::kRefetch;
     return 1;
   }
@@ -126,6 +130,7 @@ WriteSteps::WriteSteps(const CachePrograms& programs, std::string_view key,
                        std::optional<std::string_view> value, std::chrono::milliseconds ttl,
                        Word transfer_id)
     : programs_(programs),
+      transfer_id_(transfer_id),
       header_{value ? kInlineValue : kNoValue, key.size(), static_cast<Word>(ttl.count())},
       payload_(key) {
   if (value.value_or("").size() <= kMaxCapsuleValueBytes) {
@@ -135,7 +140,11 @@ WriteSteps::WriteSteps(const CachePrograms& programs, std::string_view key,
   header_.value_kind = kUploadedValue;
   payload_.append(reinterpret_cast<const char*>(&transfer_id), sizeof(transfer_id));
   large_value_ = *value;
-  set_capsule_count(upload_.emplace(transfer_id, value->size(), /*is_upload=*/true).StartStep());
+  set_capsule_count(StartUpload());
+}
+
+uint32_t WriteSteps::StartUpload() {
+  return upload_.emplace(transfer_id_, large_value_.size(), /*is_upload=*/true).StartStep();
 }
 
 CacheCapsule WriteSteps::MakeCapsule(uint32_t index, std::chrono::milliseconds timeout) const {
@@ -152,6 +161,10 @@ void WriteSteps::RecordCompletion(const Completion& completion) {
 
 uint32_t WriteSteps::FinishStep(const Completion& completion) {
   if (!upload_) {
+    if (GetOriginCode(completion) == kOriginRetry && header_.value_kind == kUploadedValue &&
+        restart_count_++ < kMaxRestartCount) {
+      return StartUpload();
+    }
     const absl::Status status = Cache::ParseWrite(completion);
     return status.ok() ? Finish(CacheRead{}) : Finish(status);
   }

@@ -51,7 +51,8 @@ class CacheSteps {
   absl::StatusOr<CacheRead> result_;
 };
 
-// The parts of one large value, in steps. Each step repeats those that the last has left over.
+// The parts of one large value, in steps. Each step repeats those that the last has left over, or
+// one of them while the transfer waits for room at the origin.
 class PartTransfer {
  public:
   PartTransfer(Word id, size_t value_size, bool is_upload);
@@ -63,6 +64,7 @@ class PartTransfer {
   std::optional<size_t> RecordCompletion(const Completion& completion);
   // Returns the capsule count of the next step: 0 after the last part, or after an error.
   uint32_t StartStep();
+  size_t value_size() const { return value_size_; }
   const absl::Status& status() const { return status_; }
   // The origin has dropped the transfer, or has refused to begin it.
   bool is_aborted() const { return is_aborted_; }
@@ -75,6 +77,7 @@ class PartTransfer {
   // The parts of the current step.
   std::vector<uint32_t> part_indexes_;
   bool has_progress_ = true;
+  bool is_waiting_ = false;
   bool is_aborted_ = false;
   absl::Status status_;
 };
@@ -128,8 +131,12 @@ class WriteSteps final : public CacheSteps {
  private:
   void RecordCompletion(const Completion& completion) override;
   uint32_t FinishStep(const Completion& completion) override;
+  // Returns the capsule count of its first step.
+  uint32_t StartUpload();
 
   const CachePrograms& programs_;
+  const Word transfer_id_;
+  uint8_t restart_count_ = 0;
   WriteHeader header_;
   std::string payload_;
   std::string large_value_;

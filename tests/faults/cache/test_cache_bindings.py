@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from harness import check_promise, known_bug, start_fleet, try_call
+from harness import check_promise, start_fleet, try_call
 from harness.go_programs import build_go_program
 
 import capsule
@@ -206,7 +206,6 @@ def test_go_reads_while_large_writes_wait():
     check_promise(result.returncode == 0, f"a read failed: {result.stderr[:300]}")
 
 
-@known_bug("B1102")
 def test_cancelled_writes_leave_room_for_a_large_read():
     client = start_fleet(1, allocator_count=1).connect_client(timeout=60)
 
@@ -224,5 +223,4 @@ def test_cancelled_writes_leave_room_for_a_large_read():
         allocation = client.create_allocation(tables, endpoints=[server.address])
         server.serve(allocation, {b"large": bytes(2000)})
         _, error = try_call(asyncio.run, cancel_writes(aio.Cache(allocation, timeout=600)))
-    assert error is None or "is transferring" in str(error), error
     check_promise(error is None, f"the read failed: {error}")

@@ -1,5 +1,7 @@
 """Forwards and bypasses for an endpoint that has an earlier token, another address or a backlog."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -8,6 +10,7 @@ from harness import (
     add_filter_rules,
     check_promise,
     known_bug,
+    poll_until,
     run_in_background,
     run_shell,
     start_fleet,
@@ -53,10 +56,14 @@ def start_endpoint(source, address=ADDRESS):
     return fleet, client, allocation, process
 
 
+def list_ports(process, protocol):
+    lines = run_shell(f"ss -Hanp --{protocol}").splitlines()
+    return {line.split()[3].rsplit(":", 1)[1] for line in lines if f"pid={process.pid}," in line}
+
+
 def cut_off_from_allocators(process):
     """The connections that other processes have opened remain."""
-    lines = [line for line in run_shell("ss -Htnp").splitlines() if f"pid={process.pid}," in line]
-    ports = [line.split()[3].rsplit(":", 1)[1] for line in lines]
+    ports = list_ports(process, "tcp")
     add_filter_rules("tcp dport 7400 tcp flags syn drop")
     add_filter_rules(*(f"tcp sport 7400 tcp dport {port} drop" for port in ports))
 
@@ -93,13 +100,31 @@ def test_origin_with_a_replaced_token_accepts_a_bypass(has_forward, is_new_handl
     check_read_without_the_switch(cache)
 
 
-@known_bug("B372", is_deterministic=False)
 def test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move():
     _, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
     cache = open_cache_with_value(allocation)
     client.move_allocation(allocation, allocation.info.switch_id % 3 + 1)
     cut_off_from_allocators(origin)
     client.rotate_token(allocation, 60)
+    # Only the origin reaches the switch, so it gets no forward.
+    ports = ", ".join(list_ports(origin, "udp"))
+    add_filter_rules(f"udp dport 7410 udp sport != {{ {ports} }} drop")
+    has_read = poll_until(lambda: try_call(cache.get, "key")[0] == b"value", 30)
+    check_promise(has_read, "the origin accepted no bypass")
+    check_read_without_the_switch(cache)
+
+
+@known_bug("B372")
+def test_origin_that_was_paused_in_a_move_and_a_rotation_accepts_a_bypass():
+    _, client, allocation, origin = start_endpoint(ORIGIN_SOURCE)
+    cache = open_cache_with_value(allocation)
+    cut_off_from_allocators(origin)
+    origin.send_signal(signal.SIGSTOP)
+    os.waitpid(origin.pid, os.WUNTRACED)
+    client.move_allocation(allocation, allocation.info.switch_id % 3 + 1)
+    client.rotate_token(allocation, 60)
+    add_filter_rules("udp dport 7410 drop")
+    origin.send_signal(signal.SIGCONT)
     check_read_without_the_switch(cache)
 
 
