@@ -35,11 +35,23 @@ def test_structures_keep_their_layout():
     run_command("cc", "-std=c11", "-fsyntax-only", *flags, Path(__file__).with_name("layout.c"))
 
 
-def test_store_gets_at_most_thread_count_calls(own_cluster, tmp_path):
+def run_c_program(name, cluster, output_directory):
     flags = run_command("pkg-config", "--cflags", "--libs", "capsule").split()
-    program = tmp_path / "store_calls"
-    run_command("cc", Path(__file__).with_name("store_calls.c"), *flags, "-pthread", "-o", program)
-    output = run_command(program, CAPSULE_PROFILE=str(own_cluster.profile_path))
+    program = output_directory / name
+    run_command("cc", Path(__file__).with_name(f"{name}.c"), *flags, "-pthread", "-o", program)
+    return run_command(program, CAPSULE_PROFILE=str(cluster.profile_path))
+
+
+def test_forked_child_sees_no_operation_of_its_parent(own_cluster, tmp_path):
+    assert sorted(run_c_program("forked_child", own_cluster, tmp_path).splitlines()) == [
+        "child 9 inherited",
+        *(f"parent {tag} endpoint_replied" for tag in (1, 2, 3)),
+        "timeout -1",
+    ]
+
+
+def test_store_gets_at_most_thread_count_calls(own_cluster, tmp_path):
+    output = run_c_program("store_calls", own_cluster, tmp_path)
     max_call_count, release_count = map(int, output.split())
     assert (max_call_count, release_count) == (2, 2)
 

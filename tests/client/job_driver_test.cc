@@ -381,13 +381,28 @@ TEST_F(JobDriverTest, UploadsDoNotOverloadAStore) {
 TEST(UploadWindowTest, StaysSmallForAFastStoreAndForOneWithAQueue) {
   UploadWindow fast_window;
   UploadWindow queued_window;
-  queued_window.RecordLatency(20ms);
+  queued_window.RecordLatency(20ms, 1s);
   for (int count = 0; count < 100; ++count) {
-    fast_window.RecordLatency(1ms);
-    queued_window.RecordLatency(20ms * queued_window.size());
+    fast_window.RecordLatency(1ms, 1s);
+    queued_window.RecordLatency(20ms * queued_window.size(), 1s);
   }
   EXPECT_EQ(fast_window.size(), 4);
   EXPECT_EQ(queued_window.size(), 4);
+}
+
+TEST(UploadWindowTest, SuccessiveBatchesOfSeveralClientsBuildNoQueue) {
+  constexpr Duration kWriteDuration = 10ms;
+  std::array<UploadWindow, 12> windows;
+  const auto get_latency = [&] {
+    Duration latency{};
+    for (const UploadWindow& window : windows) latency += kWriteDuration * window.size();
+    return latency;
+  };
+  for (size_t batch_index = 0; batch_index < 100; ++batch_index) {
+    UploadWindow& window = windows.at(batch_index % windows.size()) = {};
+    for (int count = 0; count < 100; ++count) window.RecordLatency(get_latency(), 1s);
+  }
+  EXPECT_EQ(get_latency(), kWriteDuration * 4 * windows.size());
 }
 
 TEST_F(JobDriverTest, AtMost32UploadsWaitForAStore) {

@@ -1,4 +1,6 @@
 // The services against their models on real processes.
+#include <csignal>
+#include <future>
 #include <set>
 
 #include "capsule/services/sizing.h"
@@ -130,6 +132,18 @@ TEST_F(ServicesClusterTest, AnotherClientsPoolChangesSurviveACrash) {
   EXPECT_EQ(
       balancer.ListBackends(),
       (std::vector<Backend>{{1, addresses[1], 2}, {2, addresses[2], 2}, {3, addresses[3], 2}}));
+}
+
+TEST_F(ServicesClusterTest, CallbackOfAStoredPoolHasTheSignalMaskOfTheProgram) {
+  Create(LoadBalancer::MakeTables(10000), {Address::Parse("127.0.0.1:1").value()});
+  std::promise<bool> is_term_blocked;
+  LoadBalancer::Open(allocation_).value().StorePoolAsync({{1}}, [&](const absl::Status& status) {
+    EXPECT_OK(status);
+    sigset_t signals;
+    pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+    is_term_blocked.set_value(sigismember(&signals, SIGTERM) == 1);
+  });
+  EXPECT_FALSE(is_term_blocked.get_future().get());
 }
 
 TEST_F(ServicesClusterTest, HeavyHittersNeverUndercountAcrossResizesAndMoves) {

@@ -26,6 +26,9 @@ struct alignas(64) AllocationEntry {
   // Until then `endpoint_lanes` is current, and each endpoint has a lane with room and a lease.
   TimePoint endpoint_check_time;
   PublishedBounds bounds;
+  // Each forward in a lane pays for one relay, because its client does not ask for a reply again.
+  // It saturates.
+  uint16_t relay_credit_count = 0;
   // By endpoint index. Set by LaneTable::UpdateEndpointLanes.
   std::array<SwitchLane*, kMaxEndpoints> endpoint_lanes = {};
   // When its endpoints may next be offered lanes.

@@ -117,6 +117,7 @@ bool Pipeline::EmitLaneForward(const AdmittedRequest& request, const Capsules& c
                lane::FrameHeader(lane::FrameType::kForward, /*flags=*/0, header.argument_count,
                                  result_count, header.payload_size),
                end - frame);
+  if (request.entry->relay_credit_count < UINT16_MAX) ++request.entry->relay_credit_count;
   ++endpoint->outstanding_forward_count;
   ++request.origin.lane->outstanding_forward_count;
   if (!endpoint->writer.HasRoom(LaneTable::kMinForwardRoom)) [[unlikely]] {

@@ -182,7 +182,11 @@ void Pipeline::HandleEndpointRequest(const wire::RequestView& request, Allocatio
   }
   const Address client = wire::UnpackAddress(arguments[0]);
   if (!entry.bounds.IsAllowedAddress(client)) return Count(&entry, &CapsuleCounts::rejected);
-  if (!IsAccessCurrent(entry.bounds, now_) || !TryAcquireOverhead(&entry)) return;
+  if (!IsAccessCurrent(entry.bounds, now_)) return;
+  if (!TryAcquireOverhead(&entry)) {
+    if (entry.relay_credit_count == 0) return;
+    --entry.relay_credit_count;
+  }
   wire::ReplyHeader reply = MakeReplyHeader(*request.header, ReplyStatus::kOk);
   reply.flags = (request.header->flags & ~wire::kTraceFlag) | wire::kEndpointFlag;
   reply.epoch = request.target->epoch;

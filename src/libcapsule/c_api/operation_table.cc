@@ -25,7 +25,8 @@ absl::Status ToSubmitStatus(bool is_submitted) {
 
 capsule_error* OperationTable::Start(uint64_t tag, AllocationId allocation_id,
                                      services::CacheOperation steps) {
-  if (driver_.HasBacklog(allocation_id, services::CacheJob::GetTransfer(steps))) {
+  DropInheritedOperations();
+  if (driver_->HasBacklog(allocation_id, services::CacheJob::GetTransfer(steps))) {
     return ToError(ToSubmitStatus(false));
   }
   const uint32_t index = TakeIndex();
@@ -38,12 +39,13 @@ capsule_error* OperationTable::Start(uint64_t tag, AllocationId allocation_id,
         operation.outcome = outcome;
         return ParseCacheResult(operation.steps.emplace(std::move(finished)), operation.result);
       });
-  driver_.Start(*operation.job, index);
-  driver_.Advance(Clock::now());
+  driver_->Start(*operation.job, index);
+  driver_->Advance(Clock::now());
   return nullptr;
 }
 
 std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanoseconds timeout) {
+  DropInheritedOperations();
   for (const uint32_t index : completed_indexes_) {
     operations_[index] = {};
     free_indexes_.push_back(index);
@@ -58,12 +60,12 @@ std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanosecond
   AdvanceJobs(now);
   do {
     const TimePoint wake_time =
-        completions_.empty() ? std::clamp(driver_.next_advance_time(), now, deadline) : now;
+        completions_.empty() ? std::clamp(driver_->next_advance_time(), now, deadline) : now;
     const std::span<const Completion> completions = channel_->Poll(wake_time - now);
     now = Clock::now();
     for (const Completion& completion : completions) {
       if ((completion.tag & client::JobDriver::kTagBit) != 0) {
-        driver_.HandleCompletion(completion, now);
+        driver_->HandleCompletion(completion, now);
       } else {
         Operation& operation = operations_[completion.tag];
         AddCompletion(completion.tag, completion.outcome,
@@ -74,6 +76,19 @@ std::span<const capsule_completion> OperationTable::Poll(std::chrono::nanosecond
     // A further Poll would invalidate the views.
   } while (completions_.empty() && now < deadline);
   return completions_;
+}
+
+void OperationTable::DropPendingOperations() {
+  owner_ = {};
+  driver_ = std::make_unique<client::JobDriver>(*channel_);
+  // The views of the last Poll stay valid until the next.
+  std::ranges::sort(completed_indexes_);
+  free_indexes_.clear();
+  for (uint32_t index = 0; index < operations_.size(); ++index) {
+    if (std::ranges::binary_search(completed_indexes_, index)) continue;
+    operations_[index] = {};
+    free_indexes_.push_back(index);
+  }
 }
 
 uint32_t OperationTable::TakeIndex() {
@@ -87,8 +102,8 @@ uint32_t OperationTable::TakeIndex() {
 }
 
 void OperationTable::AdvanceJobs(TimePoint now) {
-  driver_.Advance(now);
-  while (const std::optional<client::JobDriver::JobResult> result = driver_.TakeResult()) {
+  driver_->Advance(now);
+  while (const std::optional<client::JobDriver::JobResult> result = driver_->TakeResult()) {
     AddCompletion(result->tag, operations_[result->tag].outcome, result->status);
   }
 }

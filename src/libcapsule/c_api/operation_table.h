@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/fork.h"
 #include "c_api/handles.h"
 #include "capsule/channel.h"
 #include "capsule/services/cache.h"
@@ -33,12 +34,13 @@ using ResultParser = absl::Status (*)(const Completion& completion, OperationRes
 class OperationTable {
  public:
   explicit OperationTable(std::unique_ptr<Channel> channel)
-      : channel_(std::move(channel)), driver_(*channel_) {}
+      : channel_(std::move(channel)), driver_(std::make_unique<client::JobDriver>(*channel_)) {}
 
   // Calls `submit(channel, capsule_tag)`, which returns a status. Keeps `owner` until completion.
   template <typename Submit>
   capsule_error* Start(uint64_t tag, std::shared_ptr<const void> owner, ResultParser parse_result,
                        Submit submit) {
+    DropInheritedOperations();
     const uint32_t index = TakeIndex();
     const client::EpochLimit limit(*channel_, epoch_limit_);
     if (const absl::Status status = submit(*channel_, index); !status.ok()) {
@@ -57,7 +59,9 @@ class OperationTable {
   void set_epoch_limit(uint32_t epoch) { epoch_limit_ = epoch; }
   // As capsule_channel_poll.
   std::span<const capsule_completion> Poll(std::chrono::nanoseconds timeout);
-  std::optional<Channel::TimePoint> GetNextDeadline() const { return driver_.GetNextDeadline(); }
+  std::optional<Channel::TimePoint> GetNextDeadline() const {
+    return owner_.IsInherited() ? std::nullopt : driver_->GetNextDeadline();
+  }
   int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
 
  private:
@@ -73,11 +77,20 @@ class OperationTable {
     capsule_error error{};
   };
 
+  // In a forked child, forgets the pending operations of the parent.
+  void DropInheritedOperations() {
+    if (owner_.IsInherited()) [[unlikely]] {
+      DropPendingOperations();
+    }
+  }
+  void DropPendingOperations();
   uint32_t TakeIndex();
   // Also reports the jobs that have ended.
   void AdvanceJobs(TimePoint now);
   void AddCompletion(uint32_t index, Outcome outcome, const absl::Status& status);
 
+  // The process of the operations.
+  ProcessOwner owner_;
   uint32_t epoch_limit_ = client::kNoEpochLimit;
   // Indexed by the tags of their capsules. Completions point into them.
   std::deque<Operation> operations_;
@@ -87,7 +100,7 @@ class OperationTable {
   std::vector<capsule_completion> completions_;
   // Destroyed before the operations, because it points to their programs.
   std::unique_ptr<Channel> channel_;
-  client::JobDriver driver_;
+  std::unique_ptr<client::JobDriver> driver_;
 };
 
 // For the result of Channel::Submit.

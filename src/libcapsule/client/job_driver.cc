@@ -114,7 +114,7 @@ void JobDriver::RecordReply(const Operation& operation, TimePoint now) {
 void JobDriver::RecordStoreOutcome(const Operation& operation, Outcome outcome, TimePoint now) {
   Queue& queue = *jobs_[operation.job_slot].queue;
   if (outcome == Outcome::kEndpointReplied) {
-    queue.upload_window.RecordLatency(now - operation.submit_time);
+    queue.upload_window.RecordLatency(now - operation.submit_time, channel_.GetTimeout());
     queue.has_store_timeout = false;
   } else if (outcome == Outcome::kTimeout && !std::exchange(queue.has_store_timeout, true)) {
     // The store may hang only for these keys, so the next uploads get their turn, but only once.

@@ -13,9 +13,12 @@ class UploadWindow {
  public:
   size_t size() const { return size_; }
 
-  void RecordLatency(Duration latency) {
+  // `timeout` is that of the channel.
+  void RecordLatency(Duration latency, Duration timeout) {
     min_latency_ = std::min(min_latency_, latency);
-    const bool grows = min_latency_ >= kSlowStoreLatency && latency <= min_latency_ * 5 / 4;
+    // A standing queue of other clients' writes is part of min_latency_.
+    const bool grows =
+        min_latency_ >= kSlowStoreLatency && latency <= std::min(min_latency_ * 5 / 4, timeout / 4);
     size_ = std::clamp(grows ? size_ + 1 : size_ - 1, kMinSize, kMaxSize);
   }
 

@@ -162,7 +162,7 @@ absl::Status LoadBalancer::SetPool(const Pool& pool) const {
 void LoadBalancer::StorePoolAsync(const Pool& pool, StatusCallback callback) const {
   ReplacePool(allocation_, pool, Clock::now() + kConflictTimeout,
               [balancer = *this, backends = pool.removed_backends,
-               callback = std::move(callback)](absl::Status status) {
+               callback = client::WrapProgramCallback(std::move(callback))](absl::Status status) {
                 if (status.ok())
                   balancer.state_->AddRemovals(backends, balancer.allocation_.GetInfo());
                 callback(std::move(status));

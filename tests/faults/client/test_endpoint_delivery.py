@@ -29,6 +29,15 @@ server.serve(client.open_allocation(int(sys.argv[2])))
 print()
 input()
 """
+# Reads after a line of input.
+READER_SOURCE = """
+import sys, capsule
+client = capsule.Client(sys.argv[1])
+cache = capsule.Cache(client.open_allocation(int(sys.argv[2])))
+print()
+input()
+print(cache.get("key"))
+"""
 # Starts to poll after a line of input.
 ENDPOINT_SOURCE = """
 import sys, capsule
@@ -126,6 +135,22 @@ def test_origin_that_was_paused_in_a_move_and_a_rotation_accepts_a_bypass():
     add_filter_rules("udp dport 7410 drop")
     origin.send_signal(signal.SIGCONT)
     check_read_without_the_switch(cache)
+
+
+@known_bug("B1222")
+def test_client_with_a_replaced_token_bypasses_the_switch():
+    fleet = start_fleet(1, allocator_count=1)
+    client, server = fleet.connect_client(), capsule.CacheServer()
+    tables = capsule.Cache.make_tables(50_000)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    server.serve(allocation, {b"key": b"value"})
+    reader = start_python(READER_SOURCE, fleet.profile, allocation.id)
+    assert reader.stdout.readline()
+    cut_off_from_allocators(reader)
+    client.rotate_token(allocation, 600)
+    add_filter_rules("udp dport 7410 drop")
+    print(file=reader.stdin, flush=True)
+    check_promise(reader.stdout.readline() == "b'value'\n", "the read failed")
 
 
 def test_endpoint_with_a_revoked_token_accepts_no_bypass():
