@@ -259,7 +259,6 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   }
   if (header.IsFromEndpoint()) [[unlikely]] {
     entry->bounds.RecordEndpointSecret(request.target->GetEndpointSecret());
-    entry->has_endpoint_request = true;
     RepeatTokenNotice(request, *entry);
     HandleEndpointRequest(request, *entry, client);
     return nullptr;
@@ -276,10 +275,7 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
   ReplyStatus status = CheckServing(*request.target, entry->bounds);
   if (status == ReplyStatus::kOk && !is_probe) status = CheckCapsule(header, program, *entry);
   if (status != ReplyStatus::kOk || is_probe) [[unlikely]] {
-    if (is_probe) {
-      entry->has_endpoint_request |= (header.hints & wire::kEndpointHint) != 0;
-      RepeatTokenNotice(request, *entry);
-    }
+    if (is_probe) RepeatTokenNotice(request, *entry);
     AnswerUnexecuted(header, status, *entry, client);
     return nullptr;
   }

@@ -304,7 +304,7 @@ class Pipeline {
   void AnnounceToken(AllocationEntry& entry, const ReplacedToken& replaced);
   // Announces the token if `entry` has a grace period that `earlier_access` lacks.
   void AnnounceRotation(AllocationEntry& entry, const Access* earlier_access);
-  // Announces the token if the authentic `request` has a replaced one.
+  // Notes an endpoint behind the authentic `request`, and announces the token if that is replaced.
   void RepeatTokenNotice(const wire::RequestView& request, AllocationEntry& entry);
   // Returns whether `request` names a replaced token by its ID.
   static bool RecordTokenReport(const wire::RequestView& request, AllocationEntry& entry);

@@ -45,6 +45,8 @@ void Pipeline::AnnounceRotation(AllocationEntry& entry, const Access* earlier_ac
 }
 
 void Pipeline::RepeatTokenNotice(const wire::RequestView& request, AllocationEntry& entry) {
+  entry.has_endpoint_request |=
+      request.header->IsFromEndpoint() || (request.header->hints & wire::kEndpointHint) != 0;
   if (now_ < entry.next_token_notice_time) return;
   const wire::Target& target = *request.target;
   const std::vector<ReplacedToken>& tokens = entry.bounds.access->replaced_tokens;
