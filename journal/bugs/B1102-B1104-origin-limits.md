@@ -32,6 +32,6 @@ The backoff now has jitter, and four runs had no error.
 - Faster probes of the origin. By calculation it gets under half of the tokens beside 100 clients, and none beside an open loop.
 - Clients resend as background capsules. Any other sender of the tenant would then starve them.
 
-**Tests.** `PriorityCapsuleTest`, `ThrottledCapsuleWithPriorityGetsTheNextTokens`, `CapsuleThatIsRepeatedWhenThrottledHasPriority` and `ThrottleBackoffTest`.
+**Tests.** `PriorityCapsuleTest`, `RateLimitTest`, `CapsuleThatIsRepeatedWhenThrottledHasPriority` and `ThrottleBackoffTest`.
 
 **Cost.** One comparison for each capsule of a tenant with a rate limit. When the reserve begins, the tenant's other capsules are throttled for 25 ms. Below about 20 packets/s the burst is too small for a reserve.

@@ -10,6 +10,6 @@
 
 **Rejected.** The endpoint drains its replies through the lane before it closes. Its destructor would block, and a lane that the switch ends would still lose them.
 
-**Test.** `PipelineLaneTest.EachForwardAllowsOneRelayBeyondTheRateLimit`.
+**Test.** `RateLimitTest.EachForwardAllowsOneRelayBeyondTheRateLimit`.
 
 **Cost.** One comparison for each forward in a lane. A tenant that has saved its credits can send that many more relays once.

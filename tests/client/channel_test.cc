@@ -84,12 +84,6 @@ TEST_F(ChannelTest, BackgroundCapsuleIsMarkedOnTheWire) {
   EXPECT_EQ(source.ReceiveOne(*channel).header.is_background, 1);
 }
 
-TEST_F(ChannelTest, CapsuleThatIsRepeatedWhenThrottledHasPriority) {
-  EXPECT_EQ(SubmitAndReceive(1).header.hints, 0);
-  ASSERT_TRUE(channel->Submit(allocation, program, {.retry_on_throttle = true}));
-  EXPECT_EQ(source.ReceiveOne(*channel).header.hints, wire::kPriorityHint);
-}
-
 TEST_F(ChannelTest, BatchIsSentWhenFullOrFlushed) {
   Reopen({.max_batch = 4, .max_fill_delay = 1h});
   for (Word i = 0; i < 6; ++i) Submit(i);

@@ -53,7 +53,9 @@ TEST_F(RefusalTest, OneWayCapsulesObtainANewSenderId) {
 
 TEST_F(RefusalTest, ThrottledCapsuleIsSentAgainOnRequest) {
   ASSERT_TRUE(channel_->Submit(allocation_, program_, {.retry_on_throttle = true}));
-  source_.Reply(source_.ReceiveOne(*channel_), ReplyStatus::kThrottled);
+  const ReceivedRequest request = source_.ReceiveOne(*channel_);
+  EXPECT_EQ(request.header.hints, wire::kPriorityHint);
+  source_.Reply(request, ReplyStatus::kThrottled);
   source_.Reply(source_.ReceiveOne(*channel_), ReplyStatus::kOk);
   EXPECT_EQ(AwaitCompletion(*channel_).outcome, Outcome::kReplied);
 }

@@ -296,22 +296,6 @@ TEST_P(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbors) {
   EXPECT_EQ(*pipeline_.FindCounters(1), (CapsuleCounts{.executed = 125, .throttled = 275}));
 }
 
-TEST_P(IngressTest, ThrottledCapsuleWithPriorityGetsTheNextTokens) {
-  ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
-  const auto run_with_priority = [&] {
-    std::vector<std::byte> datagram = MakeWriteDatagram(target_);
-    datagram[kProgramOffset + write_.bytes().size() + offsetof(wire::RequestHeader, hints)] =
-        std::byte{wire::kPriorityHint};
-    switch_.SubmitDatagram(datagram);
-    return switch_.TakeOutput().replies.at(0).header.status;
-  };
-  EXPECT_EQ(CountReplies(target_, 101, ReplyStatus::kOk), 100);
-  EXPECT_EQ(run_with_priority(), ReplyStatus::kThrottled);
-  pipeline_.SetTime(TimePoint(milliseconds(20)), 0);
-  EXPECT_EQ(CountReplies(target_, 100, ReplyStatus::kOk), 0);
-  EXPECT_EQ(run_with_priority(), ReplyStatus::kOk);
-}
-
 TEST_P(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
   ChangeAccess([](Access& access) { access.max_packets_per_s = 10; });
   Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);

@@ -189,27 +189,6 @@ TEST_F(PipelineLaneTest, TheCloseFrameNamesTheFirstUnreadCapsule) {
   EXPECT_EQ(GetCount(), 2);
 }
 
-// As when a lane ends while its endpoint holds replies.
-TEST_F(PipelineLaneTest, EachForwardAllowsOneRelayBeyondTheRateLimit) {
-  constexpr size_t kForwardCount = 2500;
-  constexpr size_t kOverheadBurstCount = 1000;
-  ChangeAccess([](Access& access) { access.max_packets_per_s = 10'000; });
-  TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
-  for (size_t count = 0; count < kForwardCount; ++count) {
-    AdvanceTime(std::chrono::microseconds(100));
-    SendForward(endpoint);
-  }
-  wire::Target target = target_;
-  target.token = wire::MakeEndpointToken(target.token, wire::DeriveForwardSecret(target.token));
-  for (size_t count = 0; count < 2 * kForwardCount; ++count) {
-    wire::SendBuffer buffer({}, 1);
-    buffer.AppendControlRequest({.type = wire::RecordType::kRelay}, target,
-                                std::array<Word, 2>{wire::PackAddress(kClient), 1});
-    switch_.SubmitDatagram(buffer.bytes(), kEndpoint);
-  }
-  EXPECT_THAT(switch_.TakeOutput().replies, SizeIs(kOverheadBurstCount + kForwardCount));
-}
-
 TEST_F(PipelineLaneTest, ForwardsAndRelaysTheReply) {
   TestLane endpoint(pipeline_, bounds_, Role::kEndpoint);
   const std::vector payload(kMaxPayloadBytes - 1, std::byte{5});
