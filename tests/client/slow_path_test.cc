@@ -304,6 +304,23 @@ TEST_F(SlowPathTest, ReadsBypassInAWindow) {
   EXPECT_LT(count, 10);
 }
 
+TEST_F(SlowPathTest, SilentEndpointHoldsUpNoBypassForAnother) {
+  SetPathDelay(500ms, {});
+  tracker_->MarkSilent(node_.address(), /*epoch=*/1);
+  for (int count = 0; count < 1000; ++count)
+    ASSERT_TRUE(channel_->Submit(allocation_, program_, read_));
+  const auto other_endpoint = wire::UdpSocket::Bind(kLoopback).value();
+  AllocationInfo info = MakeInfo();
+  ++info.id;
+  info.spec.endpoints = {other_endpoint->local_address().ToString()};
+  const std::shared_ptr<AllocationTracker> other_tracker = registry_.Open(info);
+  other_tracker->GetRoute()->SetPathDelay(tracker_->GetRoute()->GetPathDelay());
+  other_tracker->MarkSilent(node_.address(), /*epoch=*/1);
+  ASSERT_TRUE(channel_->Submit(Allocation(other_tracker), program_, read_));
+  channel_->Flush();
+  EXPECT_TRUE(WaitUntil([&] { return !other_endpoint->Receive(buffer_).empty(); }));
+}
+
 TEST_F(SlowPathTest, CapsulesBehindAFullWindowChangeToANewLane) {
   channel_ = Channel::Open({.max_batch = 1, .timeout = 60s}).value();
   const auto secret = AwaitLaneRequest(node_, *channel_, allocation_);

@@ -61,7 +61,8 @@ void BypassTransport::StartBypass(uint32_t slot_index) {
     queue_->first_send_time =
         is_paced && interval > Duration::zero() ? queue_->last_send_time + interval : TimePoint();
   }
-  queue_->entries.push_back({slot_index, slot.generation, *endpoint, queue_->next_sequence++, now,
+  queue_->entries.push_back({slot_index, slot.generation, *endpoint, queue_->next_sequence++,
+                             queue_->windows[*endpoint].added_count++, now,
                              slot.start_time.Expand(now) + capsules_.options().timeout});
   if (++queue_->unsent_count >= capsules_.options().max_batch || !slot.options.expect_reply)
     queue_->first_send_time = {};
@@ -71,17 +72,18 @@ void BypassTransport::StartBypass(uint32_t slot_index) {
 void BypassTransport::RemoveCompletedEntries(bool visits_all, TimePoint now) {
   const auto remove = [&](const Entry& entry) {
     if (!HasCompleted(entry)) return false;
+    Window& window = queue_->windows.at(entry.endpoint);
     if (entry.last_send_time != TimePoint() && now < entry.deadline) {
       TimePoint& time = queue_->silences[entry.endpoint].answered_send_time;
       time = std::max(time, entry.last_send_time);
-      if (queue_->window < 2 * queue_->entries.size()) ++queue_->window;
+      if (window.size < 2 * (window.added_count - window.removed_count)) ++window.size;
     }
+    if (++window.removed_count == window.added_count) queue_->windows.erase(entry.endpoint);
     return true;
   };
   std::deque<Entry>& entries = queue_->entries;
   while (!entries.empty() && remove(entries.front())) entries.pop_front();
   if (visits_all) std::erase_if(entries, remove);
-  if (entries.empty()) queue_->window = kInitialCredits;
 }
 
 bool BypassTransport::ScheduleSend(Entry& entry, PathDelay delay, TimePoint now) {
@@ -119,8 +121,9 @@ void BypassTransport::RunTimers(TimePoint now) {
     const bool awaits_query = !slot.options.expect_reply && !slot.options.idempotent &&
                               !queue_->known_endpoints.contains(entry.endpoint);
     const PathDelay delay = slot.flow->route.GetPathDelay();
-    const bool is_beyond_window = index >= queue_->window && delay.IsRemote() &&
-                                  slot.options.idempotent && slot.options.expect_reply;
+    const bool is_beyond_window = delay.IsRemote() && slot.options.idempotent &&
+                                  slot.options.expect_reply &&
+                                  !queue_->windows.at(entry.endpoint).Contains(entry);
     if (entry.last_send_time == TimePoint() && !has_expired && (!is_send_due || is_beyond_window))
       continue;
     if (!has_expired && now >= entry.next_send_time && ScheduleSend(entry, delay, now)) {

@@ -51,6 +51,8 @@ class BypassTransport {
     uint32_t slot_generation;
     Address endpoint;
     uint64_t sequence;
+    // The Window::added_count of `endpoint` before this entry.
+    uint64_t window_position;
     TimePoint first_send_time;
     TimePoint deadline;
     // TimePoint() until the first send.
@@ -66,6 +68,16 @@ class BypassTransport {
     TimePoint next_probe_time;
   };
 
+  // On a remote path, how many entries for an endpoint may have been sent. It grows with each
+  // answer, so that a path that only seemed dead is not flooded.
+  struct Window {
+    bool Contains(const Entry& entry) const { return entry.window_position < removed_count + size; }
+
+    size_t size = kInitialCredits;
+    uint64_t added_count = 0;
+    uint64_t removed_count = 0;
+  };
+
   struct Queue {
     // A clock query names its stream. Its source does not identify an endpoint that listens on
     // every interface or is behind a NAT.
@@ -74,9 +86,8 @@ class BypassTransport {
     // In order of sequence. The last `unsent_count` are new. Some may have completed.
     std::deque<Entry> entries;
     size_t unsent_count = 0;
-    // On a remote path, how many entries may have been sent. It grows with each answer, so that a
-    // path that only seemed dead is not flooded.
-    size_t window = kInitialCredits;
+    // Of each endpoint that has an entry, so that a dead one delays no other.
+    std::map<Address, Window> windows;
     // When those are due, and when the last ones were sent.
     TimePoint first_send_time;
     TimePoint last_send_time;
