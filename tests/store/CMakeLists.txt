@@ -5,5 +5,6 @@ capsule_add_test(operation_batcher_test SOURCES operation_batcher_test.cc DEPEND
 capsule_add_test(raft_log_test SOURCES raft_log_test.cc DEPENDS capsule_store)
 capsule_add_test(record_checksums_test SOURCES record_checksums_test.cc DEPENDS capsule_store)
 capsule_add_test(start_policy_test SOURCES start_policy_test.cc DEPENDS capsule_store)
+capsule_add_test(stream_limiter_test SOURCES stream_limiter_test.cc DEPENDS capsule_store)
 capsule_add_test(store_client_test SOURCES store_client_test.cc
                  DEPENDS capsule_launcher capsule_store LABEL cluster)

@@ -83,6 +83,7 @@ TEST_F(HedgingClientTest, ReportsARefusedCompactionButNotARepeatedOne) {
     return *result;
   };
   EXPECT_OK(compact_history(absl::OutOfRangeError("required revision has been compacted")));
+  EXPECT_OK(compact_history(absl::UnknownError("raft proposal dropped")));
   EXPECT_EQ(compact_history(absl::PermissionDeniedError("permission denied")),
             absl::PermissionDeniedError("etcd refuses to compact its history: permission denied"));
 }

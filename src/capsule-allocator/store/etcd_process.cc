@@ -143,16 +143,23 @@ ProcessOptions MakeEtcdCommand(const EtcdOptions& options, int minor_version,
   return command;
 }
 
-void ShortenRetransmissionTimeouts(pid_t pid) {
+std::vector<FileDescriptor> DuplicateSockets(pid_t pid) {
+  std::vector<FileDescriptor> sockets;
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   std::error_code error;
   for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
        entry.increment(error)) {
     if (!entry->is_socket(error)) continue;
-    const FileDescriptor socket(static_cast<int>(
+    FileDescriptor socket(static_cast<int>(
         syscall(SYS_pidfd_getfd, process.get(), std::stoi(entry->path().filename()), 0)));
-    ShortenRetransmissionTimeout(socket.get());
+    if (socket.is_open()) sockets.push_back(std::move(socket));
   }
+  return sockets;
+}
+
+void ShortenRetransmissionTimeouts(pid_t pid) {
+  for (const FileDescriptor& socket : DuplicateSockets(pid))
+    ShortenRetransmissionTimeout(socket.get());
 }
 
 EtcdFailure DiagnoseFailure(std::istream& output) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "capsule/store.pb.h"
 #include "fleet/child_process.h"
 #include "fleet/fleet_file.h"
@@ -67,6 +68,9 @@ struct EtcdFailure {
 
 // `output` is that of one run of etcd, which has ended.
 EtcdFailure DiagnoseFailure(std::istream& output);
+
+// Returns a descriptor of each socket of the child process `pid`, unless the kernel refuses that.
+std::vector<FileDescriptor> DuplicateSockets(pid_t pid);
 
 // Applies ShortenRetransmissionTimeout to each socket of the child process `pid`, because etcd has
 // no flag for it. Raft messages leave through accepted connections, which inherit it.

@@ -1,6 +1,12 @@
 #include "store/etcd_transport.h"
 
 namespace capsule::store {
+namespace {
+
+// etcd's answer, with the code UNKNOWN, while its leader changes.
+constexpr char kDroppedProposalMessage[] = "raft proposal dropped";
+
+}  // namespace
 
 absl::StatusOr<EtcdChannels> CreateEtcdChannels(asio::io_context& io_context,
                                                 const std::vector<Address>& endpoints,
@@ -39,7 +45,7 @@ absl::StatusOr<std::unique_ptr<BlockingEtcdClient>> BlockingEtcdClient::Create(
 
 absl::Status CheckCompaction(const absl::Status& status) {
   if (status.ok() || absl::IsOutOfRange(status) || absl::IsUnavailable(status) ||
-      absl::IsDeadlineExceeded(status)) {
+      absl::IsDeadlineExceeded(status) || status.message() == kDroppedProposalMessage) {
     return absl::OkStatus();
   }
   return MakeError(status.code(), "etcd refuses to compact its history: {}", GetMessage(status));

@@ -96,7 +96,7 @@ class BlockingEtcdClient {
 };
 
 // Takes the status of a call of kCompactMethod, and fails if etcd has refused it. Not if another
-// call has compacted as far, or if the member has not answered.
+// call has compacted as far, if the member has not answered, or if its leader is changing.
 absl::Status CheckCompaction(const absl::Status& status);
 
 }  // namespace capsule::store

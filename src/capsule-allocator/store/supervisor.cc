@@ -11,6 +11,7 @@
 #include "store/database_copy.h"
 #include "store/lineage.h"
 #include "store/raft_campaign.h"
+#include "store/stream_limiter.h"
 
 namespace capsule::store {
 namespace {
@@ -305,6 +306,9 @@ std::optional<int> Supervisor::MonitorMember(MemberProcess& member) {
   TimePoint space_check_time;
   TimePoint supersession_check_time;
   DatabaseCheck database_check = admin_.MakeDatabaseCheck(member_directory_);
+  StreamLimiter stream_limiter(process.pid(), own_config_, member_directory_);
+  // The calls of this loop block while the member lags.
+  const std::jthread limiter_thread(std::bind_front(&StreamLimiter::RunChecks, &stream_limiter));
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
       if (const absl::Status status = ReplaceCrashedLeader(*crashed_id); status.ok()) {
