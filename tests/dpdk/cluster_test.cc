@@ -153,6 +153,16 @@ TEST_F(DpdkClusterTest, RepliesAndForwardsBypassTheKernel) {
   EXPECT_THAT(tap_frame_count, testing::AllOf(testing::Gt(0), testing::Lt(250)));
 }
 
+// B1235. A link's segments would take the kernel's path, which drops frames over its limit.
+TEST_F(DpdkClusterTest, RefusesTheLinksOfHostAgents) {
+  for (const SwitchConfig& config : fleet_.switches) {
+    const FileDescriptor link(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in name = config.data_address.ToSockaddr();
+    const int result = connect(link.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name));
+    EXPECT_EQ(result == 0 ? 0 : errno, ECONNREFUSED);
+  }
+}
+
 TEST_F(DpdkClusterTest, CountsExactlyAcrossMovesUnderLoad) {
   std::atomic<bool> are_moves_done = false;
   const std::jthread mover([&] {

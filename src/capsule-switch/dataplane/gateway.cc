@@ -46,12 +46,12 @@ struct RemoteLane {
 };
 
 Gateway::Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socket,
-                 const LaneServer& lane_server)
+                 const LaneServer& lane_server, LinkListener listener)
     : pipeline_(pipeline),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       lane_server_(lane_server),
       tunnels_(data_socket, epoll_),
-      links_(data_socket.local_address(), epoll_,
+      links_(std::move(listener), epoll_,
              {.count_input_frames = std::bind_front(&Gateway::CountInputFrames, this),
               .detach_lanes = [this](GatewayLink& link, TimePoint now) {
                 while (!link.lanes.empty()) DetachLane(*link.lanes.begin()->second, now);

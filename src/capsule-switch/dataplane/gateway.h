@@ -20,10 +20,9 @@ namespace capsule::dataplane {
 // For the packet thread. No method blocks. Not thread-safe.
 class Gateway {
  public:
-  // Listens on the TCP port with the number of `data_socket`. The arguments must outlive the
-  // gateway.
+  // The reference arguments must outlive the gateway.
   Gateway(const pipeline::Pipeline& pipeline, wire::UdpSocket& data_socket,
-          const LaneServer& lane_server);
+          const LaneServer& lane_server, LinkListener listener);
   ~Gateway();
 
   // Copies the frames that have arrived into the lanes.

@@ -11,6 +11,8 @@ namespace capsule::dataplane {
 // No method blocks. Not thread-safe.
 class LinkListener {
  public:
+  // Has a negative descriptor, and accepts nothing.
+  LinkListener() = default;
   // Logs a failure, after which the descriptor is negative.
   explicit LinkListener(Address address);
 

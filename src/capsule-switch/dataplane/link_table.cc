@@ -7,10 +7,10 @@
 
 namespace capsule::dataplane {
 
-LinkTable::LinkTable(Address address, const FileDescriptor& epoll, Handlers handlers)
+LinkTable::LinkTable(LinkListener listener, const FileDescriptor& epoll, Handlers handlers)
     : epoll_(epoll),
       handlers_(std::move(handlers)),
-      listener_(address),
+      listener_(std::move(listener)),
       max_laneless_count_(std::min<size_t>(kMaxLanelessLinkCount, GetDescriptorLimit() / 16)) {
   Control(EPOLL_CTL_ADD, listener_.descriptor());
 }

@@ -67,9 +67,9 @@ class LinkTable {
     std::function<void(GatewayLink&, TimePoint)> detach_lanes;
   };
 
-  // Listens at `address`. It registers its sockets with `epoll`, which must outlive it, with their
-  // descriptors as the event data.
-  LinkTable(Address address, const FileDescriptor& epoll, Handlers handlers);
+  // It registers its sockets with `epoll`, which must outlive it, with their descriptors as the
+  // event data.
+  LinkTable(LinkListener listener, const FileDescriptor& epoll, Handlers handlers);
   // Sends the lanes' last frames.
   ~LinkTable();
 

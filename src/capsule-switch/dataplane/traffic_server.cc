@@ -20,7 +20,9 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
     : pipeline_(pipeline),
       socket_(socket),
       device_(device),
-      gateway_(pipeline, socket, lane_server),
+      // A device passes few frames to the kernel, so other hosts must send by UDP instead of TCP.
+      gateway_(pipeline, socket, lane_server,
+               device == nullptr ? LinkListener(socket.local_address()) : LinkListener()),
       lanes_(pipeline, lane_server, scheduler_, lease_deadline, residence_histogram_),
       shared_batch_(lease_deadline, sink_),
       slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),
