@@ -7,6 +7,7 @@
 #include "capsule/client.h"
 #include "net/event_loop.h"
 #include "rpc/control_methods.h"
+#include "rpc/limits.h"
 #include "rpc/rpc_fixture.h"
 #include "rpc/server.h"
 #include "security/secrets.h"
@@ -34,6 +35,11 @@ class WatcherTest : public testing::Test {
       options.address = {rpc::GetServerIp(), 0};
       options.tls_context = rpc::CreateServerTlsContext(identity_).value();
       options.authenticate = [](const rpc::ServerCall&) { return rpc::ClientIdentity{"client"}; };
+      options.limits.max_client_connection_count = 1;
+      options.on_eviction = [this](const std::string& message) {
+        const std::scoped_lock lock(mutex_);
+        eviction_message_ = message;
+      };
       options.handle_call = std::bind_front(&WatcherTest::HandleCall, this, std::ref(replica));
       replica.server = rpc::Server::Start(loop_.io_context(), options).value();
       allocators_.add_addresses(replica.server->GetAddress().ToString());
@@ -102,6 +108,8 @@ class WatcherTest : public testing::Test {
   std::mutex mutex_;
   // What the subscriber has received. Guarded by mutex_.
   std::vector<std::pair<AllocationId, uint64_t>> revisions_;
+  // Guarded by mutex_.
+  std::string eviction_message_;
   std::unique_ptr<Client> client_;
 };
 
@@ -132,6 +140,27 @@ TEST_F(WatcherTest, WatchesAgainAfterAnErrorAndAfterSilence) {
   });
   EXPECT_TRUE(WaitUntil([this] { return replicas_[1].watch_count > 1; }));
   EXPECT_TRUE(WaitUntil([this] { return replicas_[2].watch_count > 1; }));
+}
+
+// B1237. An immediate return would close the connection of the next client, and so on.
+TEST_F(WatcherTest, DelaysAWatchWhoseConnectionWasClosedForALimit) {
+  Send(0, 1, 5);
+  WaitForRevisions(1);
+  const int watch_count = replicas_[0].watch_count;
+  const TimePoint start_time = Clock::now();
+  asio::io_context io_context;
+  rpc::ChannelOptions options;
+  options.address = replicas_[0].server->GetAddress();
+  options.tls_context = rpc::CreateClientTlsContext({identity_.ca_certificate, "", ""}).value();
+  rpc::Channel channel(io_context, std::move(options));
+  channel.StartCall(rpc::kEchoMethod, {}, std::chrono::seconds(30),
+                    [&](const absl::StatusOr<proto::TenantCredential>&) { io_context.stop(); });
+  io_context.run();
+
+  ASSERT_TRUE(WaitUntil([&] { return replicas_[0].watch_count > watch_count; }));
+  EXPECT_GE(Clock::now() - start_time, rpc::kEvictedWatchRetryDelay / 2);
+  const std::scoped_lock lock(mutex_);
+  EXPECT_THAT(eviction_message_, testing::HasSubstr("limit of 1 connections"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "replica/control_server.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "allocator_limits/limits.h"
@@ -290,6 +291,7 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
   }
   options.authenticate = std::bind_front(&ControlServer::IdentifyClient, this);
   options.handle_call = std::bind_front(&ControlServer::DispatchCall, this);
+  options.on_eviction = [](const std::string& text) { spdlog::warn("control API: {}", text); };
   auto server = rpc::Server::Start(GetListenerContext(), std::move(options));
   if (!server.ok()) {
     return MakeError(

@@ -75,6 +75,8 @@ class ClientConnection final : public Http2Connection {
     return !is_closed() && nghttp2_session_check_request_allowed(session_) == 1;
   }
 
+  bool is_evicted() const { return eviction_reason_.has_value(); }
+
   CallHandle StartCall(const ChannelOptions& options, EncodedCall request) {
     const int32_t stream_id = is_closed() ? 0 : SubmitRequest(options, request);
     if (stream_id < 0) Close(nghttp2_strerror(stream_id));
@@ -192,6 +194,10 @@ class ClientConnection final : public Http2Connection {
 
   void RecordStreamClose(int32_t stream_id) override { ended_stream_ids_.push_back(stream_id); }
 
+  void RecordGoaway(uint32_t error_code, std::string_view reason) override {
+    if (error_code == NGHTTP2_ENHANCE_YOUR_CALM) eviction_reason_ = reason;
+  }
+
   // A callback may abort any call, close the connection or destroy the channel.
   void DeliverEvents() override {
     for (const int32_t stream_id : std::exchange(readable_stream_ids_, {})) {
@@ -230,9 +236,9 @@ class ClientConnection final : public Http2Connection {
   }
 
   void HandleClose(const std::string& reason) override {
-    close_reason_ = reason;
+    close_reason_ = eviction_reason_.value_or(reason);
     for (auto& [stream_id, call] : std::exchange(calls_, {})) {
-      const absl::Status error = MakeUnavailableError(reason);
+      const absl::Status error = MakeUnavailableError(close_reason_);
       PostFailure(call.request, call.sent_bytes == 0 ? MarkDiscarded(error) : error);
     }
   }
@@ -256,6 +262,8 @@ class ClientConnection final : public Http2Connection {
   std::vector<int32_t> readable_stream_ids_;
   std::vector<int32_t> ended_stream_ids_;
   std::string close_reason_;
+  // Names the limit for which the server closes the connection.
+  std::optional<std::string> eviction_reason_;
 };
 
 void CallHandle::Cancel() const {
@@ -285,6 +293,8 @@ void Channel::Connect() {
 bool Channel::HasConnectedSince(TimePoint time) const {
   return IsConnected() && connection_->establishment_time() > time;
 }
+
+bool Channel::IsEvicted() const { return connection_ && connection_->is_evicted(); }
 
 bool Channel::IsConnecting() const {
   return connection_ && !connection_->is_established() && !connection_->is_closed();

@@ -87,6 +87,8 @@ class Channel {
   void Connect();
   bool IsConnected() const;
   bool IsConnecting() const;
+  // Whether the server has closed the latest connection for one of its limits.
+  bool IsEvicted() const;
   // Whether it is connected, by a handshake that ended after `time`.
   bool HasConnectedSince(TimePoint time) const;
   const ChannelOptions& options() const { return *options_; }

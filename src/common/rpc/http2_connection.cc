@@ -61,6 +61,11 @@ struct Http2Connection::SessionCallbacks {
         (frame->hd.flags & NGHTTP2_FLAG_END_STREAM) != 0) {
       Cast(self).RecordInputEnd(frame->hd.stream_id);
     }
+    if (frame->hd.type == NGHTTP2_GOAWAY) {
+      const nghttp2_goaway& goaway = frame->goaway;
+      Cast(self).RecordGoaway(goaway.error_code,
+                              ToText(goaway.opaque_data, goaway.opaque_data_len));
+    }
     return 0;
   }
 

@@ -81,6 +81,7 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   virtual void RecordData(int32_t stream_id, std::string_view bytes) = 0;
   virtual void RecordInputEnd(int32_t stream_id) = 0;
   virtual void RecordStreamClose(int32_t stream_id) = 0;
+  virtual void RecordGoaway(uint32_t /*error_code*/, std::string_view /*reason*/) {}
   // See nghttp2_data_source_read_callback.
   virtual ssize_t ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) = 0;
 

@@ -26,6 +26,8 @@ inline constexpr Duration kMaxNodeReconnectDelay = std::chrono::milliseconds(150
 inline constexpr Duration kMaxTenantReconnectDelay = std::chrono::milliseconds(500);
 // A connection that ends sooner, as an evicted one can, does not reset the backoff.
 inline constexpr Duration kMinStableConnectionAge = std::chrono::seconds(1);
+// For a watch whose connection the server has closed for a limit. Its return can close another.
+inline constexpr Duration kEvictedWatchRetryDelay = std::chrono::seconds(8);
 // For each step of a connection attempt. After a failed attempt the server may have a backlog, so
 // the next one waits kHandshakeTimeout for the server's first bytes.
 inline constexpr Duration kConnectTimeout = std::chrono::seconds(3);

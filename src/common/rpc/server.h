@@ -105,7 +105,7 @@ struct ServerOptions {
   Address address;
   TlsContext tls_context;
   ServerLimits limits;
-  // New connections go to these in turn, and the two functions below run there. Empty: to the
+  // New connections go to these in turn, and the functions below run there. Empty: to the
   // listener's. Destroy none of them before all have stopped.
   std::vector<asio::io_context*> connection_contexts;
   // Sees the headers of each call before any of its request is buffered. An error is the call's
@@ -113,6 +113,8 @@ struct ServerOptions {
   // not call Write() or Finish().
   std::function<absl::StatusOr<ClientIdentity>(const ServerCall&)> authenticate;
   std::function<void(std::shared_ptr<ServerCall>)> handle_call;
+  // Optional, for a log. Gets the peer and the limit of a closed connection, at most once a second.
+  std::function<void(const std::string& message)> on_eviction;
 };
 
 // Use it on the thread of the listener's `io_context`. Destruction closes the listener. Open

@@ -20,6 +20,7 @@ constexpr int kClientTimeoutMs = 50'000;
 constexpr size_t kHeaderOverheadBytes = 32;
 // An estimate of a call's objects, here and in nghttp2.
 constexpr size_t kCallOverheadBytes = 1536;
+constexpr Duration kEvictionReportInterval = std::chrono::seconds(1);
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -240,8 +241,15 @@ void ServerConnection::EnforceLimits() {
     if (is_in_table_) eviction = state_->table.FindEviction(id_);
     if (!eviction) return;
     std::shared_ptr<ServerConnection> evicted = state_->connections.at(eviction->id).lock();
+    std::string report;
+    if (state_->options.on_eviction && Clock::now() >= state_->next_eviction_report_time) {
+      state_->next_eviction_report_time = Clock::now() + kEvictionReportInterval;
+      report = fmt::format("closed a connection from {}: {}", evicted->peer_.ToString(),
+                           eviction->reason);
+    }
     evicted->RemoveFromTable();
     lock.unlock();
+    if (!report.empty()) state_->options.on_eviction(report);
     asio::io_context& io_context = evicted->loop_->io_context;
     asio::dispatch(io_context,
                    [evicted = std::move(evicted), reason = std::move(eviction->reason)] {

@@ -28,6 +28,8 @@ struct ServerState {
   // Both are guarded by `mutex`, and hold the connections that are neither closed nor evicted.
   ConnectionTable table;
   absl::flat_hash_map<ConnectionId, std::weak_ptr<ServerConnection>> connections;
+  // Guarded by `mutex`.
+  TimePoint next_eviction_report_time;
 };
 
 // What the connections of one event loop share. Its thread only.

@@ -1,5 +1,7 @@
 #include "client/replica_stream.h"
 
+#include "rpc/limits.h"
+
 namespace capsule::client {
 
 void ReplicaStream::Restart() {
@@ -26,8 +28,9 @@ void ReplicaStream::HandleEnd(const absl::Status& status) {
   state_ = State::kWaitingForRetry;
   const bool is_permanent = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
   if (!is_permanent) loop_.ReportFailure(replica_, 0);
-  StartTimer(Clock::now() +
-             (is_permanent ? ApplyJitter(kMaxWatchRetryDelay) : backoff_.TakeDelay()));
+  Duration delay = is_permanent ? ApplyJitter(kMaxWatchRetryDelay) : backoff_.TakeDelay();
+  if (loop_.GetChannel(replica_).IsEvicted()) delay = ApplyJitter(rpc::kEvictedWatchRetryDelay);
+  StartTimer(Clock::now() + delay);
   callbacks_.on_end(status);
 }
 
