@@ -12,7 +12,14 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import check_promise, run_in_background, run_shell, start_process, wait_until
+from harness import (
+    check_promise,
+    known_bug,
+    run_in_background,
+    run_shell,
+    start_process,
+    wait_until,
+)
 from harness.network import add_nft_rules
 from harness.tenant_hosts import (
     DATA_PORT,
@@ -241,6 +248,21 @@ def test_forwards_follow_a_floating_ip_that_leaves_the_switchs_host():
     run_shell(f"ip address delete {FLOATING_IP}/32 dev lan0")
     move_floating_ip(None, standby_host)
     check_standby_takes_over(service)
+
+
+# It passes if a stall has just diverted the channel to UDP.
+@known_bug("B890", is_deterministic=False)
+def test_forwards_follow_a_port_mapping_to_a_standby_that_was_running():
+    service, host = Service("10.50.0.2"), TenantHost(2)
+    service.start_endpoint(host, "standby", address="0.0.0.0:7001")
+    service.wait_for_lane(service.start_endpoint(host, "former"))
+
+    chain = "type nat hook prerouting priority -100; udp dport 7000 redirect to :7001;"
+    host.run_shell(f"nft 'table ip ports {{ chain mappings {{ {chain} }}; }}'")
+
+    answers = collections.Counter()
+    wait_until(lambda: answers.update(service.count_answers(20)) or "standby" in answers)
+    check_promise("former" not in answers, answers)
 
 
 def test_endpoint_of_a_container_with_its_own_ip_gets_a_lane():
