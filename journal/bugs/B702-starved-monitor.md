@@ -23,7 +23,29 @@ the tests disturb each other although they have separate cores. Under systemd th
 
 **Cost.** The monitor preempts other threads of its core for about 20 us every 200 ms, and for 170 us while its switch is starved.
 
-**Still open.** Without that limit or root, no process of the host is outside the shares, and from another host a tree of processes that gets no CPU time
-looks like a stopped one. That case is as reliable as before, so the starvation tests keep their lock.
-`test_unprivileged_monitor_that_waits_for_its_share` is its expected failure. J7, a switch that was declared down on a host with heavy steal, was not repeated, since it needs such hosts. No policy helps a
-virtual machine that does not run.
+## The rest cannot be fixed within P5
+
+Without that limit or root, no process of the host is outside the shares. Take two runs in which the switch and its monitor get no CPU time for 2 s.
+In the second, the switch gets SIGKILL at the start. A process needs CPU time to exit, so its sockets stay open, and the monitor does not run to see the signal.
+The host therefore sends the same packets in both runs. P5 requires `lost` within 2 s in the second, so the allocators must send it in the first too, and a notice cannot be taken back.
+
+It was measured with both processes at nice 19, beside eight busy ones at nice -20, three times for each row:
+
+| Monitor | Switch | Datagrams from the host in 2 s | TCP data, FIN or RST | A new connection after 2 s | The process after 2 s | Epoch |
+|---|---|---|---|---|---|---|
+| Ordinary | Runs | 0, 3, 0 | 0 | Accepted | Runnable | Lost |
+| Ordinary | Killed | 0, 0, 0 | 0 | Accepted | Runnable | Lost |
+| Real-time | Runs | 30, 33, 33 | 0 | Accepted | Runnable | Kept |
+| Real-time | Killed | 0, 0, 0 | 0 | Accepted | Runnable | Lost |
+
+| Further idea | Why it fails |
+|---|---|
+| Wait while the host's kernel answers, unless the monitor reports a stop | The second row gets no notice in time |
+| The kernel sends reports from timers that the switch has set | They continue in the second row too |
+| Several monitors, each with its own session | They raise the load at which all are late, and share one cgroup. The two runs remain |
+| Refuse to start without the privilege | No ordinary user could run a fleet |
+
+J7, on a host with heavy steal, is the same pair of runs one level down: a virtual machine that does not run for 2 s sends what one without power sends. No policy inside it helps.
+That one run was not diagnosed, so steal remains only its likely cause.
+
+`test_unprivileged_monitor_that_waits_for_its_share` is the expected failure, and the starvation tests keep their lock.
