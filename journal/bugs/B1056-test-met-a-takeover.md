@@ -6,3 +6,6 @@
 The follower then also hears the deletion, so the test had lost its subject.
 
 **Fix.** The follower is cut off from both other allocators, which moves no leadership. The calls, times and assertions are unchanged.
+
+**Second reader: as strict as before.** The follower now hears less, and must still learn of the deletion by itself. With the lookups of `AllocationMirror::ApplyList` left out,
+the test failed 3 of 3 runs with "the complete list is [1]".

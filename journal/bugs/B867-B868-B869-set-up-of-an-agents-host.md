@@ -12,3 +12,6 @@ It waits for a second check, so that an operator can remove the socket and start
 its socket after 1 to 2 s. It requires the successor's own file right after the exit, where it used to allow any socket within 5 s.
 
 **Cost.** One `lstat` a second. A successor that starts more than 1 s after the removal may find the socket restored, and then exits with an error.
+
+**Second reader: the test of B868 is stricter than before.** Its former check would pass without the fix, because the successor now restores its socket within 2 s.
+With a destructor that always unlinks, the new one failed 3 of 3 runs. The same commit raised the wait of B867's test from 5 to 60 s. `PathListenerTest` has that interval on a fake clock.
