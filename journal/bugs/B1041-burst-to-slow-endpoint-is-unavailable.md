@@ -22,3 +22,5 @@ UDP has no backpressure from an endpoint, so the channels flooded its socket.
 **Attempt, undone** (ca17e08e). Every endpoint got the 500 ms that one on another host has. With 16 channels no capsule failed. But while one endpoint was overloaded, a tester lost a third of the capsules
 for the allocation's healthy endpoint (B1176), and as many of those that the switch answers itself (B1178). Both pass with 20 ms, as release 0.3.0 has.
 A fix must hold back only the capsules that do forward to the full endpoint, which the switch knows only after their execution.
+
+`SlowEndpointTest.AnEndpointThatKeepsReadingItsLaneCausesNoUdp` is the expected failure. It has the cause, `needs_udp` for an endpoint that reads every 25 ms, and not the flood that follows.

@@ -30,3 +30,7 @@ With processes, neither trigger causes an election, the loss notice takes 1.3 s,
 for the ticks that they wait.
 
 **Still open.** Choosing the rack lists and plans the whole group in one event. The list is made once a second while the group fits nowhere.
+
+**Second reader: the test with 1,500 members was not as strict.** It does fail without the limit of 256 members, with 73,500 units. But the size was cut because the fix of B1186
+broke the bound at 5,000, with 66,400 units, and no test showed that any longer. `TheRackOfAVeryLargeLostAffinityGroupIsChosenInSlices` restores that case. It requires that all 5,000 are placed
+within twice the bound, which fails without the slices (245,000), and has the bound itself as the expected failure of B1061.

@@ -9,3 +9,5 @@ within the first 15 ms of the burst caused 80 to 332 timeouts. A stop of 40 ms c
 
 **Measured.** With 30 copies on 14 cores of a busy machine it failed 27 of 30 runs, with as few as 1 timeout, so stalls at the start may not be the only cause.
 With 10 copies it failed none of 10, and with four cores each none of 24. The library is unchanged: a slow endpoint on an overloaded host can still cause timeouts.
+
+**Expected failure.** `BacklogLimitTest.StallOfASlowEndpointAtTheStartOfTheFirstBurstTimesOutNoForward` has the credits on a simulated path. As with processes, a stall of 80 ms causes timeouts, and one of 40 ms none.

@@ -36,3 +36,7 @@ occupied switches. `LostReservationTest.LostAllocationsFindTheOnlyAssignmentThat
 ## Cost
 
 One field in the record, and that wait. The allocations of a failed switch are not spread if an empty switch takes them.
+
+## Expected failure
+
+`LostAllocationsFindTheOnlyAssignmentBesideManyThatFitNowhere` adds 64 lost allocations that fit nowhere, and one of the four others stays lost. None does if the search takes 128.

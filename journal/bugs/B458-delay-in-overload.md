@@ -39,3 +39,5 @@ In three alternating pairs on a busy machine, the rate in overload was 2.8, 2.4 
 
 **What is left.** The busiest tenant offers six times its share, so a few milliseconds of recognition are 25 ms of its queue. With six switches on the core the p99 is still 20 to 30 ms.
 Neither 12 credits as the minimum nor congestion from 64 pending capsules changed that. A trace showed tenants alternating between the shared batch, without delay, and slices that came about 8 ms apart.
+
+**Expected failure.** In `CreditsTest.AdmittedCapsulesMeetTheTargetRoundTripFromTheStartOfAnOverload`, a simulated path gets six times its capacity. In the first 100 ms, 15% of the replies take over 3 ms, and up to 16 ms.

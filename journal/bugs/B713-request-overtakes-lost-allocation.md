@@ -12,3 +12,5 @@ each pass, and a neighbor's update then took 1.26 s during a mass placement. So 
 
 **Tests.** `test_freed_memory_goes_to_lost_allocations_before_queued_creates` was an expected failure.
 `SwitchChoiceTest.LostAllocationsThatFitNowhereLetNoRequestOvertakeAnother` is new.
+
+`ScaleKnownIssueTest.ARequestOvertakesNoLostAllocationAmongManyThatFitNowhere` is the expected failure of that limit, with 20,000 lost allocations. No request comes first if their pass fits one tick.

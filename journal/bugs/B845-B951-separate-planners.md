@@ -30,3 +30,5 @@ other switch, because a plan cannot hold its room between those two steps. `Room
 
 **Left (B1000).** A reservation ends with its leader, so after a failover another request can take the room first. A switch of the plan can also fail after the shrink.
 `ShrinkTest.ANewLeaderKeepsTheRoomOfAShrinkForItsRequest` is the expected failure.
+
+**Left (B846).** `ScaleKnownIssueTest.ALostAllocationGetsASwitchThatThousandsOfSmallOnesMustLeave` is the expected failure: 500 moves are planned, and 2,000 are not. They are with ten times the search work.

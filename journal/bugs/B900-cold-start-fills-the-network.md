@@ -21,3 +21,6 @@ The machine had two to six times as many runnable threads as cores, so only the 
 **Cost.** Behind a queue, a read whose link is starved times out instead of bypassing, and a dead switch is bypassed only once the probes show it. Capsules that must use UDP are slowed for 5 s after a move.
 
 **What remains.** The probes need 0.3 s to show a queue, and the first datagrams of all channels overflow it before then. Lanes take 2 to 4 s. Only a budget for the whole host would prevent that, and its tenants share no state but the agent.
+
+**Expected failure.** In `test_channels_that_start_at_full_load_on_a_low_packet_rate_get_every_reply`, 60 channels start on a host that sends 600 packets/s. In 20 of 21 runs, only 33 to 94% of their capsules got a reply,
+against all if the lanes existed before the limit. It needs the kernel's queue and real time, so a pass does not fail it.

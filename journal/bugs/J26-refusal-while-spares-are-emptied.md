@@ -20,3 +20,5 @@ The first version used the stored number of spares, which is still 0 just after 
 **Cost.** A refusal in a fleet with spares comes up to 0.3 s later, or 2 s while consolidation is busy.
 
 **Tests.** `ConsolidatorTest.ALargeRequestAfterABurstWaitsForASpareSwitch` and the test after it.
+
+`ScaleKnownIssueTest.ALargeRequestWaitsForASpareSwitchWithManySmallAllocations` is the expected failure: a burst of 192 allocations for each switch outlasts the wait, and one of 48 does not. The request is granted with a wait of 10 s.

@@ -1,6 +1,7 @@
 // Two links on a socket pair, driven by one thread.
 #include "relay/link.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -313,6 +314,98 @@ TEST_F(LinkTest, FailsOnARecordThatIsTooLargeOrUnknown) {
     Receive(*switch_link_);
     EXPECT_TRUE(switch_link_->has_failed());
   }
+}
+
+// Two links whose bytes take half of a round trip in each direction, on a simulated clock.
+class DelayedPath {
+ public:
+  DelayedPath(Duration round_trip_time, uint32_t endpoint_count)
+      : one_way_delay_(round_trip_time / 2) {
+    for (uint32_t index = 0; index < endpoint_count; ++index) {
+      TestLane& lane = lanes_.emplace_back(index + 1, 1);
+      lane.writer = lane::RingWriter(lane.switch_end.mapping().to_tenant());
+      lane.reader = lane::RingReader(lane.tenant_end.mapping().to_tenant());
+      lane.tenant_end.StartOutput(lane.switch_end.input_position());
+      lane.switch_end.StartOutput(lane.tenant_end.input_position());
+      ends_[0].link->AddLane(lane.tenant_end);
+      ends_[1].link->AddLane(lane.switch_end);
+    }
+  }
+
+  // Offers 6,000 forwards/s of 1,000 bytes to the endpoints in turn, which read them at once.
+  // Returns the number of those that have found their ring full.
+  int CountRefusedForwards(Duration duration) {
+    const std::vector payload(1000, std::byte{1});
+    int refused_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; Step()) {
+      for (int count = 0; count < 6; ++count) {
+        lane::RingWriter& writer = lanes_[forward_count_++ % lanes_.size()].writer;
+        if (writer.HasRoom()) {
+          lane::WriteEndpointReply(writer, lane::FrameType::kForward, 0, {}, {}, payload);
+        } else {
+          ++refused_count;
+        }
+      }
+    }
+    return refused_count;
+  }
+
+ private:
+  struct End {
+    std::unique_ptr<Link> link;
+    // The peer of the link's socket.
+    FileDescriptor path_socket;
+    // The bytes for the link, each with its arrival time.
+    std::deque<std::pair<TimePoint, std::string>> segments = {};
+  };
+
+  End MakeEnd(Side side) {
+    std::array<int, 2> pair = {};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+    return {std::make_unique<Link>(side, FileDescriptor(pair[0]), [this] { return now_; }),
+            FileDescriptor(pair[1])};
+  }
+
+  void Step() {
+    now_ += std::chrono::milliseconds(1);
+    for (const size_t index : {0, 1}) {
+      auto& [link, path_socket, segments] = ends_[index];
+      for (; !segments.empty() && segments.front().first <= now_; segments.pop_front()) {
+        const std::string& bytes = segments.front().second;
+        ASSERT_EQ(send(path_socket.get(), bytes.data(), bytes.size(), 0), bytes.size());
+        link->Receive(*buffer_, [](RecordHeader, std::span<const Word>) { return false; });
+      }
+      link->Send(now_);
+      ASSERT_FALSE(link->has_failed());
+      std::array<char, 16'384> bytes = {};
+      for (ssize_t size = 0; (size = recv(path_socket.get(), bytes.data(), bytes.size(), 0)) > 0;)
+        ends_[1 - index].segments.emplace_back(now_ + one_way_delay_,
+                                               std::string(bytes.data(), size));
+    }
+    for (TestLane& lane : lanes_) {
+      while (lane.reader.HasFrame()) lane.reader.Consume(lane.reader.LoadHeader());
+      lane.reader.ReleaseAll();
+    }
+  }
+
+  const Duration one_way_delay_;
+  TimePoint now_{std::chrono::hours(1)};
+  const std::unique_ptr<Link::ReceiveBuffer> buffer_ = std::make_unique<Link::ReceiveBuffer>();
+  std::deque<TestLane> lanes_;
+  std::array<End, 2> ends_ = {MakeEnd(Side::kTenant), MakeEnd(Side::kSwitch)};
+  size_t forward_count_ = 0;
+};
+
+// The expected failure of the known issue B902.
+TEST(LinkDelayTest, OneEndpointGetsAsManyForwardsAsSeveralAtALongRoundTrip) {
+  const auto count_refusals = [](uint32_t endpoint_count) {
+    DelayedPath path(std::chrono::milliseconds(40), endpoint_count);
+    // The window of the link opens.
+    path.CountRefusedForwards(std::chrono::seconds(2));
+    return path.CountRefusedForwards(std::chrono::seconds(1));
+  };
+  EXPECT_EQ(count_refusals(4), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_refusals(1), 0), "count_refusals");
 }
 
 }  // namespace

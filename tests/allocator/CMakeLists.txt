@@ -19,6 +19,6 @@ capsule_add_test(allocator_test
 
 # Too slow for the sanitizers, under which the simulator runs the same jobs.
 capsule_add_test(bounded_work_test
-  SOURCES bounded_work_test.cc fleet_fixture.cc
+  SOURCES bounded_work_test.cc fleet_fixture.cc scale_known_issues_test.cc
   DEPENDS capsule_allocator_test_support
   LABEL scale)

@@ -1,5 +1,7 @@
 // No event of a replica takes work in proportion to the fleet, a tenant or a queue. The fleets are
 // so large that a single pass over their records exceeds the bound.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "allocator/fleet_fixture.h"
@@ -269,6 +271,15 @@ TEST(BoundedWorkTest, ALargeLostAffinityGroupIsPlacedInSlicesInTheRackThatFitsIt
   const LostGroupFleet fleet({2, kStageCount, 2}, 1, 1500);
   EXPECT_LE(fleet.max_event_work, kMaxEventWork);
   EXPECT_EQ(fleet.CountReplacedMembers(), fleet.members.size());
+}
+
+// The expected failure of the known issue B1061.
+TEST(BoundedWorkTest, TheRackOfAVeryLargeLostAffinityGroupIsChosenInSlices) {
+  const LostGroupFleet fleet({2, kStageCount, 2}, 1, 5000);
+  EXPECT_EQ(fleet.CountReplacedMembers(), fleet.members.size());
+  // Only the choice exceeds the bound. Placing the members in that event too takes five times it.
+  EXPECT_LE(fleet.max_event_work, 2 * kMaxEventWork);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fleet.max_event_work, kMaxEventWork), "max_event_work");
 }
 
 TEST(BoundedWorkTest, ALargeLostAffinityGroupAvoidsAnEmptierRackThatHoldsOnlyAPart) {

@@ -222,6 +222,22 @@ TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentThatFits) {
   EXPECT_EQ(fleet.CountLost(), 0);
 }
 
+// The expected failure of the known issue B239.
+TEST(LostReservationTest, LostAllocationsFindTheOnlyAssignmentBesideManyThatFitNowhere) {
+  constexpr int64_t kConfinedCount = kMaxPlacementsPerTick;
+  ReservationFleet fleet({.switches_per_cell = 3});
+  for (const uint32_t percent : {30, 20, 20, 20}) fleet.CreateMember(1, percent, {});
+  fleet.CreateConfinedToRack(2, 60);
+  fleet.CreateConfinedToRack(3, 50);
+  for (int64_t index = 0; index < kConfinedCount; ++index)
+    fleet.CreateInRack(fleet.GetSwitch(1).spec.rack(), 1);
+
+  fleet.CrashSwitches({1});
+  fleet.RunFor(seconds(10));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.CountLost(), kConfinedCount), "CountLost");
+}
+
 // `row_count` and `array_count`. The first allocation is deleted after the third create, so the
 // layouts are not those that an empty switch would give.
 using Shapes = std::vector<std::pair<uint32_t, uint32_t>>;

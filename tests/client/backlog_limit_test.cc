@@ -1,6 +1,7 @@
 // The limit on a backlog that outlasts its timeout, with the credits on a simulated path.
 #include "client/backlog_limit.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -152,6 +153,21 @@ TEST(BacklogLimitTest, ForwardsWaitForASlowEndpointForLessThanTheirTimeoutOnceIt
     queue.window = 0;
     queue.Run(3s, 100);
   }
+}
+
+// The expected failure of the known issue B1123.
+TEST(BacklogLimitTest, StallOfASlowEndpointAtTheStartOfTheFirstBurstTimesOutNoForward) {
+  const auto count_timeouts = [](Duration stall_duration) {
+    SlowQueue queue;
+    queue.forwards = true;
+    queue.window = 2000;
+    queue.Run(stall_duration, 0);
+    // No capsule follows the burst.
+    queue.window = 0;
+    return queue.Run(15s, 200).timeout_count;
+  };
+  EXPECT_EQ(count_timeouts(40ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_timeouts(80ms), 0), "count_timeouts");
 }
 
 TEST(BacklogLimitTest, OutageOrLongDelayLimitsNoSmallBacklog) {

@@ -2,6 +2,8 @@
 // Channel.
 #include "client/credits.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <random>
 
@@ -19,6 +21,8 @@ class SimulatedPath {
   struct Result {
     uint64_t delivered_count = 0;
     uint64_t refused_count = 0;
+    // Of the delivered capsules: those whose round trip has exceeded kTargetRoundTrip.
+    uint64_t late_count = 0;
     Duration max_round_trip{};
   };
 
@@ -43,6 +47,7 @@ class SimulatedPath {
       for (; service_ >= 1 && !send_times_.empty() && send_times_[0] + delay <= now_; --service_) {
         credits_.RecordReply(source, now_ - send_times_[0], kStep);
         result.max_round_trip = std::max(result.max_round_trip, now_ - send_times_[0]);
+        result.late_count += now_ - send_times_[0] > kTargetRoundTrip ? 1 : 0;
         send_times_.pop_front();
         ++result.delivered_count;
       }
@@ -60,6 +65,8 @@ class SimulatedPath {
   }
 
   static constexpr Duration kStep = 100us;
+  // For 99% of the admitted capsules, also in overload.
+  static constexpr Duration kTargetRoundTrip = 3ms;
   Duration delay = 200us;
   client::PathDelay path_delay;
   // The sender's own limit.
@@ -94,6 +101,18 @@ TEST(CreditsTest, OverloadIsRecognizedWithinMilliseconds) {
   EXPECT_LT(path.Run(10ms, 40, 10).max_round_trip, 10ms);
   EXPECT_LT(path.Run(100ms, 40, 10).max_round_trip, 30ms);
   EXPECT_LT(path.Run(1s, 40, 10).max_round_trip, 5ms);
+}
+
+// The expected failure of the known issue B458. A busy tenant offers six times its share.
+TEST(CreditsTest, AdmittedCapsulesMeetTheTargetRoundTripFromTheStartOfAnOverload) {
+  SimulatedPath path;
+  ASSERT_EQ(path.Run(1s, 5, 10).late_count, 0);
+
+  const SimulatedPath::Result overload = path.Run(100ms, 60, 10);
+
+  ASSERT_GT(overload.delivered_count, 9000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(overload.late_count, overload.delivered_count / 100),
+                          "late_count");
 }
 
 // B670: the base round trip became negative, which kept the limit at its minimum and could cause a

@@ -13,6 +13,8 @@ CLONE_NEWNET = 0x40000000
 LAN_IP = "10.50.0.1"
 # No capsule and no link reaches a switch.
 SILENCE_RULE = "meta l4proto { tcp, udp } th dport 7410 drop"
+# Under a packet limit, each packet costs at least this much of the byte rate.
+MIN_PACKET_BYTES = 16_000
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -38,6 +40,15 @@ def add_filter_rules(*rules):
 
 def clear_filter_rules():
     run_nft("table ip faults\ndelete table ip faults\n")
+
+
+def make_packet_limit_command(device, packets_per_s, queue_packet_count):
+    """Returns the shell command that limits the packets which `device` sends."""
+    rate = f"rate {8 * MIN_PACKET_BYTES * packets_per_s} burst {8 * MIN_PACKET_BYTES}"
+    return (
+        f"tc qdisc add dev {device} root handle 1: tbf {rate} mpu {MIN_PACKET_BYTES} limit 1 && "
+        f"tc qdisc add dev {device} parent 1: pfifo limit {queue_packet_count}"
+    )
 
 
 def create_lan():

@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 from harness import BINARY_DIRECTORY, check_promise, run_shell
 from harness.callers import Caller, read_network_counter
+from harness.network import make_packet_limit_command
 from harness.tenant_hosts import LAN_NETWORK, TenantHost, start_fleet_on_lan
 
 SWITCH_COUNT = 12
 PACKETS_PER_S = 2500
-# Each packet costs at least this much of the byte rate.
-MIN_PACKET_BYTES = 16_000
+QUEUE_PACKET_COUNT = 2000
 
 # The first phase sets up the lanes. The second has 16 capsules for each packet that may pass.
 WORKLOAD = """
@@ -36,20 +36,12 @@ for count in range(2, 22):
 """
 
 
-def make_limit_command(device):
-    rate = f"rate {8 * MIN_PACKET_BYTES * PACKETS_PER_S} burst {8 * MIN_PACKET_BYTES}"
-    return (
-        f"tc qdisc add dev {device} root handle 1: tbf {rate} mpu {MIN_PACKET_BYTES} limit 1 && "
-        f"tc qdisc add dev {device} parent 1: pfifo limit 2000"
-    )
-
-
 @pytest.mark.own_cores
 def test_tenants_keep_their_rate_with_far_fewer_packets_than_capsules():
     fleet = start_fleet_on_lan(SWITCH_COUNT, f'default_allowed_networks = ["{LAN_NETWORK}"]')
     host = TenantHost(2)
-    host.run_shell(make_limit_command("eth0"))
-    run_shell(make_limit_command(host.link))
+    host.run_shell(make_packet_limit_command("eth0", PACKETS_PER_S, QUEUE_PACKET_COUNT))
+    run_shell(make_packet_limit_command(host.link, PACKETS_PER_S, QUEUE_PACKET_COUNT))
     Path("workload.toml").write_text(WORKLOAD)
     arguments = ["workload.toml", "--profile", fleet.profile, "--remote-backends"]
     arguments += ["--all-racks", "--shard", "0/1", "--start-at", int(time.time()) + 8]
