@@ -124,5 +124,28 @@ TEST(ExpiryTest, TimeWithoutASwitchIsNotIdleTime) {
   ExpectExpiryOnlyAfterIdling(fleet, 3);
 }
 
+TEST(ExpiryTest, AnOldReportOfAnotherShardExpiresNothing) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  proto::LedgerRequest request = MakeCreate(100);
+  request.mutable_create()->mutable_spec()->set_ttl_s(3);
+  request.mutable_create()->mutable_spec()->set_shard_count(2);
+  const proto::Allocation first = fleet.RunChange(request).allocation();
+  const proto::Allocation second = fleet.List().allocations(1);
+  SwitchId unreported_id = first.switch_id();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !message.report().has_counters() || message.report().switch_id() != unreported_id;
+  };
+  fleet.RunFor(seconds(6));
+  unreported_id = second.switch_id();
+
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(fleet.Increment(second));
+    fleet.RunFor(milliseconds(500));
+  }
+
+  fleet.node_message_filter = nullptr;
+  ExpectExpiryOnlyAfterIdling(fleet, 3);
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -15,6 +15,9 @@ using std::chrono::seconds;
 
 // A deletion that has had to wait longer needs a new report, as a capsule may have arrived.
 constexpr Duration kMaxIdleReportAge = std::chrono::milliseconds(500);
+// Of the last report of another shard's switch, which sends one each second. An older one has a
+// successor that is held up.
+constexpr Duration kMaxShardReportAge = seconds(1) + kMaxIdleReportAge;
 
 }  // namespace
 
@@ -34,12 +37,13 @@ bool Maintenance::IsIdleFor(AllocationId id, Duration duration) const {
 }
 
 bool Maintenance::AreShardsIdleFor(const Record& record, Duration duration) const {
-  const auto has_waiting_change = [&](const RecordPointer& shard) {
-    return scheduler_.HasWaitingChange(shard->id());
+  const auto may_be_in_use = [&](const RecordPointer& shard) {
+    return scheduler_.HasWaitingChange(shard->id()) ||
+           context_.now > state_.GetAllocationTraffic(shard->id()).sample_time + kMaxShardReportAge;
   };
   return record.spec().shard_count() == 0 ||
          (GetCommonIdleTime(state_, record, idle_start_time_) >= duration &&
-          std::ranges::none_of(ListShards(state_, record), has_waiting_change));
+          std::ranges::none_of(ListShards(state_, record), may_be_in_use));
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
