@@ -6,6 +6,7 @@ capsule_add_test(ledger_host_test SOURCES ledger_host_test.cc DEPENDS capsule_ce
 capsule_add_test(leader_judge_test SOURCES leader_judge_test.cc DEPENDS capsule_cell_host)
 capsule_add_test(pending_calls_test SOURCES pending_calls_test.cc DEPENDS capsule_cell_host)
 capsule_add_test(switch_reachability_test SOURCES switch_reachability_test.cc DEPENDS capsule_fleet capsule_proto)
+capsule_add_test(silent_switches_test SOURCES silent_switches_test.cc DEPENDS capsule_base absl::flat_hash_map)
 capsule_add_test(load_shedder_test SOURCES load_shedder_test.cc DEPENDS capsule_base absl::btree absl::flat_hash_map)
 capsule_add_test(watch_stream_test SOURCES watch_stream_test.cc DEPENDS capsule_watch LABEL threads)
 capsule_add_test(call_slots_test SOURCES call_slots_test.cc DEPENDS capsule_replica)

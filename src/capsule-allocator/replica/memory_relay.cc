@@ -19,6 +19,10 @@ namespace {
 // A command frees its slots once its switch has been silent for this long, plus its sending time.
 constexpr Duration kMemoryCommandStallTime = std::chrono::milliseconds(25);
 
+Duration ComputeStallTime(const proto::AccessMemoryRequest& request) {
+  return kMemoryCommandStallTime + kLargeMemorySlots.ComputeHoldTime(request.ByteSizeLong());
+}
+
 size_t CountMovedBytes(const proto::AccessMemoryRequest& request,
                        const proto::Allocation& allocation) {
   const size_t word_count =
@@ -195,7 +199,10 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::RunCommand(
   if (Clock::now() >= deadline) co_return MakeLateCommandError();
   const std::pair stall_key(FindTenantId(lookup), SwitchId{authorization.peer().switch_id()});
   const size_t max_stalled_count = lookup.is_operator() ? kOperatorCommandSlotCount : 1;
-  if (is_large && stalled_commands_.count(stall_key) >= max_stalled_count) {
+  const uint64_t incarnation = authorization.peer().incarnation();
+  if (is_large &&
+      (stalled_commands_.count(stall_key) >= max_stalled_count ||
+       !silent_switches_.TryAdmit(incarnation, ComputeStallTime(request), Clock::now()))) {
     co_return MakeError(absl::StatusCode::kUnavailable,
                         "switch {} has not answered an earlier command", stall_key.second);
   }
@@ -206,6 +213,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::RunCommand(
     turn.tenant_slot->Release();
     turn.large_permit.reset();
     stalled_commands_.insert(stall_key);
+    silent_switches_.RecordStall(incarnation, Clock::now());
     has_stall_entry = true;
   };
   auto result = co_await SendCommand(authorization, request, lookup.request_time_ms(), is_large,
@@ -281,12 +289,11 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   bus_.SendToNode(address, std::move(message));
 
   const auto executor = co_await asio::this_coro::executor;
-  PendingCommand pending{asio::steady_timer(executor), std::nullopt};
+  PendingCommand pending{asio::steady_timer(executor), peer.incarnation(), std::nullopt};
   commands_[call_id] = &pending;
   asio::error_code cancellation;
   const auto is_complete = [&] { return pending.result && !pending.result->more_parts_follow(); };
-  const Duration stall_time =
-      kMemoryCommandStallTime + kLargeMemorySlots.ComputeHoldTime(request.ByteSizeLong());
+  const Duration stall_time = ComputeStallTime(request);
   while (!is_complete()) {
     const TimePoint end_time = pending.progress_time + kMemoryCommandTimeout;
     const TimePoint stall_end_time = pending.progress_time + stall_time;
@@ -311,6 +318,7 @@ void MemoryRelay::HandleResult(proto::MemoryResult result) {
   if (found == commands_.end() || result.part_index() != found->second->part_count) return;
   PendingCommand& pending = *found->second;
   pending.progress_time = Clock::now();
+  silent_switches_.RecordAnswer(pending.incarnation);
   if (pending.part_count++ == 0) {
     pending.result = std::move(result);
   } else {

@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "replica/call_slots.h"
 #include "replica/ledger_router.h"
+#include "replica/silent_switches.h"
 
 namespace capsule::replica {
 
@@ -29,6 +30,8 @@ class MemoryRelay {
  private:
   struct PendingCommand {
     asio::steady_timer timer;
+    // Of the switch.
+    uint64_t incarnation = 0;
     // The parts so far.
     std::optional<proto::MemoryResult> result;
     uint32_t part_count = 0;
@@ -87,6 +90,7 @@ class MemoryRelay {
   // The tenant and switch of each large command that has given up its turn. That tenant sends that
   // switch no other meanwhile, which bounds the bytes that are under way.
   std::multiset<std::pair<std::optional<uint64_t>, SwitchId>> stalled_commands_;
+  SilentSwitches silent_switches_;
 };
 
 }  // namespace capsule::replica
