@@ -72,6 +72,19 @@ TEST_F(ConsolidatorTest, ARequestWaitsForNoSpareThatCannotBeEmptiedOrThatItMayNo
   EXPECT_LT(fleet.now() - start_time, kTickInterval);
 }
 
+TEST_F(ConsolidatorTest, ANewLeaderMovesNothingBeforeItKnowsTheLoads) {
+  std::vector<std::shared_ptr<Call>> calls;
+  while (calls.size() < 12 * kSwitchCount) calls.push_back(fleet.Submit(MakeCreate(kStageWords)));
+  for (const auto& call : calls) ASSERT_OK(GetStatus(fleet.Wait(call)));
+  fleet.KillReplica(*fleet.FindLeader());
+  const uint64_t move_count = fleet.event_counts["consolidation"];
+
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["consolidation"] > move_count; }));
+
+  const proto::CellStatus status = fleet.GetCellStatus();
+  EXPECT_GE(std::ranges::count(status.switches(), false, &proto::SwitchStatus::is_rate_unknown), 2);
+}
+
 TEST_F(ConsolidatorTest, ContinuesAfterAFailoverAndADrain) {
   CreateAllocations(3 * kSwitchCount);
   const uint64_t move_count = fleet.event_counts["consolidation"];

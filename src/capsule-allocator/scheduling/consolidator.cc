@@ -9,9 +9,9 @@ namespace capsule::allocator {
 
 void Consolidator::Tick() {
   if (!pacer_.CanStartMove() || context_.now < next_plan_time_) return;
-  if (const std::optional<placement::Move> move = PlanMoveForSpares())
-    return pacer_.StartMove(*move);
-  pacer_.RecordIdleConsolidator();
+  const std::optional<placement::Move> move = PlanMoveForSpares();
+  if (move && KnowsLoads(*move)) return pacer_.StartMove(*move);
+  if (!move) pacer_.RecordIdleConsolidator();
   next_plan_time_ = context_.now + kIdleConsolidationInterval;
 }
 
@@ -21,6 +21,12 @@ std::optional<placement::Move> Consolidator::PlanMoveForSpares() {
   std::optional<placement::Move> move = placement::PlanConsolidation(state_.memory(), policy);
   if (move && HasCompetingWork()) move.reset();
   return move;
+}
+
+bool Consolidator::KnowsLoads(const placement::Move& move) const {
+  // The first leader began with an empty fleet.
+  return state_.GetTerm() == 1 || (state_.GetSwitchTraffic(move.source).packets_per_s &&
+                                   state_.GetSwitchTraffic(move.destination).packets_per_s);
 }
 
 bool Consolidator::HasCompetingWork() const {

@@ -23,6 +23,8 @@ class Consolidator {
  private:
   // Whether a recovery, a lost allocation, a drain or a fill may need the free memory.
   bool HasCompetingWork() const;
+  // False for a new leader until both switches of `move` have reported their traffic twice.
+  bool KnowsLoads(const placement::Move& move) const;
   // Also updates the number of spares.
   std::optional<placement::Move> PlanMoveForSpares();
 
