@@ -269,6 +269,20 @@ TEST(AdmissionTest, AFullQueueRefusesAtOnce) {
               FailsWith(StatusCode::kResourceExhausted, "queue is full"));
 }
 
+TEST(AdmissionTest, AQueuedRequestKeepsItsSlotIfNewOnesFillTheQueueOfTheNextLeader) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.Create(kStageWords, kStageCount);
+  const proto::LedgerRequest queued = MakeQueuedCreate(1, 2, seconds(10));
+  fleet.SubmitTo(*fleet.FindLeader(), queued);
+  fleet.RunFor(milliseconds(200));
+  fleet.KillReplica(*fleet.FindLeader());
+  for (int index = 0; index < 256; ++index) fleet.Submit(MakeQueuedCreate(1, 2, seconds(60)));
+  ASSERT_THAT(fleet.Run(MakeQueuedCreate(1, 2, seconds(60))),
+              FailsWith(StatusCode::kResourceExhausted, "queue is full"));
+
+  EXPECT_THAT(fleet.Run(queued), FailsWith(StatusCode::kResourceExhausted, "timeout expired"));
+}
+
 TEST(AdmissionTest, AffinityGroupsShareARackAndAntiAffinityGroupsDoNot) {
   RunningFleet fleet({.switches_per_cell = 6, .switches_per_rack = 2});
   const auto create_member = [&](bool is_affine) {

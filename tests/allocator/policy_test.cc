@@ -123,5 +123,30 @@ TEST(PolicyTest, ASuspensionReachesAMovingAllocation) {
   EXPECT_EQ(fleet.Increment(allocation, 4), std::nullopt);
 }
 
+TEST(PolicyTest, ASuspensionRotationOrDeletionRefusesTheTenantsQueuedRequests) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.Create(kStageWords, kStageCount, 5);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (const uint32_t tenant_id : {1, 2, 3, 4}) {
+    proto::LedgerRequest create = MakeCreate(1, 1, tenant_id);
+    create.mutable_create()->set_queue_timeout_ms(60'000);
+    create.set_credential_nonce(11);
+    calls.push_back(fleet.Submit(create));
+  }
+  fleet.RunFor(milliseconds(200));
+  proto::LedgerRequest rotation = MakeTenantUpdate(2);
+  rotation.set_credential_nonce(22);
+  proto::LedgerRequest deletion = MakeTenantUpdate(3);
+  deletion.mutable_apply_tenant()->set_is_deleted(true);
+
+  for (const auto& update : {MakeSuspension(1), rotation, deletion, MakeTenantUpdate(4)})
+    ASSERT_OK(GetStatus(fleet.Run(update)));
+
+  ASSERT_EQ(fleet.GetCellStatus().queued_request_count(), 1);
+  EXPECT_THAT(fleet.Wait(calls[0]), FailsWith(StatusCode::kPermissionDenied, "suspended"));
+  EXPECT_THAT(fleet.Wait(calls[1]), FailsWith(StatusCode::kUnauthenticated, "revoked"));
+  EXPECT_THAT(fleet.Wait(calls[2]), FailsWith(StatusCode::kUnauthenticated, "revoked"));
+}
+
 }  // namespace
 }  // namespace capsule::allocator

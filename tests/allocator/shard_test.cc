@@ -273,5 +273,30 @@ TEST(ShardTest, TheUseOfAnyShardPostponesTheExpiryOfAll) {
   fleet.ExpectConsistent();
 }
 
+TEST(ShardTest, ADeletionPrecedesTheLaterChangesOfBusyShards) {
+  RunningFleet fleet;
+  fleet.RunChange(MakeShardedCreate(3));
+  const std::vector<proto::Allocation> shards = ExpectServingShards(fleet, 3);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (const proto::Allocation& shard : {shards[1], shards[2]}) {
+    for (uint32_t index = 0; index < 100; ++index) {
+      proto::LedgerRequest rotation = MakeUpdate(shard);
+      rotation.mutable_update()->set_rotate_token(true);
+      calls.push_back(fleet.Submit(index % 4 == 0 ? rotation : MakeResize(shard, {101 + index})));
+    }
+    // The two shards are never idle at once.
+    fleet.Step();
+  }
+
+  fleet.RunChange(MakeDelete(shards[0]));
+
+  const auto is_refused = [&](const auto& call) {
+    return absl::IsNotFound(GetStatus(fleet.Wait(call)));
+  };
+  EXPECT_GE(std::ranges::count_if(calls, is_refused), 180);
+  EXPECT_EQ(fleet.List().allocations_size(), 0);
+  fleet.ExpectConsistent();
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -127,7 +127,15 @@ void Leader::ForwardTenantLogEntry(const Request& request) {
 
 void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
   const uint32_t tenant_id = request.tenant().id();
-  if (request.apply_tenant().is_deleted()) {
+  const bool is_deleted = request.apply_tenant().is_deleted();
+  if (IsActive()) {
+    scheduler_.RefuseTenantChanges(tenant_id, [&](const PendingChange& change) {
+      return is_deleted && !change.request.is_operator()
+                 ? MakeRevokedCredentialError()
+                 : state_.policies().AuthorizeChange(change.request);
+    });
+  }
+  if (is_deleted) {
     state_.policies().Erase(tenant_id);
     return ledger_.RespondAfterCommit(handle, {});
   }

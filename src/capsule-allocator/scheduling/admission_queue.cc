@@ -5,10 +5,12 @@
 
 namespace capsule::allocator {
 
-bool AdmissionQueue::Push(uint32_t tenant_id, std::string key, uint64_t min_word_count) {
-  if (size_ == kMaxAdmissionQueueSize) return false;
+bool AdmissionQueue::Push(uint32_t tenant_id, std::string key, uint64_t min_word_count,
+                          bool was_queued) {
+  const size_t factor = was_queued ? 2 : 1;
+  if (size_ >= factor * kMaxAdmissionQueueSize) return false;
   std::deque<Request>& requests = requests_by_tenant_[tenant_id];
-  if (requests.size() == kMaxTenantAdmissionQueueSize) return false;
+  if (requests.size() >= factor * kMaxTenantAdmissionQueueSize) return false;
   if (requests.empty()) turns_.push_back({tenant_id, min_word_count});
   requests.push_back({std::move(key), min_word_count});
   ++size_;

@@ -16,8 +16,9 @@ namespace capsule::allocator {
 class AdmissionQueue {
  public:
   // The request needs at least `min_word_count` free words on one switch. Returns false when the
-  // queue, or the tenant's share of it, is full.
-  bool Push(uint32_t tenant_id, std::string key, uint64_t min_word_count);
+  // queue, or the tenant's share of it, is full. Both are twice as large for a request that
+  // `was_queued` by an earlier leader, because new requests may have arrived before its repeat.
+  bool Push(uint32_t tenant_id, std::string key, uint64_t min_word_count, bool was_queued);
   // Does nothing for an unknown key.
   void Remove(uint32_t tenant_id, const std::string& key);
 

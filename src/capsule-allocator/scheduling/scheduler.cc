@@ -152,6 +152,7 @@ void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::
 }
 
 size_t Scheduler::MergeResizes(AllocationId id, std::span<const std::string> keys) {
+  if (FindShardSetAwaitingDeletion(id)) return 0;
   std::vector<PendingChange*> changes;
   for (const std::string& key : keys.first(std::min(keys.size(), kMaxMergedChangeCount))) {
     const auto entry = entries_.find(key);
@@ -220,17 +221,37 @@ void Scheduler::Tick() {
 }
 
 void Scheduler::RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check) {
+  RefuseChanges([](const Entry& entry) { return entry.blocker_id && !entry.is_queued; }, check);
+}
+
+void Scheduler::RefuseTenantChanges(uint32_t tenant_id,
+                                    absl::FunctionRef<absl::Status(const PendingChange&)> check) {
+  RefuseChanges([tenant_id](const Entry& entry) { return entry.tenant_id == tenant_id; }, check);
+}
+
+void Scheduler::RefuseChanges(absl::FunctionRef<bool(const Entry&)> is_selected,
+                              absl::FunctionRef<absl::Status(const PendingChange&)> check) {
   // A change that blocks its allocation is last, because its end starts those behind it.
   std::set<std::pair<bool, std::string>> keys;
   for (const auto& [key, entry] : entries_) {
-    if (!entry.blocker_id || entry.is_queued || entry.change.commitment) continue;
-    keys.emplace(*entry.blocker_id != entry.change.identity.allocation_id, key);
+    if (!is_selected(entry) || entry.change.commitment) continue;
+    keys.emplace(entry.blocker_id && entry.blocker_id != entry.change.identity.allocation_id, key);
   }
   for (const auto& [is_blocking, key] : keys) {
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) continue;
     if (const absl::Status status = check(entry->second.change); !status.ok()) Remove(key, status);
   }
+}
+
+std::optional<AllocationId> Scheduler::FindShardSetAwaitingDeletion(AllocationId id) const {
+  const RecordPointer record = blocked_keys_.empty() ? nullptr : state_.allocations().Find(id);
+  if (!record || record->spec().shard_index() == 0) return std::nullopt;
+  const auto blocked = blocked_keys_.find(GetShardSetId(*record));
+  if (blocked == blocked_keys_.end()) return std::nullopt;
+  const auto entry = entries_.find(blocked->second);
+  const bool is_deletion = entry != entries_.end() && entry->second.change.request.has_remove();
+  return is_deletion ? std::optional(blocked->first) : std::nullopt;
 }
 
 void Scheduler::Attempt(const std::string& key) {
@@ -242,6 +263,7 @@ void Scheduler::Attempt(const std::string& key) {
       (interrupted_ids_.contains(id) && state_.allocations().Find(id))) {
     return AddWaiter(key, entry, id);
   }
+  if (const auto set_id = FindShardSetAwaitingDeletion(id)) return AddWaiter(key, entry, *set_id);
   context_.work.AddAttempt();
   state_.RecordLoss(id);
   entry.change.queue_time = std::max(entry.queue_deadline - context_.now, Duration::zero());
@@ -314,7 +336,8 @@ void Scheduler::UnblockAllocation(AllocationId id, const std::string& key) {
 
 bool Scheduler::Enqueue(const std::string& key, Entry& entry) {
   if (entry.is_queued) return true;
-  if (!queue_.Push(entry.tenant_id, key, CountMinNeededWords(state_, entry.change))) {
+  if (!queue_.Push(entry.tenant_id, key, CountMinNeededWords(state_, entry.change),
+                   requests_.FindQueueDeadline(key).has_value())) {
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
                           "the admission queue is full ({} requests for a tenant, {} in all): {}",
                           kMaxTenantAdmissionQueueSize, kMaxAdmissionQueueSize, entry.shortage));

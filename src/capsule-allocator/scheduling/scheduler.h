@@ -50,6 +50,9 @@ class Scheduler {
 
   // Ends each change that waits for another, and is not queued, if `check` returns an error for it.
   void RefuseWaitingChanges(absl::FunctionRef<absl::Status(const PendingChange&)> check);
+  // The same for the changes of a tenant's allocations, also those that are queued.
+  void RefuseTenantChanges(uint32_t tenant_id,
+                           absl::FunctionRef<absl::Status(const PendingChange&)> check);
 
   // A change of the allocation is queued, or waits for another change.
   bool HasWaitingChange(AllocationId id) const { return allocation_keys_.contains(id); }
@@ -94,6 +97,9 @@ class Scheduler {
   // Attempts the heads of the round that need at most `max_word_count`, until `slice` is over or
   // `attempt_count` has reached the limit of a tick.
   void ServeHeads(uint64_t max_word_count, WorkSlice& slice, size_t& attempt_count);
+  // Ends each selected change without a commitment for which `check` returns an error.
+  void RefuseChanges(absl::FunctionRef<bool(const Entry&)> is_selected,
+                     absl::FunctionRef<absl::Status(const PendingChange&)> check);
   // Elastic allocations shrink for the request, which has not started.
   bool AwaitsShrinks(const std::string& key);
   void ResumeWaiters(AllocationId id);
@@ -102,6 +108,8 @@ class Scheduler {
   void ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys);
   // `keys` waited for the allocation. Returns how many of the first were merged into the next.
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
+  // The first shard of the allocation's set, if its deletion waits for the other shards to be idle.
+  std::optional<AllocationId> FindShardSetAwaitingDeletion(AllocationId id) const;
   void Attempt(const std::string& key);
   // With `blocks_allocation`, the later changes of its own allocation wait behind it.
   void AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id,
