@@ -50,5 +50,19 @@ TEST(KnownIssueTest, ANewRequestOvertakesNoQueuedOneAmongManyForAFullRack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
+// B1236.
+TEST(KnownIssueTest, AResizeShiftsALargeTableOverItsOwnBlocks) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  proto::LedgerRequest create = MakeCreate(10 * kStageWords);
+  auto& tables = *create.mutable_create()->mutable_spec()->mutable_tables();
+  *tables.Add() = proto::Table(tables[0]);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+
+  const absl::Status status =
+      GetStatus(fleet.Run(MakeResize(allocation, {15 * kStageWords, 5 * kStageWords})));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "shrink first");
+}
+
 }  // namespace
 }  // namespace capsule::allocator

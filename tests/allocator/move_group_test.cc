@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "allocator/fleet_fixture.h"
+#include "ledger/ledger_format.h"
 
 namespace capsule::allocator {
 namespace {
@@ -282,6 +283,109 @@ TEST(MoveGroupTest, ADrainMovesAGroupOfWhichAMemberIsAlwaysBusy) {
   for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
 }
 
+// Keeps the allocation busy for over a second.
+std::vector<std::shared_ptr<Call>> SubmitRotations(TestFleet& fleet,
+                                                   const proto::Allocation& allocation) {
+  std::vector<std::shared_ptr<Call>> calls;
+  while (calls.size() < 500) {
+    proto::LedgerRequest request = MakeUpdate(allocation);
+    request.mutable_update()->set_rotate_token(true);
+    calls.push_back(fleet.Submit(request));
+  }
+  return calls;
+}
+
+TEST(MoveGroupTest, AnAlwaysBusyPeerVacatesItsRackForAnAlwaysBusyMember) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  std::vector<proto::Allocation> members;
+  for (const SwitchId switch_id : {1, 2}) {
+    proto::LedgerRequest request = MakeCreate(100);
+    proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
+    racks.set_anti_affinity_group("group");
+    for (uint32_t rack = 0; rack <= switch_id; ++rack) racks.add_allowed_racks(rack);
+    const proto::Allocation created = fleet.RunChange(request).allocation();
+    members.push_back(fleet.RunChange(MakeMove(created, switch_id)).allocation());
+  }
+  const auto member_calls = SubmitRotations(fleet, members[0]);
+  fleet.Step();
+  const auto peer_calls = SubmitRotations(fleet, members[1]);
+
+  fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1));
+
+  fleet.RunFor(milliseconds(300));
+  EXPECT_EQ(fleet.Get(members[0]).switch_id(), 2);
+  EXPECT_FALSE(peer_calls.back()->response.has_value());
+  for (const auto& call : peer_calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+  for (const auto& call : member_calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
+TEST(MoveGroupTest, AnAlwaysBusyMemberMovesToARackWithRoomForALostOne) {
+  GroupFleet fleet({.switches_per_cell = 4, .switches_per_rack = 2}, {1, 2});
+  fleet.RunChange(MakeResize(fleet.members[0], {kStageCount * kStageWords * 3 / 5}));
+  fleet.CreateInRack(0, kStageWords * 3 / 5, kStageCount);
+  const auto calls = SubmitRotations(fleet, fleet.members[1]);
+
+  fleet.KillSupervisedSwitch(1);
+
+  EXPECT_EQ(fleet.WaitUntilServing(fleet.members[0], 2).rack(), 1);
+  EXPECT_FALSE(calls.back()->response.has_value());
+  for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
+TEST(MoveGroupTest, AGroupWhoseSwitchesFailInTurnGetsARackWithRoomForAllMembers) {
+  for (const int gap_ms : {350, 850}) {
+    RunningFleet fleet({.switches_per_rack = 2});
+    fleet.CreateOn(3, kStageWords, kStageCount);
+    for (const SwitchId id : {5, 6}) fleet.CreateOn(id, kStageWords / 4, kStageCount);
+    std::vector<proto::Allocation> members;
+    for (uint32_t index = 0; index < 24; ++index) {
+      proto::LedgerRequest request = MakeCreate(3200, kStageCount);
+      request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+      members.push_back(fleet.RunChange(request).allocation());
+      fleet.RunChange(MakeMove(members.back(), 1 + index % 2));
+    }
+
+    fleet.KillSupervisedSwitch(1);
+    fleet.RunFor(milliseconds(gap_ms));
+    fleet.KillSupervisedSwitch(2);
+
+    fleet.RunFor(seconds(3));
+    const auto is_in_last_rack = [&](const auto& member) { return fleet.Get(member).rack() == 2; };
+    EXPECT_EQ(std::ranges::count_if(members, is_in_last_rack), members.size()) << gap_ms;
+  }
+}
+
+TEST(MoveGroupTest, NoGrowthOrCreateChoosesTheRackOfALostGroup) {
+  for (const bool is_create : {false, true}) {
+    RunningFleet fleet({.switches_per_cell = 5, .switches_per_rack = 2});
+    const auto make_member_create = [](uint32_t row_count) {
+      proto::LedgerRequest request = MakeCreate(row_count, kStageCount);
+      request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+      return request;
+    };
+    std::vector<proto::Allocation> members;
+    while (members.size() < 12) {
+      members.push_back(fleet.RunChange(make_member_create(3100)).allocation());
+      fleet.RunChange(MakeMove(members.back(), 5));
+    }
+    // Rack 0 has room for all members. Rack 1 has the emptiest switch, with room for nine.
+    fleet.CreateInRack(1, kStageWords, kStageCount);
+    fleet.CreateInRack(1, 35'000, kStageCount);
+    for (int count = 0; count < 2; ++count) fleet.CreateInRack(0, 40'000, kStageCount);
+    fleet.KillSwitch(5);
+    ASSERT_TRUE(fleet.RunUntil(
+        [&] { return fleet.watched_allocations.at(members.back().id()).epoch() == 2; }));
+
+    EXPECT_EQ(fleet.RunChange(is_create ? make_member_create(1) : MakeResize(members[0], {3101}))
+                  .allocation()
+                  .rack(),
+              0)
+        << is_create;
+
+    for (const proto::Allocation& member : members) fleet.WaitUntilServing(member, 2);
+  }
+}
+
 TEST(MoveGroupTest, ADrainMovesOtherAllocationsToMakeRoomForAGroup) {
   constexpr uint32_t kTenthRows = kBlocksPerStage / 10 * kBlockWords;
   GroupFleet fleet({.switches_per_cell = 3}, {1, 1});
@@ -298,7 +402,67 @@ TEST(MoveGroupTest, ADrainMovesOtherAllocationsToMakeRoomForAGroup) {
   fleet.ExpectConsistent();
 }
 
-// The expected failure of the known issue K18.
+// Has the most members, with the longest specs and the most replaced tokens.
+class LargeRecordFleet : public GroupFleet {
+ public:
+  explicit LargeRecordFleet(int allowed_rack_count) : GroupFleet({.switches_per_cell = 2}, {}) {
+    while (members.size() < kMaxMoveGroupSize) {
+      proto::LedgerRequest request = MakeCreate(1);
+      proto::AllocationSpec& spec = *request.mutable_create()->mutable_spec();
+      spec.set_name(std::string(kMaxNameBytes, 'n'));
+      spec.set_metadata(std::string(kMaxMetadataBytes, 'm'));
+      while (spec.tables_size() < int{kStageCount}) *spec.add_tables() = spec.tables(0);
+      for (int index = 0; index < spec.tables_size(); ++index)
+        spec.mutable_tables(index)->set_name(fmt::format("{:0{}}", index, kMaxNameBytes));
+      for (uint32_t index = 0; index < kMaxEndpoints; ++index)
+        spec.add_endpoints(fmt::format("10.100.100.{}:50000", 100 + index));
+      spec.mutable_racks()->set_affinity_group(std::string(kMaxNameBytes, 'g'));
+      for (const uint32_t rack : {0, 1}) spec.mutable_racks()->add_allowed_racks(rack);
+      spec.mutable_racks()->mutable_allowed_racks()->Resize(allowed_rack_count, UINT32_MAX);
+      members.push_back(RunChange(request).allocation());
+    }
+    RunFor(milliseconds(100));
+    for (const proto::Allocation& member : members) StoreReplacedTokens(member.id());
+    for (uint32_t id = 1; id <= kReplicaCount; ++id) RestartReplica(id);
+  }
+
+  // Returns whether the group's switch becomes empty.
+  bool RunDrain() {
+    const SwitchId source_id = members.front().switch_id();
+    Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, source_id));
+    RunFor(seconds(2));
+    return GetCellStatus().switches(static_cast<int>(source_id) - 1).allocation_count() == 0;
+  }
+
+ private:
+  // The rotations themselves would take many seconds.
+  void StoreReplacedTokens(AllocationId id) {
+    std::string& value = store.values.at(GetAllocationKey(id));
+    proto::AllocationRecord record;
+    ASSERT_TRUE(record.ParseFromString(value));
+    for (size_t index = 0; index < kMaxReplacedTokens; ++index) {
+      record.set_previous_token(fmt::format("{:0{}}", index, kTokenBytes));
+      record.set_previous_token_expiry_unix_ms(GetUnixTimeMs() + 3'600'000);
+      proto::ReplacedToken& replaced = *record.add_earlier_tokens();
+      replaced.set_token(record.previous_token());
+      replaced.set_expiry_unix_ms(record.previous_token_expiry_unix_ms());
+    }
+    value = record.SerializeAsString();
+  }
+};
+
+TEST(MoveGroupTest, ADrainMovesAGroupWithLargeRecords) {
+  LargeRecordFleet fleet(/*allowed_rack_count=*/400);
+  EXPECT_TRUE(fleet.RunDrain());
+}
+
+// An expected failure of the known issue K18.
+TEST(MoveGroupTest, ADrainMovesAGroupWhoseRecordsAreAtEveryLimit) {
+  LargeRecordFleet fleet(kMaxAllowedRacks);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fleet.RunDrain()), "RunDrain");
+}
+
+// An expected failure of the known issue K18.
 TEST(MoveGroupTest, ADrainMovesAGroupThatFitsNoSingleSwitch) {
   GroupFleet fleet({.switches_per_rack = 2}, {1, 2});
   for (const proto::Allocation& member : fleet.members)

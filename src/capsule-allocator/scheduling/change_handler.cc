@@ -11,6 +11,7 @@
 #include "placement/stage_fit.h"
 #include "request_handling/managed_allocation.h"
 #include "request_handling/queries.h"
+#include "scheduling/group_moves.h"
 #include "scheduling/lifecycle.h"
 #include "scheduling/shard_sets.h"
 
@@ -38,6 +39,21 @@ AttemptResult WaitForClock(const Context& context, const Record& record) {
   constexpr Duration kClockCheckInterval = std::chrono::milliseconds(50);
   AttemptResult result = WaitFor(record.id());
   result.retry_time = context.now + kClockCheckInterval;
+  return result;
+}
+
+// The first member to get a switch decides the rack of a lost affinity group, and only the
+// Relocator plans for all members. Absent if `change` may place `record`.
+std::optional<AttemptResult> WaitForRackChoice(const Context& context, const LedgerState& state,
+                                               PendingChange& change, const Record& record) {
+  // It covers the fencing of the members' former switches.
+  constexpr Duration kRackChoiceTimeout = std::chrono::seconds(2);
+  constexpr Duration kRackChoiceCheckInterval = std::chrono::milliseconds(50);
+  if (change.plan || !IsAffinityGroupLost(state, record)) return std::nullopt;
+  if (!change.rack_choice_deadline) change.rack_choice_deadline = context.now + kRackChoiceTimeout;
+  if (context.now >= *change.rack_choice_deadline) return std::nullopt;
+  AttemptResult result = WaitFor(change.request.has_create() ? kRetryTimeOnlyId : record.id());
+  result.retry_time = context.now + kRackChoiceCheckInterval;
   return result;
 }
 
@@ -103,6 +119,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
+  if (auto wait = WaitForRackChoice(context_, state_, change, record)) return *std::move(wait);
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
                            MakeDemand(change, record, record.spec().tables()));
   absl::StatusOr<std::vector<placement::Plan>> plans = PlanShards(state_.memory(), record, demand);
@@ -227,6 +244,12 @@ absl::StatusOr<AttemptResult> ChangeHandler::StartResize(PendingChange& change, 
     demand.block_counts = CountArrayBlocks(moved_tables);
     const absl::Status status = CheckQuota(change, record, current, moved_tables);
     plan = status.ok() ? placement::PlanResize(memory, switch_id, record.id(), demand) : status;
+    if (status.ok() && !plan.ok()) {
+      plan = MakeError(plan.status().code(),
+                       "a move needs the larger size of each table, and {}; shrink first, and grow "
+                       "in a second resize",
+                       GetMessage(plan.status()));
+    }
   }
   if (plan.ok()) {
     StartMove(state_, std::move(record), plan->switch_id, moved_tables, plan->layout);
@@ -321,6 +344,7 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
+  if (auto wait = WaitForRackChoice(context_, state_, change, record)) return *std::move(wait);
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
                            MakeDemand(change, record, record.spec().tables()));
   auto plan = placement::PlanCreate(state_.memory(), demand);

@@ -2,12 +2,11 @@
 
 #include "allocator_limits/limits.h"
 #include "scheduling/group_moves.h"
+#include "scheduling/member_holds.h"
 
 namespace capsule::allocator {
 namespace {
 
-// The longest that the change of a member waits for the changes of the others.
-constexpr Duration kMemberHoldTimeout = std::chrono::milliseconds(500);
 // Exceeds a failed move and the longest delay before the next attempt.
 constexpr Duration kGroupStateLifetime = kCopyTimeout + 2 * kMaxRelocationRetryDelay;
 // The Relocator asks more often for a group that still has to move.

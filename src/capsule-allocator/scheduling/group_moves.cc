@@ -16,8 +16,10 @@ namespace {
 
 using GroupKind = AllocationIndex::GroupKind;
 
-// The records of a proto::MoveGroup must fit one transaction.
-constexpr size_t kMaxMoveGroupBytes = kMaxTransactionBytes / 2;
+// The records of a proto::MoveGroup must fit one transaction, with their destinations. The margin
+// is for the keys, the head, the rest of each move, and a new policy of the tenant.
+constexpr size_t kMaxMoveGroupBytes = size_t{1400} << 10;
+static_assert(kMaxMoveGroupBytes + kMaxMoveGroupSize * 2048 < store::kMaxTransactionBytes);
 static_assert(kMaxMoveGroupSize <= kMaxTransactionKeys);
 
 // One event places at most this many lost members of a group.
@@ -138,7 +140,7 @@ absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
       return absl::FailedPreconditionError("its affinity group has shards, which share no switch");
     source = &primary;
     source_ids.insert(primary.host().switch_id());
-    byte_count += member.record->ByteSizeLong();
+    byte_count += member.record->ByteSizeLong() + primary.ByteSizeLong();
     ++move_count;
   }
   for (const SwitchId id : source_ids) {
@@ -150,7 +152,8 @@ absl::StatusOr<uint32_t> FindSourceRack(const LedgerState& state,
   }
   if (byte_count > kMaxMoveGroupBytes) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "the records of its affinity group have over {} bytes", kMaxMoveGroupBytes);
+                     "the records of its affinity group would have over {} bytes",
+                     kMaxMoveGroupBytes);
   }
   if (move_count < 2) return MakeNoRoomError();
   return source->rack();
@@ -319,7 +322,7 @@ std::optional<placement::Goal> MakeGoal(const LedgerState& state, const Record& 
       .demand = std::move(demand), .max_move_count = UINT32_MAX, .may_shrink = false};
 }
 
-bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
+RecordPointer MovePeer(LedgerState& state, const Record& record, GroupAction action) {
   std::vector<RecordPointer> peers;
   for (const AllocationId id : state.allocations()
                                    .GetGroup(record.tenant().id(), GroupKind::kAntiAffinity,
@@ -328,7 +331,7 @@ bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
     RecordPointer peer = state.allocations().Find(id);
     if (id != record.id() && peer->has_primary()) peers.push_back(std::move(peer));
   }
-  if (peers.empty()) return false;
+  if (peers.empty()) return nullptr;
   placement::FleetMemory vacated = state.memory();
   for (const RecordPointer& peer : peers) {
     vacated.RemoveResident(peer->primary().host().switch_id(), peer->id());
@@ -340,17 +343,22 @@ bool MovePeer(LedgerState& state, const Record& record, GroupAction action) {
       if (!peer ||
           !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack(), action))
         continue;
-      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack(), action)) return true;
+      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack(), action)) return peer;
       chain.push_back(std::exchange(peer, nullptr));
     }
   }
-  return false;
+  return nullptr;
 }
 
 }  // namespace
 
 const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record) {
   return GetAffinityIndex(state, record).ids;
+}
+
+RecordPointer FindOnlyPlacedMember(const LedgerState& state, const Record& record) {
+  const AllocationIdSet& ids = GetAffinityIndex(state, record).placed_ids;
+  return ids.size() == 1 ? state.allocations().Find(*ids.begin()) : nullptr;
 }
 
 std::optional<DeferredPlans> MoveAffinityGroup(LedgerState& state, const Record& record) {
@@ -409,7 +417,7 @@ bool IsAnySwitchDown(const LedgerState& state) {
 
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record) {
   const AllocationIndex::Group& group = GetAffinityIndex(state, record);
-  return group.ids.size() > 1 && group.placed_ids.empty();
+  return group.ids.size() > group.ids.count(record.id()) && group.placed_ids.empty();
 }
 
 absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record) {
@@ -425,7 +433,7 @@ absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& r
   return absl::OkStatus();
 }
 
-bool VacateRack(LedgerState& state, const Record& record) {
+RecordPointer VacateRack(LedgerState& state, const Record& record) {
   return MovePeer(state, record, GroupAction::kStart);
 }
 

@@ -32,6 +32,9 @@ std::optional<placement::Goal> MakeGroupGoal(const LedgerState& state, const Rec
 // The members of the affinity group of `record`. Empty if it has none.
 const AllocationIdSet& GetAffinityGroup(const LedgerState& state, const Record& record);
 
+// Null unless exactly one member of the affinity group of `record` has a switch.
+RecordPointer FindOnlyPlacedMember(const LedgerState& state, const Record& record);
+
 // Applies MoveAffinityGroup to a bounded number of groups whose only serving member is outside the
 // FindReservedRack of another.
 void MoveGroupsToReservedRacks(LedgerState& state);
@@ -43,7 +46,8 @@ bool AwaitsMoveOfMember(const LedgerState& state, const Record& record);
 bool IsSwitchDown(const LedgerState& state, SwitchId switch_id);
 bool IsAnySwitchDown(const LedgerState& state);
 
-// Whether `record` is in an affinity group of which no member has a switch.
+// Whether the affinity group of `record`, which may be new, has other members, and no member has a
+// switch.
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record);
 
 // For a lost `record`. A second member with a switch fixes the rack of the group, so this refuses
@@ -51,8 +55,9 @@ bool IsAffinityGroupLost(const LedgerState& state, const Record& record);
 absl::Status CheckLostMembersAllowRack(const LedgerState& state, const Record& record);
 
 // Takes the first step toward freeing, for `record`, a rack that another member of its
-// anti-affinity group holds. Returns false if there is none, and true while a member is busy.
-bool VacateRack(LedgerState& state, const Record& record);
+// anti-affinity group holds. Returns the member of that step as it was before, or null if there is
+// none. Starts nothing if that member is busy.
+RecordPointer VacateRack(LedgerState& state, const Record& record);
 
 // Whether one of the steps above would start for `record` if the elastic members on draining
 // switches were at their minimum. Changes nothing.

@@ -116,7 +116,8 @@ void Relocator::RetryLostAllocations() {
 }
 
 bool Relocator::MoveWholeGroup(const Record& record) {
-  const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
+  const std::tuple group(record.tenant().id(), record.spec().racks().affinity_group(),
+                         IsAffinityGroupLost(state_, record));
   // Each member of a large group would otherwise plan for all of them.
   if (blocked_affinity_groups_.contains(group)) return false;
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();

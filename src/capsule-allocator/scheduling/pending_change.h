@@ -24,6 +24,8 @@ struct PendingChange {
   std::optional<TimePoint> forwarding_deadline = std::nullopt;
   // The epoch of the allocation when that wait began.
   uint32_t forwarding_epoch = 0;
+  // Until then it waits for the Relocator to choose the rack of its lost affinity group.
+  std::optional<TimePoint> rack_choice_deadline = std::nullopt;
 
   // Before each attempt: how long it may still wait in the admission queue, and whether it is or
   // would be its tenant's first there.

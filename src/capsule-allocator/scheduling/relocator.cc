@@ -45,7 +45,9 @@ void Relocator::Tick() {
   heartbeat_deadline_ = std::min(heartbeat_deadline_, context_.now + kSuspicionTimeout);
   step_budget_ = kMaxRelocationStepsPerTick;
   group_mover_.Tick();
+  const std::vector<AllocationId> holder_ids = member_holds_.PollHolds(state_.allocations());
   if (state_.HasUnrecordedLosses()) return;
+  for (const AllocationId id : holder_ids) Relocate(id);
   for (const AllocationId id : plans_.TakeDueIds()) Relocate(id);
   RetryLostAllocations();
   if (std::exchange(tick_work_, {}).is_interrupted) PlaceLostAllocations();
@@ -137,7 +139,10 @@ void Relocator::DrainSwitch(SwitchId switch_id) {
 
 void Relocator::Relocate(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
-  if (!record || !NeedsRelocation(*record)) return plans_.Erase(id);
+  if (!record || !NeedsRelocation(*record)) {
+    member_holds_.ReleaseMember(id);
+    return plans_.Erase(id);
+  }
   // A plan needs every lost allocation and its reservation, and may move the members of a group.
   if (state_.HasUnrecordedLosses() ||
       (record->has_primary() ? IsBusy(*record)
@@ -207,6 +212,7 @@ absl::Status Relocator::RelocateToFreeMemory(const Record& record,
 void Relocator::TakeSwitch(const Record& record, const placement::Plan& plan) {
   searches_.erase(record.id());
   plans_.Erase(record.id());
+  member_holds_.ReleaseMember(record.id());
   if (!record.has_primary()) {
     RecordReplacement(record, plan.switch_id);
     Record next = record;
@@ -266,7 +272,16 @@ bool Relocator::MakeRoom(const Record& record, const placement::Demand& demand, 
 }
 
 bool Relocator::MoveGroupMembers(const Record& record, Search& search) {
-  if (MoveWholeGroup(record) || VacateRack(state_, record)) return true;
+  // The one that the step moves.
+  RecordPointer member = FindOnlyPlacedMember(state_, record);
+  const bool moves_group = MoveWholeGroup(record);
+  if (!moves_group) member = VacateRack(state_, record);
+  if (member && IsBusy(*member)) {
+    member_holds_.HoldMember(record.id(), member->id());
+  } else {
+    member_holds_.ReleaseMember(record.id());
+  }
+  if (moves_group || member) return true;
   if (record.spec().racks().affinity_group().empty()) return false;
   // The return of its switch may spare the serving members a move.
   if (!record.has_primary() && IsSwitchDown(state_, record.former_switch_id())) return false;

@@ -15,11 +15,13 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "request_handling/request_log.h"
 #include "scheduling/group_mover.h"
 #include "scheduling/group_moves.h"
+#include "scheduling/member_holds.h"
 #include "scheduling/placer.h"
 #include "scheduling/relocation_plans.h"
 
@@ -31,7 +33,8 @@ class Relocator {
       : context_(context),
         state_(state),
         requests_(requests),
-        group_mover_(context, state, scheduler) {}
+        group_mover_(context, state, scheduler),
+        member_holds_(context, scheduler) {}
 
   // Starts a bounded number of steps.
   void Tick();
@@ -129,6 +132,7 @@ class Relocator {
   LedgerState& state_;
   RequestLog& requests_;
   GroupMover group_mover_;
+  MemberHolds member_holds_;
   AllocationId lost_cursor_ = 0;
   std::optional<Pass> pass_;
   // When a pass was last interrupted. Requests wait for a run of them only until the deadline.
@@ -161,8 +165,9 @@ class Relocator {
   WorkSlice slice_{context_.options, context_.work};
   // A drain must not use up `slice_`, or the search for its allocation would never start.
   WorkSlice drain_slice_{context_.options, context_.work};
-  // By tenant ID and name: those that no rack had room for since the last cleanup.
-  std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
+  // Those that no rack had room for since the last cleanup, by tenant ID, name and
+  // IsAffinityGroupLost: a group that loses its last switch can choose among all racks again.
+  std::set<std::tuple<uint32_t, std::string, bool>> blocked_affinity_groups_;
   // What is left of this tick's work.
   size_t step_budget_ = 0;
   // By then a new leader has heard every healthy switch.
