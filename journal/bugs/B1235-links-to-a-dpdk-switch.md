@@ -14,4 +14,4 @@
 
 **Test.** `DpdkClusterTest.RefusesTheLinksOfHostAgents`.
 
-**Cost.** Tenants on other hosts pay for one datagram for each send to such a switch. While they send, their agent logs about once a second that the port does not answer.
+**Cost.** Tenants on other hosts pay for one datagram for each send to such a switch. Their agent logs that the port does not answer. It did so every second at first, and now does every 10 minutes (`LinkLogTest`).

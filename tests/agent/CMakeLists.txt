@@ -8,3 +8,4 @@ capsule_add_test(gateway_test LABEL threads SOURCES gateway_test.cc
 capsule_add_test(agent_cluster_test LABEL cluster SOURCES cluster_test.cc
                  DEPENDS capsule_loadgen capsule_test_support)
 add_dependencies(agent_cluster_test capsule capsule-agent faulty_tenant)
+capsule_add_test(link_log_test SOURCES link_log_test.cc DEPENDS capsule_agent)

@@ -31,17 +31,25 @@ std::string_view DescribeLinkEnd(relay::EndReason reason) {
 }  // namespace
 
 void LinkLog::ReportEnd(Word switch_address, relay::EndReason reason, size_t lane_count) {
-  // An idle link.
-  if (reason == relay::EndReason::kLinkClosed && lane_count == 0) return;
-  const TimePoint now = Clock::now();
-  {
-    const std::scoped_lock lock(mutex_);
-    TimePoint& next_line_time = next_line_times_[reason];
-    if (now < next_line_time) return;
-    next_line_time = now + std::chrono::seconds(1);
-  }
+  if (!AdmitLine(switch_address, reason, lane_count, Clock::now())) return;
   spdlog::warn("the link to {} has ended with {} lanes: {}",
                wire::UnpackAddress(switch_address).ToString(), lane_count, DescribeLinkEnd(reason));
+}
+
+bool LinkLog::AdmitLine(Word switch_address, relay::EndReason reason, size_t lane_count,
+                        TimePoint now) {
+  // An idle link.
+  if (reason == relay::EndReason::kLinkClosed && lane_count == 0) return false;
+  const std::scoped_lock lock(mutex_);
+  TimePoint& next_line_time = next_line_times_[reason];
+  if (now < next_line_time) return false;
+  if (now >= clear_time_) {
+    laneless_lines_.clear();
+    clear_time_ = now + kLanelessRepeatInterval;
+  }
+  if (lane_count == 0 && !laneless_lines_.emplace(switch_address, reason).second) return false;
+  next_line_time = now + std::chrono::seconds(1);
+  return true;
 }
 
 }  // namespace capsule::agent
