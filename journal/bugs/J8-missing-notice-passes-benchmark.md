@@ -13,3 +13,22 @@ So the mechanism is real, and owes nobody a notice. The run with 2,048 switches 
 
 **B1017.** The same run failed with five violations of P5, because the check of the benchmark's own faults still expected notices for allocations without a handle. It now has the same condition.
 Test: `NoticeCheckerTest.RequiresNoNoticeAfterACreateWithAnUnknownOutcome`.
+
+## Can the count still be wrong?
+
+It could, in both directions, because it looked only at an allocation's first loss. A client that heard of one loss and missed the next passed. An allocation that was lost before its first handle,
+and again just before its deletion, counted as a missing notice. Each lost epoch is now judged by itself. `lost_without_handle_count` reports the rest of the former count, so one run shows both.
+
+Tests: `NoticeCheckerTest.RequiresANoticeOfEachLostEpoch` and `CountsALossBeforeTheFirstHandleSeparately`.
+
+Three quarters of the switches were paused for 43 s under 100 changes/s, so that creates timed out. Then a quarter lost power with the leader, twice. Each tenant had two clients. These runs did not time the notices.
+
+| Switches, on four cores | Losses with a notice | Failed creates | Lost without a handle | Missing notices |
+|---|---|---|---|---|
+| 96 | 121 | 5 | 3 | 0 |
+| 128 | 119 | 7 | 3 | 0 |
+
+With 256 switches and 800 clients, beside builds, most switches stayed silent for the two minutes after the pause, and the run gave no report. Those cores were saturated, and no other cause was sought.
+
+**Can a client with a handle miss one?** No way was found by reading. The epoch is state and not an event: a handle is compared with the watch's latest record when it is opened, each new stream
+starts with a full list, and a client whose probes fail reads the record every second. So a notice can be late, but comes once any allocator answers.
