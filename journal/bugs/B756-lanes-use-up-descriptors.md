@@ -8,4 +8,4 @@
 
 **Tests.** `test_concurrent_lane_setups_leave_quarter_of_descriptors_free` and `DescriptorLimitTest`. The tester's script now leaves 256.
 
-**Cost.** Each check takes 9 us with a limit of 1,024, and 40 us with one of 20,000. A local lane's set-up has two.
+**Cost.** Each check takes 9 us with a limit of 1,024, and 40 us with one of 20,000. A local lane's set-up has two. That was measured far from the limit: see [B1300](B1300-descriptor-count-collapses-a-full-process.md).

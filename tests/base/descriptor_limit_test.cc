@@ -22,6 +22,10 @@ TEST(DescriptorLimitTest, CountsFreeDescriptorsOfAnyNumber) {
   files.erase(files.begin(), files.begin() + 600 / 4 + 2);
   EXPECT_TRUE(HasDescriptorsBesideSpares(2));
   EXPECT_FALSE(HasDescriptorsBesideSpares(3));
+  // So do some of the spare numbers. The last element is the failed call's.
+  files.erase(files.end() - 41, files.end());
+  EXPECT_TRUE(HasDescriptorsBesideSpares(42));
+  EXPECT_FALSE(HasDescriptorsBesideSpares(43));
   setrlimit(RLIMIT_NOFILE, &previous_limit);
 }
 

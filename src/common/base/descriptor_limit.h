@@ -1,6 +1,7 @@
 // The number of descriptors that this process may have.
 #pragma once
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
@@ -28,22 +29,36 @@ inline bool IsDescriptorScarce(int descriptor) {
   return static_cast<rlim_t>(descriptor) >= limit - CountSpareDescriptors(limit);
 }
 
+// Of the numbers from `begin` up to `end`. An open descriptor costs a call of its file's `poll`.
+inline rlim_t CountOpenDescriptors(rlim_t begin, rlim_t end) {
+  std::array<pollfd, 256> buffer;
+  rlim_t open_count = 0;
+  while (begin < end) {
+    const std::span requests =
+        std::span(buffer).first(std::min<rlim_t>(end - begin, buffer.size()));
+    for (pollfd& request : requests) request = {static_cast<int>(begin++), 0, 0};
+    poll(requests.data(), requests.size(), /*timeout=*/0);
+    open_count += requests.size() - std::ranges::count(requests, POLLNVAL, &pollfd::revents);
+  }
+  return open_count;
+}
+
 // Whether the spare descriptors stay free after `count` more. This is for a tenant's process, whose
-// own descriptors can have any numbers. It examines the highest numbers first.
+// own descriptors can have any numbers. Its time does not grow with the descriptors below the
+// spare numbers.
 inline bool HasDescriptorsBesideSpares(rlim_t count) {
   const rlim_t limit = GetDescriptorLimit();
-  const rlim_t required_count = CountSpareDescriptors(limit) + count;
-  const int lowest_free_number = FileDescriptor(eventfd(0, EFD_CLOEXEC)).get();
-  if (lowest_free_number < 0 || lowest_free_number + required_count > limit) return false;
-  std::array<pollfd, 256> buffer;
-  rlim_t free_count = 0;
-  for (rlim_t number = limit; number > 0 && free_count < required_count;) {
-    const std::span requests = std::span(buffer).first(std::min<rlim_t>(number, buffer.size()));
-    for (pollfd& request : requests) request = {static_cast<int>(--number), 0, 0};
-    poll(requests.data(), requests.size(), /*timeout=*/0);
-    free_count += std::ranges::count(requests, POLLNVAL, &pollfd::revents);
+  const rlim_t first_spare_number = limit - CountSpareDescriptors(limit);
+  const FileDescriptor probe(eventfd(0, EFD_CLOEXEC));
+  if (!probe.is_open() || probe.get() + count > first_spare_number) return false;
+  // Each open spare number needs a free one below them too. The kernel finds those in its bitmap.
+  const rlim_t required_count = count + CountOpenDescriptors(first_spare_number, limit);
+  int number = probe.get();
+  for (rlim_t free_count = 1; free_count < required_count; ++free_count) {
+    number = FileDescriptor(fcntl(probe.get(), F_DUPFD_CLOEXEC, number + 1)).get();
+    if (number < 0 || static_cast<rlim_t>(number) >= first_spare_number) return false;
   }
-  return free_count >= required_count;
+  return true;
 }
 
 }  // namespace capsule

@@ -4,6 +4,7 @@
 #include "base/host_addresses.h"
 #include "lane/doorbell.h"
 #include "lane/socket_directory.h"
+#include "port/descriptor_gate.h"
 #include "port/limits.h"
 #include "relay/relayed_lane.h"
 
@@ -37,7 +38,7 @@ void LaneSet::Connect(const LaneKey& key, const lane::VerifiedOffer& offer, Time
   if (!is_enabled() || lanes_.size() + set_ups_.size() >= kMaxLaneCount ||
       std::ranges::any_of(set_ups_, has_key) ||
       std::ranges::any_of(lanes_, [&](const Lane* lane) { return lane->key == key; }) ||
-      !HasDescriptorsBesideSpares(2)) {
+      !DescriptorGate::GetProcessGate().HasDescriptors(2, now)) {
     return;
   }
   std::unique_ptr<lane::TenantLane> tenant_lane;

@@ -23,6 +23,8 @@ inline constexpr Duration kLaneSetUpTimeout = std::chrono::seconds(2);
 // The same for a switch on another host, because TCP repeats a lost handshake only after 1 s. It
 // doubles up to kLaneSetUpTimeout.
 inline constexpr Duration kFirstLaneSetUpTimeout = std::chrono::milliseconds(250);
+// A process without descriptors for a lane starts no set-up for this long.
+inline constexpr Duration kDescriptorRecountInterval = std::chrono::milliseconds(100);
 // A caller that does not wait reads the kernel's sockets in each Receive, until this time has
 // passed without a UDP datagram or a wait.
 inline constexpr Duration kSilenceBeforeWatch = std::chrono::microseconds(200);

@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/descriptor_limit.h"
 #include "base/status.h"
+#include "port/descriptor_gate.h"
 #include "port/limits.h"
 #include "port/thread_wait.h"
 
@@ -125,9 +125,11 @@ bool Socket::Sleep(TimePoint deadline) {
   return is_readable;
 }
 
-bool Socket::ReserveWakeupTimer() {
-  if (timer_.is_open() || !epoll_.is_open() || !HasDescriptorsBesideSpares(1))
+bool Socket::ReserveWakeupTimer(TimePoint now) {
+  if (timer_.is_open() || !epoll_.is_open() ||
+      !DescriptorGate::GetProcessGate().HasDescriptors(1, now)) {
     return timer_.is_open();
+  }
   FileDescriptor timer(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
   if (WatchDescriptor(epoll_, timer.get(), EPOLLIN | EPOLLET)) timer_ = std::move(timer);
   return timer_.is_open();

@@ -65,7 +65,7 @@ class Socket final : public wire::DatagramSink, public HotObject {
   bool WaitUntilReadable(Duration timeout);
 
   // Returns false if lanes are disabled, or if the process lacks a descriptor.
-  bool ReserveWakeupTimer();
+  bool ReserveWakeupTimer(TimePoint now);
   // Makes the socket readable once at `time`, instead of at the time of an earlier call. Requires
   // a successful ReserveWakeupTimer.
   void ScheduleWakeup(TimePoint time);

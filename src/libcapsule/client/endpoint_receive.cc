@@ -86,7 +86,7 @@ void Endpoint::Impl::HandleLaneOffers(TimePoint now) {
     if (offer.ticket.role != lane::Role::kEndpoint || !LoadAdmission(id)) continue;
     const auto verified = VerifyOffer(offer, source, last_admission_.route->Load().GetToken());
     // The replies that a lane holds need the timer.
-    if (verified && socket_->ReserveWakeupTimer())
+    if (verified && socket_->ReserveWakeupTimer(now))
       socket_->lanes().Connect({wire::PackAddress(source), id}, *verified, now);
   }
 }
