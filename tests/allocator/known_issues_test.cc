@@ -50,6 +50,26 @@ TEST(KnownIssueTest, ANewRequestOvertakesNoQueuedOneAmongManyForAFullRack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
+// B952. Each poll and each report of a switch covers every allocation that it has yet to remove,
+// which is the suspected cause of its stall after a recovery.
+TEST(KnownIssueTest, ARecoveryCostsASwitchWorkInProportionToItsAllocations) {
+  constexpr size_t kAllocationCount = 500;
+  RunningFleet fleet({.switches_per_cell = 1});
+  for (size_t count = 0; count < kAllocationCount; ++count) fleet.Create(1);
+  fleet.RestoreBackup(fleet.store);
+  fleet.max_slices_per_step = 4;
+  size_t status_count = 0;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    status_count += message.report().statuses_size();
+    return true;
+  };
+
+  ASSERT_OK(GetStatus(fleet.Run(MakeRecover())));
+  fleet.RunFor(seconds(1));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(status_count, 20 * kAllocationCount), "status_count");
+}
+
 // B1236.
 TEST(KnownIssueTest, AResizeShiftsALargeTableOverItsOwnBlocks) {
   RunningFleet fleet({.switches_per_cell = 2});
