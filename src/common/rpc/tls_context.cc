@@ -1,6 +1,7 @@
 #include "rpc/tls_context.h"
 
 #include <array>
+#include <utility>
 
 #include "base/fork.h"
 #include "base/status.h"
@@ -62,6 +63,20 @@ absl::StatusOr<TlsContext> CreateClientTlsContext(const TlsIdentity& identity) {
   SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256:P-384:P-521");
   SSL_CTX_set_alpn_protos(context->native_handle(), kAlpnProtocols.data(), kAlpnProtocols.size());
   return context;
+}
+
+std::string GetCaPublicKey(const TlsContext& context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context->native_handle()));
+  std::string min_key;
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    const X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index));
+    if (certificate == nullptr) continue;
+    const ASN1_BIT_STRING* bits = X509_get0_pubkey_bitstr(certificate);
+    std::string key(reinterpret_cast<const char*>(ASN1_STRING_get0_data(bits)),
+                    static_cast<size_t>(ASN1_STRING_length(bits)));
+    if (min_key.empty() || key < min_key) min_key = std::move(key);
+  }
+  return min_key;
 }
 
 absl::StatusOr<TlsContext> CreateServerTlsContext(const TlsIdentity& identity) {

@@ -90,7 +90,7 @@ absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path
 
 Client::Impl::Impl(const ClientOptions& options, const rpc::TlsContext& tls_context)
     : has_operator_credential(!options.credential.starts_with(kTenantCredentialPrefix)),
-      fleet_id(std::hash<std::string>()(options.ca_certificate_pem)),
+      fleet_id(std::hash<std::string>()(rpc::GetCaPublicKey(tls_context))),
       registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
       loop(options, tls_context),
       watcher(loop, registry) {}

@@ -59,7 +59,7 @@ struct Client::Impl {
   Allocation Open(const AllocationInfo& info);
 
   const bool has_operator_credential;
-  // A hash of the CA certificate, which each fleet generates and a recovery keeps.
+  // A hash of the CA's public key, which each fleet generates. A recovery and a renewal keep it.
   const uint64_t fleet_id;
   // Shared with the trackers, which may outlive the client.
   const std::shared_ptr<client::NoticeQueue> notices = std::make_shared<client::NoticeQueue>();

@@ -3,6 +3,7 @@
 import threading
 import time
 
+import pytest
 from harness import Fleet, check_promise, run_in_background, start_fleet, try_call
 
 import capsule
@@ -73,9 +74,15 @@ def test_write_with_a_ttl_fails_if_the_store_has_no_get_ttl():
     check_promise("get_ttl" in str(error) and not store, f"the write returned {error}")
 
 
-def test_server_accepts_a_new_handle_after_its_client_missed_a_rotation_and_a_move():
+@pytest.mark.parametrize("is_ca_reissued", [False, True])
+def test_server_accepts_a_new_handle_after_its_client_missed_a_rotation_and_a_move(is_ca_reissued):
     fleet, server = start_fleet(2, allocator_count=1), capsule.CacheServer()
-    first_client, second_client = (fleet.connect_client(timeout=60) for _ in range(2))
+    first_client = fleet.connect_client(timeout=60)
+    if is_ca_reissued:
+        # `fleet init` keeps a CA certificate that is less than a day old.
+        (fleet.directory / "secrets/authority/node-ca.pem").unlink()
+        fleet.write_fleet_file()
+    second_client = fleet.connect_client(timeout=60)
     first = create_cache(first_client, server.address)
     server.serve(first, {b"key": b"first"})
     first_client.close()
