@@ -310,6 +310,7 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
 void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   if (message.heartbeat().incarnation() != 0) {
     release_gate_.RecordHeartbeat(sender, message.protocol_version());
+    tenant_log_->RecordHeartbeat(sender, message.heartbeat());
   }
   if (message.has_probe()) return balancer_->HandleReplicaProbe(sender, message.probe());
   if (message.has_replica_message()) {

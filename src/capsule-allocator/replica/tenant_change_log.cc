@@ -96,14 +96,18 @@ Task<absl::Status> TenantChangeLog::TryAppend(uint64_t call_id, bool is_repeat,
   barrier.mutable_report_barrier();
   barrier.set_fails_while_waiting(true);
   *barrier.mutable_tenant_log_message() = append.entry_message;
-  proto::NodeMessage& read = *barrier.mutable_tenant_log_read();
-  read.set_read_tenant_log(call_id);
-  read.set_tenant_change_unix_us(append.entry_message.tenant_change_unix_us());
+  if (!recipients.required_sets.empty()) {
+    proto::NodeMessage& read = *barrier.mutable_tenant_log_read();
+    read.set_read_tenant_log(call_id);
+    read.set_tenant_change_unix_us(append.entry_message.tenant_change_unix_us());
+  }
   for (const auto& [address, switch_id] : recipients.holders) {
     barrier.add_tenant_log_switch_ids(switch_id);
     bus_.SendToNode(address, append.entry_message);
     // The leader may reach no holder.
-    if (is_repeat) bus_.SendToNode(address, read);
+    if (is_repeat && barrier.has_tenant_log_read()) {
+      bus_.SendToNode(address, barrier.tenant_log_read());
+    }
   }
 
   const absl::Status confirmation = host_.CheckConfirmation();
@@ -134,6 +138,14 @@ ResultTask<TenantChangeLog::Recipients> TenantChangeLog::ChooseRecipients() {
   if (recipients.required_sets.empty()) recipients.required_sets.push_back(recipients.holders);
   for (const HolderSet& holders : recipients.required_sets) {
     recipients.holders.insert(holders.begin(), holders.end());
+  }
+  // Such a holder reports no incarnation, so a recovery refuses every announcement that names it or
+  // an earlier process. One that names its successor follows a refill, which has this change.
+  for (const Holder& holder : selection.holders) {
+    if (!unfiltered_logs_.Contains(holder.node_address, holder.incarnation)) continue;
+    std::erase_if(recipients.required_sets, [&holder](const HolderSet& holders) {
+      return holders.contains(holder.node_address);
+    });
   }
   co_return recipients;
 }

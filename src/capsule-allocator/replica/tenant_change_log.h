@@ -21,6 +21,7 @@
 #include "replica/ledger_router.h"
 #include "replica/store_tasks.h"
 #include "replica/tenant_log_record.h"
+#include "replica/unfiltered_logs.h"
 
 namespace capsule::replica {
 
@@ -37,9 +38,14 @@ class TenantChangeLog {
                   const LedgerHost& host, LedgerRouter& router, store::StoreClient& store)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router), store_(store) {}
 
-  // Sends the committed `record`. Returns once a holder of each stored set has it, and its loss
-  // from the store would be noticed.
+  // Sends the committed `record`. Returns once a holder of each stored set that a recovery would
+  // trust has it, and its loss from the store would be noticed.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
+
+  // Thread-safe.
+  void RecordHeartbeat(Address sender, const proto::Heartbeat& heartbeat) {
+    unfiltered_logs_.RecordHeartbeat(sender, heartbeat);
+  }
 
   // Takes a switch's confirmation, or passes it on to the replica that waits for it.
   void HandleLog(Address sender, const proto::TenantLog& log);
@@ -132,6 +138,7 @@ class TenantChangeLog {
   const LedgerHost& host_;
   LedgerRouter& router_;
   store::StoreClient& store_;
+  UnfilteredLogs unfiltered_logs_;
   SharedRead<absl::StatusOr<Recipients>> recipient_read_;
   // By call ID, whose low 32 bits are the ID of this replica.
   std::map<uint64_t, PendingAppend> appends_;

@@ -100,6 +100,7 @@ void Liveness::AnswerProbes() {
       answer.set_steady_time_ms((now_ - *origin) / std::chrono::milliseconds(1));
     }
     answer.set_protocol_version(kProtocolVersion);
+    answer.set_filters_tenant_log(true);
     answer.set_data_address(data_address_);
     answer.set_holds_lease(holder_.HoldsLease(now_));
     *answer.mutable_lease_request() = holder_.MakeRequest(now_);
