@@ -76,7 +76,7 @@ class Endpoint {
   // allocations and forged ones are dropped. Fails as CheckIdConflict does.
   absl::Status Accept(const Allocation& allocation, uint64_t tag = 0);
   // A forward names no fleet. So this is kAlreadyExists if an accepted handle has the same ID, but
-  // none of the same token, the same switch and a Client with the same CA certificate.
+  // none of the same token, the same switch and a Client with the same CA key.
   absl::Status CheckIdConflict(const Allocation& allocation) const;
   void Remove(AllocationId id);
 
