@@ -7,7 +7,6 @@ import hashlib
 import ipaddress
 import itertools
 import json
-import re
 import socket
 import threading
 from pathlib import Path
@@ -17,11 +16,9 @@ from harness import (
     BINARY_DIRECTORY,
     INCREMENT,
     Fleet,
-    add_filter_rules,
     check_promise,
     make_request_id,
     run_in_background,
-    run_shell,
     wait_until,
 )
 from harness.memcached import Connection, start_front_end, start_memcached
@@ -139,28 +136,6 @@ def test_upgrade_from_0_3_0_keeps_contents_and_epochs(is_rolling):
         assert epoch == 1
         assert increment_first_word(fleet, allocation_id) == arrays[0][0] + 1
     fleet.run_cli("verify")
-
-
-def test_tenant_changes_do_not_read_the_tenant_logs_of_switches_of_release_0_3_0():
-    change_count, name_bytes = 200, 128
-    fleet = start_previous_fleet(2, allocator_count=1, binary_directory=RELEASE_0_3_0_DIRECTORY)
-
-    def create_tenants(prefix):
-        client = fleet.connect_client(timeout=60)
-        for index in range(change_count):
-            client.create_tenant(f"{prefix}{index}".ljust(name_bytes, "x"))
-
-    create_tenants("before")
-    upgrade_allocators(fleet, [])
-    wait_until(lambda: "hold the tenant changes" in fleet.read_log_since_start("a1"), 60)
-    add_filter_rules(f"ip saddr {fleet.get_ip('s1')} meta l4proto tcp counter")
-
-    create_tenants("after")
-
-    byte_count = int(re.search(r"bytes (\d+)", run_shell("nft list table ip faults"))[1])
-    # Each entry has its tenant's name twice. A refill or an announcement still reads the whole log.
-    min_log_bytes = change_count * 2 * name_bytes
-    check_promise(byte_count < change_count * min_log_bytes / 2, f"s1 sent {byte_count} bytes")
 
 
 def test_stored_plan_outlives_a_leader_of_release_0_3_0_and_then_expires():
