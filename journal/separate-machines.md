@@ -157,3 +157,42 @@ The hosts' noise exceeds the effect. Larger rings would also quadruple the memor
 
 **The question for a cluster.** About 30 fixes have changed the links and lanes since 101e97b5. Do they still carry the whole load on the same 27 hosts?
 And with 2,048 switches on those hosts, does every client with a handle get its notice when a quarter fails with the leader (J8), and how soon (B654)?
+
+**They do.** The method is as above, but the allocators had 8 vCPUs. The median switch host had 7 to 32% steal, and the worst up to 61%. Rounds of 7b5a23d6, 101e97b5 and 5569e67e alternated.
+In the third round two generators of 7b5a23d6 never started, through a race in the set-up script. That run was repeated ten minutes later, with a23d0f5f, which has the same links. No answer was wrong in any run.
+
+| Offered, M/s | Verified | p50, ms | p99, ms | 101e97b5: verified | p50, ms | p99, ms | 5569e67e: verified | p50, ms | p99, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.48 | 100, 100, 100% | 16, 13, 10 | 96, 80, 45 | 100, 100, 100% | 11, 13, 12 | 63, 80, 90 | 96, 95, 95% | 12, 12, 13 | 0.3, 0.4, 0.3 |
+| 3.6 | 99.98, 100, 100% | 15, 14, 10 | 65, 76, 66 | 100, 100, 100% | 10, 14, 18 | 74, 83, 128 | 81, 78, 83% | 80, 89, 80 | 1.4, 1.7, 1.8 |
+| 7.2 | 99.14, 100, 100% | 13, 11, 10 | 67, 64, 45 | 100, 100, 99.95% | 9, 14, 17 | 56, 106, 191 | 76, 69, 52% | 176, 178, 214 | 2.0, 2.4, 2.7 |
+| **14.4** | **13.97, 14.35, 14.40 M** | **11, 15, 10** | **50, 175, 51** | 14.39, 14.33, 14.24 M | 10, 15, 14 | 45, 331, 467 | 56, 37, 22% | 392, 679, 1,229 | 6.0, 8.5, 10.7 |
+| 0.48 again | 100, 100, 100% | 8, 10, 6 | 34, 63, 38 | 100, 100, 100% | 7, 11, 8 | 30, 64, 66 | 91, 84, 79% | 13, 13, 17 | 1.5, 3.2, 4.7 |
+
+At 14.4 M/s the median host verified 100.00% in each run. One and two generators of 5569e67e's later runs were stopped while they deleted their tenants, and are not counted. 0.2.1 was not run again.
+
+**The limit.** Before each round, bare links had a p50 of 3.2, 3.0 and 4.2 ms and a p99 of 47, 63 and 55 ms at 18 MB/s. At 66 MB/s they had 2.8, 4.4 and 4.2, and 47, 44 and 92.
+Counted as above, the limit is a p50 of 7 to 10 ms, and the p50 at 14.4 M/s is **1.1 to 1.6 times that**. The p99 is 1.1 to 1.4 times a bare round trip's at 3.6 M/s, and **0.6 to 4 times** at 14.4.
+
+The repeated run. Slashes separate the median load host, the 90th percentile and the last.
+
+| Offered, M/s | 0.48 | 3.6 | 7.2 | 14.4 |
+|---|---|---|---|---|
+| p50, ms | 11 / 19 / 24 | 10 / 27 / 27 | 11 / 16 / 24 | 11 / 12 / 14 |
+| p99, ms | 46 / 73 / 79 | 67 / 116 / 119 | 47 / 83 / 219 | 52 / 74 / 406 |
+| A bare round trip beside it, p50 in ms | 3.6 | 3.8 | 3.4 | 3.1 |
+| A load host's packets, thousands/s; none dropped | 23 | 23 | 25 | 25 |
+| Its MB/s, and bytes for each capsule | 4, 108 | 19, 63 | 35, 58 | 67, 56 |
+| Its agent's cores: computing, sending | 0.3, 0.4 | 0.3, 0.4 | 0.4, 0.4 | 0.4, 0.4 |
+| Its generator's cores: user, kernel. Polling counts | 3.9, 0.4 | 3.4, 0.4 | 3.4, 0.3 | 3.5, 0.3 |
+| Four packet threads' cores: computing, sending, waiting or stolen | 0.3, 0.5, 3.2 | 0.7, 0.9, 2.4 | 0.8, 0.7, 2.5 | 1.0, 0.5, 2.5 |
+
+The machines mostly wait for the round trip, and the allocators for their disks 2% of the time. In the other runs a load host sent 17,000 and 22,000 packets/s at 14.4 M/s, and with 101e97b5 17,000 to 25,000.
+
+**Why the last were last.** A shard's origins and backends run on the next load host. In the first run one host had 48% steal. It had 4% of its capsules refused, and the host before it, with 4% steal, had 31%.
+Those two account for the whole shortfall. In the second run three hosts had 1 to 1.5% refused, and each of them or its successor had 12 to 21% steal. The earlier analysis looked only at a host's own steal, so this may also explain its six idle hosts.
+
+**Beyond the load,** in one run from a cold start: 14.0, 18.8, 36.9 and **49.1 M/s** were verified of 14.4, 19.2, 43.2 and 76.8. At the last rate the generators could not send 11%. Of the rest, 28% were refused and 0.04% timed out.
+At 0.48 M/s afterwards, 99.8% were verified at a p50 of 8 ms. The p99 over those 10 s was 876 ms, which includes the generator's backlog.
+
+[site-run.md](site-run.md#the-power-loss-again) answers the second question.

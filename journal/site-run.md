@@ -89,6 +89,22 @@ It has no churn, so it does not show B653, whose fix changed neither time.
 At 48 switches with 1,400 clients on eight cores, beside a load average of 130, three racks lost power with the leader in seven runs, with three choices of racks. In six, the last `lost` came after 1.5 to 1.9 s and all served after
 1.7 to 2.2 s. **In one the failover took 2.2 s, and the last `lost` 2.9 s** ([B655](bugs/B655-late-notice-on-busy-cores.md)). The generator nearly stopped in that second too. The cause is unknown.
 
+### The power loss again
+
+One run of a23d0f5f, after the bounded work: 2,048 switches on 12 hosts, 70% full, with 30,000 tenants in 24 generators on 12 more, and 2,000 changes/s offered. A third of the tenants had clients of their own.
+The median load host had 16% steal, and the worst 58%. After 30 s the processes of three switch hosts and of the leader were stopped for 43 s. Their hosts were not cut off this time. All 24 reports were kept.
+
+| | Target | Measured |
+|---|---|---|
+| Changes/s before the fault | 2,000 | 1,701, at a resize p99 of 1.2 s |
+| The 7,412 `lost` notices | 2 s | After 1.6 to **2.6 s** |
+| Lost allocations without a notice | 0 | 0, with 46 creates that had failed |
+| 99% serve | 4 s for all | **10.5 s** |
+| The last 48 | | Up to **43 s**; the last few may have waited for the switches' return |
+| Wrong answers, violations | 0 | 0 |
+
+Afterwards the remaining switches were about 94% full. Only 164 changes/s completed, and the rest were refused; the refusals' reasons were not recorded.
+
 ## On one machine
 
 Release builds, one run each, beside other work at load averages of 60 to 170. Latencies there say little.

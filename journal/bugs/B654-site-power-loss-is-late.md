@@ -15,3 +15,5 @@ The last allocations wait for moves of neighbors, of which the leader runs one a
 a busy host's core until the last notice, and 3.2 s more until all serve. Simulated time omits that. So the leader's work alone does not explain a `lost` after 8 s, but could use up the
 0.6 s of margin, and half a core would double it. That neither confirms nor refutes steal as the cause. A run of real processes at this size, or of B655 and B469, was not tried: the
 only machine had a load average of 70 to 200.
+
+**Repeated at full size** [once](../site-run.md#the-power-loss-again): the last `lost` came after 2.6 s, and 99% served after 10.5 s. Both still miss their targets.

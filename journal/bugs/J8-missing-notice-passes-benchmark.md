@@ -32,3 +32,8 @@ With 256 switches and 800 clients, beside builds, most switches stayed silent fo
 
 **Can a client with a handle miss one?** No way was found by reading. The epoch is state and not an event: a handle is compared with the watch's latest record when it is opened, each new stream
 starts with a full list, and a client whose probes fail reads the record every second. So a notice can be late, but comes once any allocator answers.
+
+## Closed
+
+[A repeat with 2,048 switches](../site-run.md#the-power-loss-again) had 7,412 notices and none missing. It had no loss without a handle either, with 46 failed creates against the 7,100 of the first run.
+So the 169 did not recur, and their explanation rests on the smaller runs.
