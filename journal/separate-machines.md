@@ -190,7 +190,7 @@ The repeated run. Slashes separate the median load host, the 90th percentile and
 The machines mostly wait for the round trip, and the allocators for their disks 2% of the time. In the other runs a load host sent 17,000 and 22,000 packets/s at 14.4 M/s, and with 101e97b5 17,000 to 25,000.
 
 **Why the last were last.** A shard's origins and backends run on the next load host. In the first run one host had 48% steal. It had 4% of its capsules refused, and the host before it, with 4% steal, had 31%.
-Those two account for the whole shortfall. In the second run three hosts had 1 to 1.5% refused, and each of them or its successor had 12 to 21% steal. The earlier analysis looked only at a host's own steal, so this may also explain its six idle hosts.
+Those two account for 97% of the shortfall. In the second run three hosts had 1 to 1.5% refused, and each of them or its successor had 12 to 21% steal. The earlier analysis looked only at a host's own steal, so this may also explain its six idle hosts.
 
 **Beyond the load,** in one run from a cold start: 14.0, 18.8, 36.9 and **49.1 M/s** were verified of 14.4, 19.2, 43.2 and 76.8. At the last rate the generators could not send 11%. Of the rest, 28% were refused and 0.04% timed out.
 At 0.48 M/s afterwards, 99.8% were verified at a p50 of 8 ms. The p99 over those 10 s was 876 ms, which includes the generator's backlog.
