@@ -405,16 +405,6 @@ bool AwaitsMoveOfMember(const LedgerState& state, const Record& record) {
          CanAffinityGroupMoveTo(state, record, *rack);
 }
 
-bool IsSwitchDown(const LedgerState& state, SwitchId switch_id) {
-  const proto::SwitchRecord* host = state.FindSwitch(switch_id);
-  return host != nullptr && host->state() == proto::SWITCH_STATE_DOWN && !host->draining();
-}
-
-bool IsAnySwitchDown(const LedgerState& state) {
-  return std::ranges::any_of(state.switches(),
-                             [&](const auto& entry) { return IsSwitchDown(state, entry.first); });
-}
-
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record) {
   const AllocationIndex::Group& group = GetAffinityIndex(state, record);
   return group.ids.size() > group.ids.count(record.id()) && group.placed_ids.empty();

@@ -42,10 +42,6 @@ void MoveGroupsToReservedRacks(LedgerState& state);
 // Whether another member keeps the lost `record` out of FindReservedRack, and could move.
 bool AwaitsMoveOfMember(const LedgerState& state, const Record& record);
 
-// Drained switches do not count, because their return makes no room.
-bool IsSwitchDown(const LedgerState& state, SwitchId switch_id);
-bool IsAnySwitchDown(const LedgerState& state);
-
 // Whether the affinity group of `record`, which may be new, has other members, and no member has a
 // switch.
 bool IsAffinityGroupLost(const LedgerState& state, const Record& record);

@@ -130,6 +130,16 @@ bool AcceptsPlacements(const LedgerState& state, SwitchId switch_id) {
   return host != nullptr && host->accepts_placements;
 }
 
+bool IsSwitchDown(const LedgerState& state, SwitchId switch_id) {
+  const proto::SwitchRecord* host = state.FindSwitch(switch_id);
+  return host != nullptr && host->state() == proto::SWITCH_STATE_DOWN && !host->draining();
+}
+
+bool IsAnySwitchDown(const LedgerState& state) {
+  return std::ranges::any_of(state.switches(),
+                             [&](const auto& entry) { return IsSwitchDown(state, entry.first); });
+}
+
 std::optional<uint32_t> FindReservedRack(const placement::FleetMemory& memory,
                                          const Record& record) {
   const placement::SwitchMemory* host = memory.switches().Find(record.former_switch_id());

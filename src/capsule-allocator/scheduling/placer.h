@@ -22,6 +22,10 @@ placement::Demand MakeDemandWithoutAffinity(const LedgerState& state, const Reco
 
 bool AcceptsPlacements(const LedgerState& state, SwitchId switch_id);
 
+// Drained switches do not count, because their return makes no room.
+bool IsSwitchDown(const LedgerState& state, SwitchId switch_id);
+bool IsAnySwitchDown(const LedgerState& state);
+
 // The rack of the former switch of the lost `record`, if that accepts placements and has blocks
 // reserved for it.
 std::optional<uint32_t> FindReservedRack(const placement::FleetMemory& memory,
