@@ -23,6 +23,15 @@ void RestartSwitchRepeatedly(RunningFleet& fleet, SwitchId switch_id, size_t cou
   }
 }
 
+void RestartAllocators(RunningFleet& fleet) {
+  for (uint32_t replica_id = 1; replica_id <= TestFleet::kReplicaCount; ++replica_id) {
+    fleet.KillReplica(replica_id);
+    fleet.RestartReplica(replica_id);
+  }
+  fleet.WaitUntilSwitchesAreUp();
+  fleet.RunFor(seconds(1));
+}
+
 TEST(SwitchChoiceTest, AllocationsThatFilledASwitchDrainToAnEmptyOne) {
   for (uint32_t seed = 0; seed < 10; ++seed) {
     RunningFleet fleet({.switches_per_cell = 2});
@@ -143,18 +152,66 @@ TEST(SwitchChoiceTest, AResizeThatMovesFirstAvoidsASwitchThatKeepsFailing) {
   EXPECT_EQ(fleet.RunChange(MakeResize(allocation, {1000, 1'000'000})).allocation().switch_id(), 3);
 }
 
-TEST(SwitchChoiceTest, ASwitchIsStableAgainAfterAWindowWithoutAFailure) {
-  placement::FleetMemory memory;
-  SwitchFailures failures(memory);
-  for (const int minute : {0, 5, 11})
-    failures.RecordFailure(1, kStartTime + std::chrono::minutes(minute));
-  EXPECT_FALSE(memory.IsUnstable(1));
-  const TimePoint last_time = kStartTime + std::chrono::minutes(12);
-  failures.RecordFailure(1, last_time);
-  failures.ForgetExpired(last_time + SwitchFailures::kWindow - seconds(1));
-  EXPECT_TRUE(memory.IsUnstable(1));
-  failures.ForgetExpired(last_time + SwitchFailures::kWindow);
-  EXPECT_FALSE(memory.IsUnstable(1));
+TEST(SwitchChoiceTest, TheFailuresOfASwitchOutlastRestartsOfEveryAllocator) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  for (const SwitchId switch_id : {1, 2})
+    fleet.CreateInRack(switch_id - 1, kStageWords / 2, kStageCount);
+  RestartSwitchRepeatedly(fleet, 3, SwitchFailures::kUnstableFailureCount - 1);
+  RestartAllocators(fleet);
+  RestartSwitchRepeatedly(fleet, 3, 1);
+  EXPECT_EQ(fleet.event_counts["switch_unstable"], 1);
+
+  RestartAllocators(fleet);
+
+  EXPECT_NE(fleet.Create(100).switch_id(), 3);
+  EXPECT_EQ(fleet.event_counts["switch_unstable"], 1);
+}
+
+class SwitchFailuresTest : public testing::Test {
+ protected:
+  static int64_t ToTimeMs(int minute) { return (1000 + minute) * int64_t{60'000}; }
+
+  void RecordFailures(std::initializer_list<int> minutes) {
+    record_.mutable_spec()->set_id(1);
+    for (const int minute : minutes) {
+      SwitchFailures::RecordFailure(record_, ToTimeMs(minute));
+      failures_.ApplyRecord(record_);
+    }
+  }
+
+  bool IsUnstableAt(int64_t time_ms) {
+    failures_.UpdateMarks(time_ms);
+    return memory_.IsUnstable(1);
+  }
+
+  placement::FleetMemory memory_;
+  SwitchFailures failures_{memory_};
+  proto::SwitchRecord record_;
+};
+
+TEST_F(SwitchFailuresTest, ASwitchIsStableAgainAfterAWindowWithoutAFailure) {
+  RecordFailures({0, 5, 11});
+  EXPECT_FALSE(memory_.IsUnstable(1));
+  RecordFailures({12});
+  EXPECT_TRUE(IsUnstableAt(ToTimeMs(22) - 1));
+  EXPECT_FALSE(IsUnstableAt(ToTimeMs(22)));
+  failures_.ApplyRecord(record_);
+  EXPECT_FALSE(memory_.IsUnstable(1));
+  RecordFailures({23, 24});
+  EXPECT_FALSE(memory_.IsUnstable(1));
+}
+
+TEST_F(SwitchFailuresTest, EachFailureOfAnUnstableSwitchExtendsItsMark) {
+  RecordFailures({0, 1, 2, 11, 20});
+  EXPECT_TRUE(IsUnstableAt(ToTimeMs(29)));
+  EXPECT_EQ(record_.failure_times_ms_size(), SwitchFailures::kUnstableFailureCount);
+}
+
+TEST_F(SwitchFailuresTest, TheMarkFollowsACorrectedClock) {
+  RecordFailures({0, 1, 2});
+  EXPECT_FALSE(IsUnstableAt(ToTimeMs(60)));
+  EXPECT_TRUE(IsUnstableAt(ToTimeMs(3)));
+  EXPECT_FALSE(IsUnstableAt(ToTimeMs(-60)));
 }
 
 }  // namespace

@@ -1,11 +1,14 @@
 // The recent failures of each switch. One that keeps failing is *unstable*: it gets only the
-// allocations that fit nowhere else. Every replica counts the failures that it has seen committed.
+// allocations that fit nowhere else. Its record has the times, which are on the SteadyClock.
 #pragma once
 
-#include <deque>
+#include <cstdint>
+#include <cstdlib>
 #include <map>
+#include <utility>
 
 #include "base/timing.h"
+#include "capsule/ledger.pb.h"
 #include "placement/fleet_memory.h"
 
 namespace capsule::allocator {
@@ -18,30 +21,50 @@ class SwitchFailures {
 
   explicit SwitchFailures(placement::FleetMemory& memory) : memory_(memory) {}
 
-  void RecordFailure(SwitchId switch_id, TimePoint now) {
-    std::deque<TimePoint>& times = failure_times_[switch_id];
-    std::erase_if(times, [&](TimePoint time) { return now - time >= kWindow; });
-    times.push_back(now);
-    if (times.size() > kUnstableFailureCount) times.pop_front();
-    if (times.size() == kUnstableFailureCount) memory_.SetUnstable(switch_id, true);
+  static void RecordFailure(proto::SwitchRecord& record, int64_t now_ms) {
+    auto& times = *record.mutable_failure_times_ms();
+    if (HasUnstableFailureCount(record) && IsRecent(*times.rbegin(), now_ms)) {
+      times.erase(times.begin());
+    } else {
+      while (!times.empty() && !IsRecent(times[0], now_ms)) times.erase(times.begin());
+    }
+    times.Add(now_ms);
+  }
+
+  // Needs no clock, which a follower may lack. A failure that is new here counts as recent until
+  // UpdateMarks.
+  void ApplyRecord(const proto::SwitchRecord& record) {
+    const SwitchId switch_id = record.spec().id();
+    if (!HasUnstableFailureCount(record)) return Forget(switch_id);
+    const int64_t time_ms = *record.failure_times_ms().rbegin();
+    if (std::exchange(last_failure_times_ms_[switch_id], time_ms) != time_ms)
+      memory_.SetUnstable(switch_id, true);
   }
 
   void Forget(SwitchId switch_id) {
-    failure_times_.erase(switch_id);
+    last_failure_times_ms_.erase(switch_id);
     memory_.SetUnstable(switch_id, false);
   }
 
-  void ForgetExpired(TimePoint now) {
-    for (auto next = failure_times_.begin(); next != failure_times_.end();) {
-      const auto& [switch_id, times] = *next++;
-      if (now - times.back() >= kWindow) Forget(SwitchId{switch_id});
-    }
+  // It can also set a mark, because a new leader may only have had an estimate of the time.
+  void UpdateMarks(int64_t now_ms) {
+    for (const auto& [switch_id, time_ms] : last_failure_times_ms_)
+      memory_.SetUnstable(switch_id, IsRecent(time_ms, now_ms));
   }
 
  private:
+  static bool HasUnstableFailureCount(const proto::SwitchRecord& record) {
+    return static_cast<size_t>(record.failure_times_ms_size()) >= kUnstableFailureCount;
+  }
+
+  // `time_ms` can be far ahead if no node has remembered the steady time.
+  static bool IsRecent(int64_t time_ms, int64_t now_ms) {
+    return std::chrono::milliseconds(std::abs(now_ms - time_ms)) < kWindow;
+  }
+
   placement::FleetMemory& memory_;
-  // The newest ones, oldest first. None is empty.
-  std::map<SwitchId, std::deque<TimePoint>> failure_times_;
+  // Of the switches whose records have kUnstableFailureCount times.
+  std::map<SwitchId, int64_t> last_failure_times_ms_;
 };
 
 }  // namespace capsule::allocator

@@ -45,6 +45,11 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
       for (const auto& [id, resident] : memory->residents)
         interrupted_tenant_ids_.insert(resident.tenant_id);
     }
+    // The restart of a drained switch is planned.
+    if (record && previous != nullptr && previous->state() == proto::SWITCH_STATE_UP &&
+        !previous->draining()) {
+      SwitchFailures::RecordFailure(*record, context_.GetSteadyTimeMs());
+    }
     memory_.ClearSwitch(switch_id);
     switch_traffic_.erase(switch_id);
     if (!allocations_.GetSwitchUsage(switch_id).ids.empty()) AddFailedSwitch(switch_id);
@@ -75,11 +80,6 @@ void LedgerState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchR
 void LedgerState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
   ++switch_change_count_;
   if (const proto::SwitchRecord* previous = FindSwitch(switch_id)) {
-    // The restart of a drained switch is planned.
-    if (record != nullptr && record->generation() != previous->generation() &&
-        previous->state() == proto::SWITCH_STATE_UP && !previous->draining()) {
-      switch_failures_.RecordFailure(switch_id, context_.now);
-    }
     const proto::SwitchSpec& spec = previous->spec();
     if (--switch_counts_by_cell_[spec.cell()] == 0) switch_counts_by_cell_.erase(spec.cell());
     switch_addresses_.extract(spec.data_address());
@@ -90,6 +90,7 @@ void LedgerState::IndexSwitch(SwitchId switch_id, const proto::SwitchRecord* rec
     switch_addresses_.insert({record->spec().data_address(), record->spec().node_address()});
     switches_.FindOrInsert(switch_id) = *record;
     UpdateAdmission(switch_id);
+    switch_failures_.ApplyRecord(*record);
   } else {
     memory_.RemoveSwitch(switch_id);
     switches_.Erase(switch_id);

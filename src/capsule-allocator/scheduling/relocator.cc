@@ -61,7 +61,7 @@ void Relocator::Tick() {
   EraseEndedSearches();
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
-  state_.switch_failures().ForgetExpired(context_.now);
+  state_.switch_failures().UpdateMarks(context_.GetSteadyTimeMs());
   blocked_affinity_groups_.clear();
   if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
   if (priority_ids_.empty() || state_.allocations().unplaced_ids().empty()) deferred_plans_.clear();
