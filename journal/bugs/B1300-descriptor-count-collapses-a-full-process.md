@@ -27,3 +27,5 @@ The rest of the gap is UDP: an endpoint's timer (B789) takes a fifth descriptor,
 **Tests.** `LaneSetTest.RepeatedOfferAtTheDescriptorLimitCountsNoDescriptors` and `DescriptorLimitTest`.
 
 **Cost.** A lane can start up to 100 ms after its descriptors became free.
+
+**The case `churn` afterwards,** in three runs that alternated with 0.3.0: 14.26, 14.40 and 14.39 M/s, against 14.30, 14.40 and 14.40. The p99 was 689, 138 and 132 ms, against 630, 94 and 7, with up to 3% steal in the first pair.
