@@ -31,6 +31,7 @@ capsule_add_test(client_cluster_test
 capsule_add_test(backlog_limit_test SOURCES backlog_limit_test.cc DEPENDS capsule_channel)
 capsule_add_test(job_driver_test SOURCES job_driver_test.cc DEPENDS capsule_channel)
 capsule_add_test(replica_chooser_test SOURCES replica_chooser_test.cc DEPENDS capsule_base)
+capsule_add_test(silent_endpoint_test SOURCES silent_endpoint_test.cc DEPENDS capsule_channel)
 capsule_add_test(udp_pacer_test SOURCES udp_pacer_test.cc DEPENDS capsule_base)
 capsule_add_test(rpc_loop_test SOURCES rpc_loop_test.cc DEPENDS capsule_client capsule_grpc)
 capsule_add_test(watcher_test SOURCES watcher_test.cc DEPENDS capsule_client capsule_grpc)

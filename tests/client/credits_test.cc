@@ -302,10 +302,14 @@ TEST(CreditsTest, PauseRefusesNothing) {
 Duration MeasureToleratedSilence(std::initializer_list<int> reply_counts) {
   TimePoint now{1h};
   Credits credits(now);
+  const TimePoint burst_time = now;
   const auto run_interval = [&](int reply_count) {
     credits.RecordShortage(now);
+    // The endpoint answers its oldest capsules, and the switch's reply shows a path without a
+    // queue.
+    if (reply_count > 0) credits.RecordReply(Credits::Source::kSwitch, 100us, {});
     for (int count = 0; count < reply_count; ++count)
-      credits.RecordReply(Credits::Source::kEndpoint, 5ms, {});
+      credits.RecordReply(Credits::Source::kEndpoint, now + 5ms - burst_time, {});
     credits.Update({2000, credits.limit(), 1s}, now += client::kCreditInterval);
   };
   for (const int reply_count : reply_counts) run_interval(reply_count);

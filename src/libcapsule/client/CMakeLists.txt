@@ -7,6 +7,7 @@ capsule_add_library(capsule_channel
           endpoint.cc endpoint_lanes.cc endpoint_receive.cc flow.cc forward_filter.cc
           handle_state.cc held_replies.cc job_driver.cc lane_transport.cc member_scanner.cc
           notice_queue.cc parked_capsules.cc pending_capsules.cc poller.cc prober.cc route.cc
+          silent_endpoint_detector.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client

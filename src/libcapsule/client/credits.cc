@@ -46,6 +46,8 @@ bool Credits::TryHold(uint32_t held_count, TimePoint now) {
 void Credits::RecordOverdueCapsule(const Usage& usage, TimePoint now) {
   // Replies show the queue by themselves, or show that only an endpoint is dead.
   if (CountReplies() > 0 || now - reply_time_ < target_queue_delay_) return;
+  // The capsules of a silent endpoint would hold all of kMinCredits until they time out.
+  if (HasSilentEndpoint(now)) return;
   if (now >= recurrence_deadline_ && usage.pending_count <= kMaxUncongestedCount) return;
   is_congested_ = has_queue_ = true;
   limit_ = kMinCredits;
@@ -110,8 +112,16 @@ void Credits::Update(const Usage& usage, TimePoint now) {
     first_pending_count_.reset();
     queue_start_time_.reset();
   }
+  const uint32_t silent_count =
+      silence_detector_.RecordInterval({.start_time = now - interval,
+                                        .reply_count = CountReplies(),
+                                        .max_round_trip = std::exchange(max_round_trip_, {}),
+                                        .has_queue = has_queue_,
+                                        .in_flight_count = usage.in_flight_count,
+                                        .timeout = usage.timeout},
+                                       now);
   if (!has_queue_ && has_shortage_) {
-    Grow(usage, now);
+    Grow(usage, silent_count, now);
   } else if (!has_queue_ && interval >= kCreditInterval) {
     is_congested_ = has_emptied_in_congestion_ = false;
     first_pending_count_.reset();
@@ -206,7 +216,7 @@ bool Credits::ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now
   return true;
 }
 
-void Credits::Grow(const Usage& usage, TimePoint now) {
+void Credits::Grow(const Usage& usage, uint32_t silent_count, TimePoint now) {
   // The smaller one, because an endpoint that dies has few replies in its last interval.
   const Duration max_silence =
       std::max(kMinSilenceDuration,
@@ -222,7 +232,9 @@ void Credits::Grow(const Usage& usage, TimePoint now) {
     const double deliverable_count = CountDeliveries(target_queue_delay_);
     if (deliverable_count > limit_ + increase)
       increase = std::min<double>(deliverable_count - limit_, CountReplies());
-  } else if (now - endpoint_reply_time_ >= max_silence) {
+    // The capsules of a silent endpoint are in no queue.
+    increase += silent_count;
+  } else if (now - endpoint_reply_time_ >= max_silence || HasSilentEndpoint(now)) {
     // The endpoints are dead or defer their replies, and must not hold up other capsules.
     increase = limit_;
   } else if (increase > 0 &&

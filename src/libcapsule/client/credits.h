@@ -9,6 +9,7 @@
 #include "base/timing.h"
 #include "client/backlog_limit.h"
 #include "client/path_delay.h"
+#include "client/silent_endpoint_detector.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -46,6 +47,8 @@ class Credits {
   uint32_t backlog_limit() const { return backlog_limit_; }
   bool is_congested() const { return is_congested_; }
   TimePoint reply_time() const { return reply_time_; }
+  // Whether an endpoint leaves its capsules unanswered while later ones get replies.
+  bool HasSilentEndpoint(TimePoint now) const { return silence_detector_.HasSilentEndpoint(now); }
   // When Update is due.
   TimePoint GetIntervalEnd() const { return interval_end_time_; }
 
@@ -59,6 +62,7 @@ class Credits {
     Sample& sample = samples_[static_cast<size_t>(source)];
     ++sample.reply_count;
     sample.min_round_trip = std::min(sample.min_round_trip, round_trip);
+    max_round_trip_ = std::max(max_round_trip_, round_trip);
     // On a crowded host the endpoint waits for its core as long as the caller does. Fewer capsules
     // would not shorten that, so it counts only up to the target.
     Duration path_delay = round_trip - poll_interval;
@@ -118,7 +122,8 @@ class Credits {
   void LimitHeldCapsules(const Usage& usage, TimePoint now);
   // Returns false if the interval shows no queue.
   bool ShrinkToQueue(const Usage& usage, Duration interval, TimePoint now);
-  void Grow(const Usage& usage, TimePoint now);
+  // `silent_count` is the result of SilentEndpointDetector::RecordInterval.
+  void Grow(const Usage& usage, uint32_t silent_count, TimePoint now);
 
   uint32_t limit_ = kInitialCredits;
   // That of `backlog_`, in the cache line that each capsule reads.
@@ -133,12 +138,14 @@ class Credits {
   bool has_shortage_ = false;
   bool had_shortage_ = false;
   bool has_endpoint_replies_ = false;
+  TimePoint interval_end_time_;
+  // Of all replies in this interval.
+  Duration max_round_trip_{};
+  std::array<Sample, 3> samples_;
+  TimePoint interval_start_time_;
   // When a queue was first seen. It outlasts that queue while credits stay short, because the limit
   // only moves the queue into the channel.
   std::optional<uint32_t> first_pending_count_;
-  TimePoint interval_end_time_;
-  std::array<Sample, 3> samples_;
-  TimePoint interval_start_time_;
   Duration base_round_trip_ = Duration::max();
   // Since when even the fastest replies have been late.
   std::optional<TimePoint> queue_start_time_;
@@ -164,6 +171,7 @@ class Credits {
   // The end of the last interval with replies, or the first IsSilent.
   TimePoint reply_time_;
   BacklogLimit backlog_;
+  SilentEndpointDetector silence_detector_;
 };
 
 }  // namespace capsule::client
