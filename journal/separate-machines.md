@@ -196,3 +196,7 @@ Those two account for 97% of the shortfall. In the second run three hosts had 1 
 At 0.48 M/s afterwards, 99.8% were verified at a p50 of 8 ms. The p99 over those 10 s was 876 ms, which includes the generator's backlog.
 
 [site-run.md](site-run.md#the-power-loss-again) answers the second question.
+
+### After the last fixes
+
+**The question for a cluster.** The fix of B1227 changes the credits of every allocation that forwards, and B1300's changes the set-up of lanes. Does the main job between machines lose anything by them?
