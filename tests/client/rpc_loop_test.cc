@@ -5,6 +5,7 @@
 
 #include "base/release.h"
 #include "capsule/client.h"
+#include "client/hedge_time.h"
 #include "requests/request_id.h"
 #include "requests/retry_budget.h"
 #include "rpc/control_methods.h"
@@ -173,6 +174,24 @@ TEST_F(RpcLoopTest, AnUnknownResultWaitsForTheAttemptThatHasTheResult) {
   replica_.peer = replica_.awaited_replica = &second;
   EXPECT_OK(Connect()->PutTenant({}));
   replica_.server.reset();
+}
+
+// The time from the start of a transfer to its hedge, in a call with a timeout of 10 s.
+Duration ComputeHedgeOffset(int update_time_ms, double fraction) {
+  const TimePoint start_time;
+  const rpc::TransferProgress progress{
+      start_time, start_time + std::chrono::milliseconds(update_time_ms), fraction};
+  return client::ComputeHedgeTime(progress, start_time + std::chrono::seconds(10)) - start_time;
+}
+
+TEST(HedgeTimeTest, FollowsTheLastBytesOfATransferThatEndsInTime) {
+  EXPECT_EQ(ComputeHedgeOffset(2, 0.5), std::chrono::milliseconds(402));
+  EXPECT_EQ(ComputeHedgeOffset(3000, 0.5), std::chrono::milliseconds(3400));
+}
+
+TEST(HedgeTimeTest, LeavesTimeForAnotherReplicaIfATransferIsTooSlow) {
+  EXPECT_EQ(ComputeHedgeOffset(3000, 0.25), std::chrono::milliseconds(2275));
+  EXPECT_EQ(ComputeHedgeOffset(9000, 1), std::chrono::milliseconds(7900));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/release.h"
+#include "base/tcp.h"
 #include "net/connection.h"
 #include "security/crypto.h"
 #include "support/test_helpers.h"
@@ -135,6 +136,34 @@ TEST_F(MessageBusTest, DeliversMessagesFromAnotherThreadInOrder) {
   for (size_t index = 0; index < kMessageCount; ++index) {
     ASSERT_EQ(allocator.inbox[index].report().report_number(), index);
   }
+}
+
+TEST_F(MessageBusTest, ReportsProgressUntilTheMessageHasArrived) {
+  Node& node = AddNode(NodeRole::kAllocator);
+  const auto send_and_wait = [&] {
+    auto progress = std::make_shared<SendProgress>(TimePoint::min());
+    node.bus->Send(node.address, MakeReplicaMessage("tracked"), progress);
+    EXPECT_TRUE(RunUntil([&] { return progress->time.load() != TimePoint::min(); }));
+    return progress;
+  };
+  const auto first_progress = send_and_wait();
+  // The second update shows that all bytes of the first message have been acknowledged.
+  send_and_wait();
+  const TimePoint arrival_time = first_progress->time;
+  EXPECT_GT(send_and_wait()->time.load(), arrival_time);
+  EXPECT_EQ(first_progress->time.load(), arrival_time);
+}
+
+TEST_F(MessageBusTest, DetectsTheClosedWindowOfAPeerThatDoesNotRead) {
+  const tcp::acceptor acceptor(io_context_, MakeEndpoint<tcp>(GetUnusedAddress()));
+  tcp::socket socket(io_context_);
+  socket.connect(acceptor.local_endpoint());
+  EXPECT_FALSE(IsPeerWindowClosed(socket.native_handle()));
+  const std::string bytes(size_t{1} << 20, 'x');
+  EXPECT_TRUE(WaitUntil([&] {
+    send(socket.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+    return IsPeerWindowClosed(socket.native_handle());
+  }));
 }
 
 TEST_F(MessageBusTest, CarriesTheLargestMessageAndDropsALargerOne) {

@@ -3,6 +3,8 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <atomic>
+#include <map>
+#include <set>
 
 #include "rpc/rpc_fixture.h"
 
@@ -128,6 +130,39 @@ TEST_F(RpcChannelTest, CarriesConcurrentMessagesOfEverySize) {
     ASSERT_OK(*results[index]);
     EXPECT_TRUE((*results[index])->credential() == MakeText(sizes[index])) << sizes[index];
   }
+}
+
+TEST_F(RpcChannelTest, ReportsTheProgressOfALargeRequestAndThenOfItsResponse) {
+  // TCP would hide the request's progress whenever the server's window is closed.
+  ChannelOptions options;
+  options.socket_path = directory_.path() / "socket";
+  channel_.emplace(io_context_, options);
+  std::optional<EchoResult> result;
+  const CallHandle call = StartEcho(MakeText(size_t{4} << 20), result);
+  std::map<TimePoint, std::set<double>> fractions_by_start_time;
+  while (!result) {
+    io_context_.run_one();
+    if (const std::optional<TransferProgress> progress = call.GetProgress()) {
+      EXPECT_GE(progress->update_time, progress->start_time);
+      fractions_by_start_time[progress->start_time].insert(progress->fraction);
+    }
+  }
+  ASSERT_OK(*result);
+  EXPECT_FALSE(call.GetProgress());
+  EXPECT_EQ(fractions_by_start_time.size(), 2);
+  for (const auto& [start_time, fractions] : fractions_by_start_time) {
+    EXPECT_LT(*fractions.begin(), 0.25);
+    EXPECT_GT(*fractions.rbegin(), 0.75);
+  }
+}
+
+TEST_F(RpcChannelTest, ReportsNoProgressForASmallRequestWithoutAnswer) {
+  std::optional<EchoResult> result;
+  const CallHandle call = StartEcho("hang", result);
+  ASSERT_TRUE(RunUntil([&] { return service_->hanging_count == 1; }));
+  EXPECT_FALSE(call.GetProgress());
+  call.Cancel();
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
 }
 
 TEST_F(RpcChannelTest, CarriesStatusesAndMetadata) {

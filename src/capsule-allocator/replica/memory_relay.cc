@@ -286,7 +286,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
     command.mutable_request()->clear_clear();
     command.mutable_request()->clear_load();
   }
-  bus_.SendToNode(address, std::move(message));
+  const auto send_progress = std::make_shared<SendProgress>();
+  bus_.SendDirectly(address, std::move(message), send_progress);
 
   const auto executor = co_await asio::this_coro::executor;
   PendingCommand pending{asio::steady_timer(executor), peer.incarnation(), std::nullopt};
@@ -295,7 +296,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   const auto is_complete = [&] { return pending.result && !pending.result->more_parts_follow(); };
   const Duration stall_time = ComputeStallTime(request);
   while (!is_complete()) {
-    const TimePoint end_time = pending.progress_time + kMemoryCommandTimeout;
+    // The repeat of a command that is still in transit would only wait behind it.
+    const TimePoint end_time =
+        std::max(pending.progress_time, send_progress->time.load()) + kMemoryCommandTimeout;
     const TimePoint stall_end_time = pending.progress_time + stall_time;
     if (Clock::now() >= end_time) break;
     if (on_stall && Clock::now() >= stall_end_time) std::exchange(on_stall, nullptr)();

@@ -73,8 +73,9 @@ class ReplicaBus {
     SendDirectly(node_address, std::move(message));
   }
 
-  void SendDirectly(Address node_address, proto::NodeMessage message) const {
-    bus_.Send(node_address, std::move(message));
+  void SendDirectly(Address node_address, proto::NodeMessage message,
+                    std::weak_ptr<SendProgress> progress = {}) const {
+    bus_.Send(node_address, std::move(message), std::move(progress));
   }
 
   // A datagram to each other replica, which reads only `number`.

@@ -1,8 +1,10 @@
 // TCP settings for the connections of a fleet.
 #pragma once
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace capsule {
@@ -21,6 +23,16 @@ inline void ShortenRetransmissionTimeout(int descriptor) {
 inline bool HasPeerClosed(int descriptor) {
   pollfd event{descriptor, POLLRDHUP, 0};
   return poll(&event, 1, 0) > 0;
+}
+
+// Whether bytes wait in the socket while none is in flight, because the peer does not read. The
+// kernel of a paused peer still accepts a few segments, up to 300 ms after its window has closed.
+inline bool IsPeerWindowClosed(int descriptor) {
+  int unsent_bytes = 0;
+  int unacknowledged_bytes = 0;
+  return ioctl(descriptor, SIOCOUTQNSD, &unsent_bytes) == 0 && unsent_bytes > 0 &&
+         ioctl(descriptor, SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+         unacknowledged_bytes == unsent_bytes;
 }
 
 }  // namespace capsule

@@ -1,6 +1,8 @@
 #include "net/connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <asio/post.hpp>
@@ -161,8 +163,44 @@ void Connection::Send(std::string payload, bool for_allocators_only) {
     return listener_->OnFramesDropped(1);
   }
   queued_bytes_ += payload.size();
+  total_bytes_ += std::ssize(payload);
   queue_.push_back({std::move(payload), for_allocators_only});
   if (is_established()) StartWrite();
+}
+
+void Connection::TrackProgress(std::weak_ptr<SendProgress> progress) {
+  if (tracked_frames_.empty()) ScheduleProgressUpdate();
+  tracked_frames_.push_back({std::move(progress), total_bytes_});
+}
+
+int64_t Connection::CountAcknowledgedBytes() {
+  // It stays 0 while the socket is not open.
+  int socket_bytes = 0;
+  ioctl(socket_.native_handle(), SIOCOUTQ, &socket_bytes);
+  const size_t buffered_bytes = queued_bytes_ - encrypted_bytes_ + unsent_.size();
+  return total_bytes_ - static_cast<int64_t>(buffered_bytes) - socket_bytes;
+}
+
+void Connection::ScheduleProgressUpdate() {
+  progress_timer_.expires_after(kProgressUpdateInterval);
+  progress_timer_.async_wait(
+      BindContinuation([this, start_time = Clock::now()] { UpdateProgress(start_time); }));
+}
+
+void Connection::UpdateProgress(TimePoint interval_start_time) {
+  const int64_t byte_count = CountAcknowledgedBytes();
+  const bool has_advanced =
+      byte_count > acknowledged_bytes_ && !IsPeerWindowClosed(socket_.native_handle());
+  acknowledged_bytes_ = std::max(acknowledged_bytes_, byte_count);
+  for (const TrackedFrame& frame : tracked_frames_) {
+    if (const auto progress = frame.progress.lock(); progress && has_advanced) {
+      progress->time = std::max(progress->time.load(), interval_start_time);
+    }
+  }
+  std::erase_if(tracked_frames_, [this](const TrackedFrame& frame) {
+    return frame.progress.expired() || frame.end_offset <= acknowledged_bytes_;
+  });
+  if (!tracked_frames_.empty()) ScheduleProgressUpdate();
 }
 
 // Small frames are joined, so that they share a TLS record.
@@ -226,6 +264,7 @@ void Connection::Fail(std::string_view reason) {
 void Connection::Close() {
   listener_ = nullptr;
   timer_.cancel();
+  progress_timer_.cancel();
   std::error_code error;
   error = socket_.close(error);
 }

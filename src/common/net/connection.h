@@ -10,9 +10,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/timing.h"
 #include "capsule/address.h"
+#include "net/send_progress.h"
 #include "net/tls_context.h"
 #include "security/tls_session.h"
 
@@ -46,6 +48,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Drops the frame when the queue is full, or when it is for allocators and the peer is not one.
   void Send(std::string payload, bool for_allocators_only);
+  // Updates `progress` until the peer has acknowledged every frame that is queued now.
+  void TrackProgress(std::weak_ptr<SendProgress> progress);
   void Close();
 
   Address peer_address() const { return peer_address_; }
@@ -56,6 +60,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Frame {
     std::string payload;
     bool for_allocators_only;
+  };
+
+  struct TrackedFrame {
+    std::weak_ptr<SendProgress> progress;
+    // total_bytes_ after the frame was queued.
+    int64_t end_offset;
   };
 
   // Wraps a completion handler: it keeps the connection alive and is skipped after an error.
@@ -72,6 +82,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void EncryptQueuedFrames();
   // Does nothing while a write is in progress or nothing waits.
   void StartWrite();
+  // Of total_bytes_. Too low by the framing and TLS overhead of the unacknowledged bytes.
+  int64_t CountAcknowledgedBytes();
+  void ScheduleProgressUpdate();
+  void UpdateProgress(TimePoint interval_start_time);
   void SetTimeout(Duration timeout, const char* reason);
   void Fail(std::string_view reason);
 
@@ -94,6 +108,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The part of ciphertext_output_ that the socket has not accepted.
   std::string_view unsent_;
   bool is_writing_ = false;
+
+  // The payload bytes that have ever been queued, and the highest CountAcknowledgedBytes().
+  int64_t total_bytes_ = 0;
+  int64_t acknowledged_bytes_ = 0;
+  std::vector<TrackedFrame> tracked_frames_;
+  // Runs while tracked_frames_ is not empty.
+  asio::steady_timer progress_timer_{socket_.get_executor()};
 
   std::array<char, 4096> read_buffer_;
   std::string plaintext_input_;

@@ -18,6 +18,8 @@ inline constexpr Duration kFirstRedialDelay = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxRedialDelay = std::chrono::milliseconds(100);
 // Switches exchange frames only during a move, so they do not keep a connection to every peer.
 inline constexpr Duration kSwitchIdleTimeout = std::chrono::seconds(30);
+// Of a SendProgress.
+inline constexpr Duration kProgressUpdateInterval = std::chrono::milliseconds(50);
 // What one connection may use of a turn of the event loop.
 inline constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
 inline constexpr Duration kMaxDeliveryTimePerTurn = std::chrono::milliseconds(2);

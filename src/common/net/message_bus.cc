@@ -120,14 +120,15 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     for (const auto& [key, connection] : inbound_) connection->Close();
   }
 
-  void Send(Address recipient, NodeMessage message) {
+  void Send(Address recipient, NodeMessage message, std::weak_ptr<SendProgress> progress = {}) {
     message.set_sender(address_text_);
     message.set_protocol_version(kProtocolVersion);
     const Route route = GetRoute(message);
     asio::dispatch(route.datagram ? datagram_context_ : io_context_,
-                   [self = shared_from_this(), recipient, route,
+                   [self = shared_from_this(), recipient, route, progress = std::move(progress),
                     payload = message.SerializeAsString()]() mutable {
-                     if (!self->stopped_) self->SendPayload(recipient, route, std::move(payload));
+                     if (!self->stopped_)
+                       self->SendPayload(recipient, route, std::move(payload), progress);
                    });
   }
 
@@ -149,14 +150,19 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   }
 
  private:
-  void SendPayload(Address recipient, Route route, std::string payload) {
+  void SendPayload(Address recipient, Route route, std::string payload,
+                   const std::weak_ptr<SendProgress>& progress) {
     ++sent_count_;
     if (payload.size() > (route.datagram ? net::kMaxDatagramPayloadBytes : kMaxMessageBytes)) {
       ++dropped_count_;
       return Warn(fmt::format("message of {} bytes is too large to send", payload.size()));
     }
-    if (!route.datagram)
-      return GetConnection(recipient).Send(std::move(payload), route.to_allocator);
+    if (!route.datagram) {
+      Connection& connection = GetConnection(recipient);
+      connection.Send(std::move(payload), route.to_allocator);
+      if (!progress.expired()) connection.TrackProgress(progress);
+      return;
+    }
     if (!datagram_socket_.Send(recipient, payload)) ++dropped_count_;
   }
 
@@ -353,8 +359,9 @@ MessageBus::MessageBus(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 MessageBus::~MessageBus() { impl_->Stop(); }
 
-void MessageBus::Send(Address recipient, NodeMessage message) {
-  impl_->Send(recipient, std::move(message));
+void MessageBus::Send(Address recipient, NodeMessage message,
+                      std::weak_ptr<SendProgress> progress) {
+  impl_->Send(recipient, std::move(message), std::move(progress));
 }
 
 bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }

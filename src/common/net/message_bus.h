@@ -22,6 +22,7 @@
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "capsule/node.pb.h"
+#include "net/send_progress.h"
 #include "security/secrets.h"
 
 namespace capsule {
@@ -67,8 +68,10 @@ class MessageBus {
   ~MessageBus();
 
   // Sets message.sender() and sends without blocking. Thread-safe. On the thread of the io_context
-  // the write starts before Send() returns. `recipient` may be this node.
-  void Send(Address recipient, proto::NodeMessage message);
+  // the write starts before Send() returns. `recipient` may be this node. `progress` is updated for
+  // a TLS message only.
+  void Send(Address recipient, proto::NodeMessage message,
+            std::weak_ptr<SendProgress> progress = {});
 
   // For an allocator, on the thread of the io_context. Opens the TLS connections to and from
   // `peer`, so that later messages wait for no handshake. False: the one to `peer` exists, and it

@@ -68,6 +68,7 @@ class ClientConnection final : public Http2Connection {
     socket_.async_connect({&address, sizeof(address), IPPROTO_TCP}, on_connected);
     SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
     SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+    SetSocketOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSocketBytes);
   }
 
   // False after a GOAWAY frame, and when the stream IDs are used up.
@@ -106,10 +107,25 @@ class ClientConnection final : public Http2Connection {
     Flush();
   }
 
+  std::optional<TransferProgress> GetProgress(int32_t stream_id) {
+    const Call* call = FindCall(stream_id);
+    if (call == nullptr || !call->progress) return std::nullopt;
+    const bool is_unread =
+        call->response_body.empty() && IsPeerWindowClosed(socket_.native_handle());
+    return is_unread ? std::nullopt : call->progress;
+  }
+
  private:
   struct Call {
     Call(EncodedCall encoded_call, const Socket::executor_type& executor)
         : request(std::move(encoded_call)), timer(executor) {}
+
+    void RecordProgress(size_t byte_count, size_t message_bytes) {
+      const TimePoint now = Clock::now();
+      progress = {
+          progress ? progress->start_time : now, now,
+          std::min(1.0, static_cast<double>(byte_count) / static_cast<double>(message_bytes))};
+    }
 
     EncodedCall request;
     asio::steady_timer timer;
@@ -118,6 +134,7 @@ class ClientConnection final : public Http2Connection {
     std::string response_body;
     // Without the headers that every response has.
     Metadata trailers;
+    std::optional<TransferProgress> progress;
   };
 
   std::shared_ptr<ClientConnection> GetSelf() {
@@ -165,6 +182,8 @@ class ClientConnection final : public Http2Connection {
     if (call == nullptr) return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
     const std::string& body = call->request.body;
     const size_t byte_count = body.copy(buffer.data(), buffer.size(), call->sent_bytes);
+    // The first frame is written even if the server is silent.
+    if (call->sent_bytes > 0) call->RecordProgress(call->sent_bytes + byte_count, body.size());
     call->sent_bytes += byte_count;
     if (call->sent_bytes == body.size()) flags |= NGHTTP2_DATA_FLAG_EOF;
     return static_cast<ssize_t>(byte_count);
@@ -180,8 +199,14 @@ class ClientConnection final : public Http2Connection {
   void RecordData(int32_t stream_id, std::string_view bytes) override {
     Call* call = FindCall(stream_id);
     if (call == nullptr) return;
+    if (call->response_body.empty()) call->progress.reset();
     call->response_body.append(bytes);
-    if (call->request.on_message) readable_stream_ids_.push_back(stream_id);
+    if (call->request.on_message) {
+      readable_stream_ids_.push_back(stream_id);
+    } else if (call->response_body.size() >= kMessagePrefixBytes) {
+      call->RecordProgress(call->response_body.size(),
+                           kMessagePrefixBytes + DecodeMessageLength(call->response_body));
+    }
   }
 
   // A server may answer before it has read the request, and then stop granting window.
@@ -270,6 +295,11 @@ void CallHandle::Cancel() const {
   if (const auto connection = connection_.lock()) {
     connection->AbortCall(stream_id_, absl::CancelledError("the caller cancelled the call"));
   }
+}
+
+std::optional<TransferProgress> CallHandle::GetProgress() const {
+  const auto connection = connection_.lock();
+  return connection ? connection->GetProgress(stream_id_) : std::nullopt;
 }
 
 Channel::~Channel() {

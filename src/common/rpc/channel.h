@@ -41,6 +41,15 @@ struct ChannelOptions {
 
 class ClientConnection;
 
+// Of a call's request, and then of its response.
+struct TransferProgress {
+  // When the first and the latest bytes of the message were written or read.
+  TimePoint start_time;
+  TimePoint update_time;
+  // Of the message's bytes, from 0 to 1.
+  double fraction = 0;
+};
+
 // Does not keep its call alive.
 class CallHandle {
  public:
@@ -50,6 +59,9 @@ class CallHandle {
 
   // The call ends with CANCELLED, unless it has ended already.
   void Cancel() const;
+  // For a unary call. Absent before the request's second frame or the response's first, while the
+  // server does not read the request, and after the call has ended.
+  std::optional<TransferProgress> GetProgress() const;
 
  private:
   std::weak_ptr<ClientConnection> connection_;

@@ -16,6 +16,9 @@ inline constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
 // Every connection holds a buffer of this size. It fits a handshake message or a usual call.
 inline constexpr size_t kFirstReadBytes = 1536;
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+// Keeps the kernel from buffering megabytes for a peer that does not read, and a TransferProgress
+// close to what has been sent.
+inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
 
 // ---- Clients ----
 
@@ -40,8 +43,6 @@ inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 inline constexpr Duration kMaxHandshakeTimePerTurn = std::chrono::milliseconds(2);
 // Of a check or a shutdown of all connections, in one turn of the event loop.
 inline constexpr size_t kMaxVisitedConnectionsPerTurn = 256;
-// Keeps the kernel from buffering megabytes for each client that does not read.
-inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
 // Such a request is accepted even while its client has no room for larger ones.
 inline constexpr size_t kMaxSmallRequestBytes = 16384;
 // Of one connection. Twice the calls that a tenant may have in progress, and may start in a second.

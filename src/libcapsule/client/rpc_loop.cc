@@ -11,6 +11,7 @@
 #include "base/backoff.h"
 #include "base/release.h"
 #include "base/status.h"
+#include "client/hedge_time.h"
 #include "client_limits/limits.h"
 
 namespace capsule::client {
@@ -210,9 +211,14 @@ void RpcLoop::ScheduleAttempt(const CallPointer& call, Duration delay) {
 Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
   if (!call.last_replica || !call.attempts[*call.last_replica]) return {};
   if (call.is_periodic) return call.last_attempt_time + kBusyHedgeDelay - Clock::now();
-  return std::min(replicas_[*call.last_replica].success_time + kHedgeDelay,
-                  call.last_attempt_time + kBusyHedgeDelay) -
-         Clock::now();
+  TimePoint hedge_time = std::min(replicas_[*call.last_replica].success_time + kHedgeDelay,
+                                  call.last_attempt_time + kBusyHedgeDelay);
+  for (const std::optional<rpc::CallHandle>& attempt : call.attempts) {
+    if (const auto progress = attempt ? attempt->GetProgress() : std::nullopt) {
+      hedge_time = std::max(hedge_time, ComputeHedgeTime(*progress, call.deadline));
+    }
+  }
+  return hedge_time - Clock::now();
 }
 
 std::optional<size_t> RpcLoop::FindLeader(size_t replica, const rpc::Metadata& trailers) const {
