@@ -6,7 +6,7 @@
 
 - A transfer that waits has no value. The origin holds back the reply to one of its parts, and sends `kOriginRetry` when there is room, when the client repeats the part, or at the next
   maintenance. That paces every client, also one with its own event loop, and delays none of its other capsules.
-- A read that finds no room gets a transfer ID all the same. When its turn comes, room is reserved for its client's address and the value's size, and it reads again. So waiting costs one further call of the store.
+- A read that finds no room gets a transfer ID all the same. When its turn comes, room is reserved for its client's address and its [key](bugs/B1305-refetch-keeps-room.md), and it reads again. So waiting costs one further call of the store.
 - Idle transfers are dropped only while others wait and no part at all has arrived for 0.5 s. The head of the queue blocks smaller values, so abandoned transfers always lead to that state.
 - A client whose upload was dropped learns that from its write, and uploads again. An operation starts again at most eight times.
 

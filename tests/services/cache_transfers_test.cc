@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "client_limits/limits.h"
+#include "services/cache_answers.h"
 #include "services/cache_steps.h"
 
 namespace capsule::services {
@@ -72,10 +73,10 @@ class CacheTransfersTest : public testing::Test, public OriginIo {
     } else {
       ++store_read_count_;
       const CacheMiss miss = {.target = forward.target,
+                              .key = {.hash = port},
                               .timing = {now_, kTimeout},
                               .words = {is_first ? 0 : kMissingChunkState}};
-      const Word id = transfers_.AddDownload(miss, value_, now_);
-      Reply(forward.target, std::array<Word, 3>{kOriginLarge, value_.size(), id}, {});
+      answers_.SendAnswer(miss, store_result_, now_);
     }
   }
 
@@ -108,6 +109,17 @@ class CacheTransfersTest : public testing::Test, public OriginIo {
     return now_ - start_time;
   }
 
+  // The store changes to `result` while the reads wait for room.
+  void CheckRefetchesEndWithoutDelay(const StoreResult& result) {
+    store_result_.value = std::string_view(value_).substr(0, kMaxOriginValueBytes - 1000);
+    AddPausedWriters(kMaxValueCount);
+    for (size_t index = 0; index < kMaxValueCount; ++index) AddReader();
+    RunRound();
+    store_result_ = result;
+    EXPECT_LT(RunUntilFinished(AddWriter()), 2s);
+    EXPECT_EQ(store_read_count_, 2 * kMaxValueCount);
+  }
+
   static constexpr std::chrono::milliseconds kTimeout = 60s;
 
   const CachePrograms& programs_ =
@@ -119,7 +131,9 @@ class CacheTransfersTest : public testing::Test, public OriginIo {
   }();
   TimePoint now_{1h};
   TimePoint maintenance_time_;
+  StoreResult store_result_ = {.value = value_};
   CacheTransfers transfers_{*this, 1};
+  CacheAnswers answers_{*this, transfers_};
   std::deque<Caller> callers_;
   uint64_t request_count_ = 0;
   size_t store_read_count_ = 0;
@@ -174,6 +188,22 @@ TEST_F(CacheTransfersTest, SmallerValuesDoNotOvertakeOneThatWaits) {
 TEST_F(CacheTransfersTest, ClientsThatLeaveTheQueueBlockNobody) {
   AddPausedWriters(kMaxValueCount + 300);
   EXPECT_LT(RunUntilFinished(AddWriter()), 2s);
+}
+
+TEST_F(CacheTransfersTest, RefetchOfALargerValueTakesItsRoom) {
+  CheckRefetchesEndWithoutDelay({.value = value_});
+}
+
+TEST_F(CacheTransfersTest, RefetchOfASmallerValueTakesItsRoom) {
+  CheckRefetchesEndWithoutDelay({.value = std::string_view(value_).substr(0, 2000)});
+}
+
+TEST_F(CacheTransfersTest, RefetchOfADeletedKeyReleasesItsRoom) {
+  CheckRefetchesEndWithoutDelay({});
+}
+
+TEST_F(CacheTransfersTest, FailedRefetchReleasesItsRoom) {
+  CheckRefetchesEndWithoutDelay({.status = absl::UnavailableError("the store is down")});
 }
 
 }  // namespace

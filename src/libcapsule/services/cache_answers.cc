@@ -8,6 +8,7 @@ bool CacheAnswers::SendAnswer(const CacheMiss& miss, const StoreResult& result, 
   const std::string_view value = result.value.value_or("");
   if (result.status.ok() && value.size() <= kMaxCapsuleValueBytes) [[likely]] {
     Send(miss, std::array<Word, 1>{result.value ? kOriginOk : kOriginAbsent}, value, now);
+    transfers_.CancelRefetch(miss, now);
     return true;
   }
   return SendOtherAnswer(miss, result, now);
@@ -22,6 +23,7 @@ bool CacheAnswers::SendAnswer(const CacheMiss& miss, const StoreResult& result, 
   } else {
     Send(miss, std::array<Word, 1>{kOriginFailed},
          GetMessage(result.status).substr(0, kMaxErrorBytes), now);
+    transfers_.CancelRefetch(miss, now);
   }
   return result.status.ok();
 }

@@ -5,6 +5,16 @@
 #include "client_limits/limits.h"
 
 namespace capsule::services {
+namespace {
+
+constexpr Word kIdCounterMask = (Word{1} << 48) - 1;
+
+// A part does not name its key, so the high bits of the ID relate it to the key's next read.
+Word MakeDownloadId(const CacheKey& key, Word counter) {
+  return (MixWord(key.hash) & ~kIdCounterMask) | (counter & kIdCounterMask);
+}
+
+}  // namespace
 
 void CacheTransfers::Transfer::Start(State new_state) {
   state = new_state;
@@ -15,32 +25,34 @@ void CacheTransfers::Transfer::Start(State new_state) {
 
 Word CacheTransfers::AddDownload(const CacheMiss& miss, std::string_view value, TimePoint now) {
   // Clients choose the IDs of uploads.
-  while (transfers_.contains(++next_id_)) {
+  while (transfers_.contains(MakeDownloadId(miss.key, ++id_counter_))) {
   }
-  const Word id = next_id_;
-  const bool has_room = ReleaseRefetchRoom(miss, value.size());
-  if (!has_room && (!waiting_ids_.empty() || !MakeRoom(value.size()))) return id;
-  Transfer& transfer =
-      transfers_[id] = {.byte_count = value.size(),
-                        .sequence_number = ++added_count_,
-                        .use_time = now,
-                        .expiry_time = now + kTransferTimeoutCount * miss.timing.timeout,
-                        .value = std::string(value)};
-  byte_count_ += value.size();
-  transfer.Start(has_room ? State::kActive : State::kOffered);
-  may_replace_downloads_ |= !has_room;
+  const Word id = MakeDownloadId(miss.key, id_counter_);
+  // A refetch has waited already, even if the value's size has changed since.
+  const bool has_waited = MayBeRefetch(miss) && ReleaseRefetchRoom(miss);
+  if ((has_waited || waiting_ids_.empty()) && MakeRoom(value.size())) {
+    Transfer& transfer =
+        transfers_[id] = {.byte_count = value.size(),
+                          .sequence_number = ++added_count_,
+                          .use_time = now,
+                          .expiry_time = now + kTransferTimeoutCount * miss.timing.timeout,
+                          .value = std::string(value)};
+    byte_count_ += value.size();
+    transfer.Start(has_waited ? State::kActive : State::kOffered);
+    may_replace_downloads_ |= !has_waited;
+  }
+  if (has_waited) AdmitWaitingTransfers(now);
   return id;
 }
 
-bool CacheTransfers::ReleaseRefetchRoom(const CacheMiss& miss, size_t byte_count) {
-  // Only the switch's words tell a refetch from the client's other reads.
-  if (miss.source == CacheMiss::Source::kSwitch && miss.words[kMissState] != kMissingChunkState) {
+[[gnu::noinline]] bool CacheTransfers::ReleaseRefetchRoom(const CacheMiss& miss) {
+  const Address client = miss.target.client;
+  const auto key = refetch_keys_.lower_bound(MakeRefetchKey(client, MakeDownloadId(miss.key, 0)));
+  if (key == refetch_keys_.end() ||
+      *key > MakeRefetchKey(client, MakeDownloadId(miss.key, kIdCounterMask))) {
     return false;
   }
-  const auto key = refetch_keys_.lower_bound(MakeRefetchKey(miss.target.client, byte_count, 0));
-  if (key == refetch_keys_.end()) return false;
-  const Word id = std::get<3>(*key);
-  if (*key != MakeRefetchKey(miss.target.client, byte_count, id)) return false;
+  const Word id = std::get<Word>(*key);
   ReleaseRoom(id, transfers_.extract(id).mapped());
   return true;
 }
@@ -116,7 +128,7 @@ void CacheTransfers::RequestRefetch(Word id, Transfer& transfer, const ReplyTarg
   if (transfer.state == State::kReserved) {
     transfer.state = State::kRefetching;
     transfer.client = target.client;
-    refetch_keys_.insert(MakeRefetchKey(transfer.client, transfer.byte_count, id));
+    refetch_keys_.insert(MakeRefetchKey(transfer.client, id));
   }
   transfer.expiry_time = std::min(transfer.expiry_time, now + kMaxRefetchDuration);
   io_.SendReply(target, kOriginAborted, "the transfer of the value has expired");
@@ -201,7 +213,7 @@ void CacheTransfers::RemoveTransfers(absl::FunctionRef<bool(const Transfer&)> sh
 void CacheTransfers::ReleaseRoom(Word id, const Transfer& transfer) {
   if (transfer.state != State::kWaiting) byte_count_ -= transfer.byte_count;
   if (transfer.state == State::kRefetching) {
-    refetch_keys_.erase(MakeRefetchKey(transfer.client, transfer.byte_count, id));
+    refetch_keys_.erase(MakeRefetchKey(transfer.client, id));
   }
 }
 

@@ -24,11 +24,17 @@ class CacheTransfers {
  public:
   // `io` must outlive it. `generation` makes the IDs differ from those of the cache's other
   // origins.
-  CacheTransfers(OriginIo& io, Word generation) : io_(io), next_id_(MixWord(generation)) {}
+  CacheTransfers(OriginIo& io, Word generation) : io_(io), id_counter_(MixWord(generation)) {}
 
   // Returns the ID by which the client of `miss` fetches `value`. Without room no copy is kept, and
   // the client's first part waits for room and then makes it read again.
   Word AddDownload(const CacheMiss& miss, std::string_view value, TimePoint now);
+  // For a read whose answer is not a large value: frees the room that is reserved for it, if any.
+  void CancelRefetch(const CacheMiss& miss, TimePoint now) {
+    if (MayBeRefetch(miss) && ReleaseRefetchRoom(miss)) [[unlikely]] {
+      AdmitWaitingTransfers(now);
+    }
+  }
   // Ends a transfer and returns its value, unless a part is missing.
   std::optional<std::string> TakeUpload(Word id);
   // Answers a forward for which IsCachePart is true. Returns false if it is malformed.
@@ -42,7 +48,7 @@ class CacheTransfers {
     kWaiting,
     // No part has arrived since it got room.
     kReserved,
-    // A download whose client reads the value again. The new download takes over its room.
+    // A download whose client reads the key again. The answer to that read ends it.
     kRefetching,
     // A download that may never be requested, as by the caller of SubmitRead.
     kOffered,
@@ -68,14 +74,17 @@ class CacheTransfers {
     std::vector<bool> is_transferred{};
     size_t missing_count = 0;
   };
-  // The client's IP and port, the byte count and the ID.
-  using RefetchKey = std::tuple<uint32_t, uint16_t, size_t, Word>;
+  // The client's IP and port, and the ID.
+  using RefetchKey = std::tuple<uint32_t, uint16_t, Word>;
 
-  static RefetchKey MakeRefetchKey(Address client, size_t byte_count, Word id) {
-    return {client.ip, client.port, byte_count, id};
+  static RefetchKey MakeRefetchKey(Address client, Word id) { return {client.ip, client.port, id}; }
+  // Only the switch's words tell a refetch from the client's other reads of the key.
+  static bool MayBeRefetch(const CacheMiss& miss) {
+    return miss.source != CacheMiss::Source::kSwitch ||
+           miss.words[kMissState] == kMissingChunkState;
   }
-  // Returns false unless the client of `miss` had room for `byte_count`, which is now free.
-  bool ReleaseRefetchRoom(const CacheMiss& miss, size_t byte_count);
+  // Frees the room that is reserved for the client and the key of `miss`, or returns false.
+  bool ReleaseRefetchRoom(const CacheMiss& miss);
   void HoldPart(Transfer& transfer, const ReplyTarget& target);
   void AnswerHeldPart(Transfer& transfer, TimePoint now);
   void RequestRefetch(Word id, Transfer& transfer, const ReplyTarget& target, TimePoint now);
@@ -91,7 +100,7 @@ class CacheTransfers {
   void ReleaseRoom(Word id, const Transfer& transfer);
 
   OriginIo& io_;
-  Word next_id_;
+  Word id_counter_;
   absl::flat_hash_map<Word, Transfer> transfers_;
   // Oldest first. It also has the IDs of transfers that have been removed.
   std::deque<Word> waiting_ids_;
