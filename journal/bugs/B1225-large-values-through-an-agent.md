@@ -7,3 +7,5 @@
 **Cause,** by reading. A reader's released count joins other output after 1 ms and goes alone after 4 ms, even if the writer's ring is full.
 
 **Not built.** The count could leave as soon as half a ring is released. That changes the packets of every busy link, which needs a measurement between machines.
+
+**Test.** `LinkTest.WriterOfAFullRingGetsRoomSoonAfterItsReaderHasEmptiedIt`, an expected failure on a fake clock. After 2 ms the writer has no room, and gets it at once with other output.

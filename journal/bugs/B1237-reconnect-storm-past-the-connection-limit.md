@@ -22,3 +22,4 @@ The later figures are of one run each.
 
 **What remains.** Each client over the limit still costs each replica a handshake about every 5 s, and as many clients have no watch on it. With 2,000 clients the tester measured 524 connections/s, saturated cores, and `lost` after up to 6.5 s.
 A library of release 0.3.0 returns at once.
+This remainder has no expected-failure test: the late notices need saturated cores, and the watch's retry timer runs only on the real clock.

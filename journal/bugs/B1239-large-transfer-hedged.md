@@ -27,3 +27,7 @@ They use the new interfaces, so only the tester's
 script was seen to fail without the fix. A process test would depend on a host that never stalls for 400 ms.
 
 **Cost.** A clock read for each frame of a response or of a large request. A call stays on a slow replica that will finish in time, even if another is faster.
+A tester limited only one replica's path to 2.4 Mbit/s, with a timeout of 60 s. One snapshot of 10 MiB took 33 s, and the others under 1 s (seen once).
+It stayed on that replica until the server's `transfer_timeout` of 30 s cancelled it, because `ComputeHedgeTime` knows only the call's deadline.
+
+**What remains.** At a round trip of 160 ms or more, the transfer is still hedged: [B1335](B1335-transfer-hedged-in-slow-start.md).

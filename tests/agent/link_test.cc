@@ -114,8 +114,8 @@ class LinkTest : public testing::Test {
     link.Receive(*buffer_, [](RecordHeader, std::span<const Word>) { return false; });
   }
 
-  void Exchange() {
-    now_ += std::chrono::milliseconds(5);
+  void Exchange(Duration delay = std::chrono::milliseconds(5)) {
+    now_ += delay;
     tenant_link_->Send(now_);
     Receive(*switch_link_);
     switch_link_->Send(now_);
@@ -203,6 +203,20 @@ TEST_F(LinkTest, StalledReaderFillsOnlyItsOwnLane) {
   EXPECT_EQ(stalled.Read(), stalled.writer.write_count());
   Exchange();
   EXPECT_TRUE(stalled.writer.HasRoom());
+}
+
+// The expected failure of the known issue B1225.
+TEST_F(LinkTest, WriterOfAFullRingGetsRoomSoonAfterItsReaderHasEmptiedIt) {
+  TestLane& lane = AddLane(1);
+  for (int round = 0; round < 100; ++round, lane.Write(SIZE_MAX)) Exchange();
+  ASSERT_FALSE(lane.writer.HasRoom());
+  ASSERT_EQ(lane.Read(), lane.writer.write_count());
+  Exchange(std::chrono::milliseconds(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lane.writer.HasRoom()), "HasRoom");
+  // The link could have sent the released count: it joins other output at the same time.
+  switch_link_->RequestEcho();
+  Exchange(Duration::zero());
+  EXPECT_TRUE(lane.writer.HasRoom());
 }
 
 TEST_F(LinkTest, TenantsShareACongestedLinkEquallyWhateverTheirLaneCounts) {

@@ -1,5 +1,6 @@
 // The client's retries and discovery, against scripted replicas.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <latch>
 
@@ -192,6 +193,32 @@ TEST(HedgeTimeTest, FollowsTheLastBytesOfATransferThatEndsInTime) {
 TEST(HedgeTimeTest, LeavesTimeForAnotherReplicaIfATransferIsTooSlow) {
   EXPECT_EQ(ComputeHedgeOffset(3000, 0.25), std::chrono::milliseconds(2275));
   EXPECT_EQ(ComputeHedgeOffset(9000, 1), std::chrono::milliseconds(7900));
+}
+
+// Transfers 10 MiB at 20 Mbit/s, with a window that starts at ten segments and doubles in each
+// round trip. Returns whether a hedge is due before the last bytes arrive.
+bool IsHedgedAfterSlowStart(int round_trip_ms) {
+  constexpr int kMessageBytes = 10 << 20;
+  constexpr int kBytesPerMs = 2500;
+  int window_bytes = 10 * 1448;
+  bool is_hedged = false;
+  int time_ms = 0;
+  for (int byte_count = window_bytes; byte_count < kMessageBytes; byte_count += window_bytes) {
+    const Duration hedge_offset = ComputeHedgeOffset(time_ms, 1.0 * byte_count / kMessageBytes);
+    time_ms += round_trip_ms;
+    is_hedged |= hedge_offset < std::chrono::milliseconds(time_ms);
+    window_bytes = std::min(2 * window_bytes, kBytesPerMs * round_trip_ms);
+  }
+  // The transfer ends within three quarters of the timeout.
+  EXPECT_LT(time_ms, 7500);
+  return is_hedged;
+}
+
+// The expected failure of the known issue B1335.
+TEST(HedgeTimeTest, WaitsForATransferThatEndsInTimeAfterSlowStart) {
+  EXPECT_FALSE(IsHedgedAfterSlowStart(120));
+  const bool is_hedged = IsHedgedAfterSlowStart(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hedged), "is_hedged");
 }
 
 }  // namespace
