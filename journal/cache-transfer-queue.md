@@ -26,3 +26,5 @@
 | 200 | Not run | None fails: 14 s |
 
 **Cost.** Each time that abandoned transfers fill the origin, the others wait for 0.5 to 0.8 s. A client of release 0.3.0 does not know `kOriginRetry`, so it fails as before, with another error.
+
+The limit of 256 waiting reads is gone, so more reads call the store twice: a C client's 10,000 reads of 200 KB make 19,996 store reads instead of 10,670.

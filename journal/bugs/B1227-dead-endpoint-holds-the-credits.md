@@ -28,6 +28,7 @@ A queue answers its oldest capsules first, so it never meets that condition. Whi
 
 **Costs.** One more comparison for each reply; not timed. No run between machines was made. Capsules that the network has lost for good can also cause a detection, as can a slow endpoint beside a fast one until its first reply.
 A starved link is then recognized a timeout after the last reply, instead of a path timeout.
+The fix caused [B1306](B1306-B1307-slow-endpoint-beside-a-fast-one.md): a slow endpoint beside a fast one is flooded after a stall of 100 ms at the start of a burst.
 
 **Open.** The detection needs a reply to a later capsule, and so a free credit.
 
@@ -38,3 +39,7 @@ A starved link is then recognized a timeout after the last reply, instead of a p
 
 The helper of `PauseOfASlowEndpointDoesNotFloodIt` gave every reply a round trip of 5 ms while 64 older capsules waited, which is the pattern of a dead endpoint. Its replies now belong to the burst.
 The expected durations are the same, and the test still fails if `kSilentDrainCount` is 0.
+
+**Second reading.** A tester who did not write that helper, `MeasureToleratedSilence`, read it and found it as strict: it still expects exactly 500 ms and 50 ms.
+The old input is impossible for an endpoint that answers in order. It is possible for an overloaded cache origin, which answers the newest first, and that case is no longer covered.
+In four overloads of a real origin, about as many reads failed before and after the fix.

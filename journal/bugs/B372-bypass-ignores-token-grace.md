@@ -26,6 +26,10 @@ The probes of a process whose endpoint accepts the allocation now have a hint bi
 The tests are `ProbeOfItsProcessMakesAnEndpointKnown`, `ProbesTellTheSwitchOfAnEndpoint` and `test_origin_with_a_replaced_token_accepts_a_bypass_after_a_move`.
 The former version of that test silenced the switch at once, so it raced with the first probe. It now lets only the origin reach the switch until a bypass succeeds.
 
+**Second reading.** A tester who did not write that replacement found the two tests together as strict as the former one. The passing test keeps the final check, but is weaker by itself,
+because the origin may first reach the new switch for up to 30 s. It still sends the origin no forward, so only the hint can pass it.
+The immediate case is now the strict expected failure below. In each of three runs, the first passed and the second failed as expected.
+
 **Still open.** No probe of the endpoint's process reaches the new switch before that falls silent. A move could carry the fact to the new switch, but a new epoch could not.
 `test_origin_that_was_paused_in_a_move_and_a_rotation_accepts_a_bypass` is the expected failure.
 

@@ -1,4 +1,4 @@
-// B1227: the credits of an allocation of which one endpoint is dead, with a simulated clock.
+// The credits of an allocation of which one endpoint is dead or slow, with a simulated clock.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -29,11 +29,14 @@ class SimulatedSender {
     return refused_count;
   }
 
+  // Delays the endpoint with `service_duration`.
+  void StallEndpoint(Duration duration) { service_end_time_ = now_ + duration; }
   void EndInterval() { credits_.Update(GetUsage(), now_); }
   void RecordOverdueCapsule() { credits_.RecordOverdueCapsule(GetUsage(), now_); }
 
   const Credits& credits() const { return credits_; }
   uint32_t detected_step_count() const { return detected_step_count_; }
+  uint32_t timeout_count() const { return timeout_count_; }
 
   PathDelay path_delay;
   Duration round_trip = 200us;
@@ -80,6 +83,7 @@ class SimulatedSender {
   void Poll() {
     while (!send_times_.empty() && send_times_.begin()->first <= now_) {
       const Duration age = now_ - send_times_.begin()->second;
+      timeout_count_ += age >= kTimeout;
       if (age < kTimeout) {
         credits_.RecordReply(Credits::Source::kEndpoint, age, kStep);
         if (now_ >= credits_.GetIntervalEnd()) credits_.Update(GetUsage(), now_);
@@ -99,6 +103,7 @@ class SimulatedSender {
   TimePoint service_end_time_;
   uint32_t held_count_ = 0;
   uint32_t detected_step_count_ = 0;
+  uint32_t timeout_count_ = 0;
   double offered_count_ = 0;
   std::mt19937 random_{1};
 };
@@ -191,6 +196,33 @@ TEST(SilentEndpointTest, SlowEndpointBesideAFastOneIsNotSilent) {
     sender.Run(3s, 4000);
     EXPECT_EQ(sender.detected_step_count(), step_count) << other_round_trip;
   }
+}
+
+// Sends one burst with about 500 forwards for an endpoint that needs 5 ms for each. `fast_share` of
+// the burst is for an endpoint without a queue.
+uint32_t CountBurstTimeouts(double fast_share, Duration stall_duration) {
+  SimulatedSender sender;
+  sender.service_duration = 5ms;
+  sender.other_share = fast_share;
+  sender.other_round_trip = 200us;
+  sender.StallEndpoint(stall_duration);
+  EXPECT_EQ(sender.Run(kStep, 500 / (1 - fast_share) * (1s / kStep)), 0);
+  sender.Run(5s, 0);
+  return sender.timeout_count();
+}
+
+// The expected failure of the known issue B1306.
+TEST(SilentEndpointTest, StallOfASlowEndpointBesideAFastOneTimesOutNoForward) {
+  EXPECT_EQ(CountBurstTimeouts(0.125, 0ms), 0);
+  const uint32_t timeout_count = CountBurstTimeouts(0.125, 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
+}
+
+// The expected failure of the known issue B1307.
+TEST(SilentEndpointTest, RepliesOfAFastEndpointDoNotFloodASlowOne) {
+  EXPECT_EQ(CountBurstTimeouts(0.05, 0ms), 0);
+  const uint32_t timeout_count = CountBurstTimeouts(0.5, 0ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
 }  // namespace
