@@ -10,4 +10,4 @@
 For B1205, searching again when the member's change ends was rejected: it fails if the relocated allocation is always busy too.
 For B1206, deleting each shard when its change ends was rejected, because a part of the set would be visible for longer.
 
-**Tests.** `MoveGroupTest.AnAlwaysBusy*`, `ShardTest.ADeletionPrecedesTheLaterChangesOfBusyShards`, and the tester's scripts.
+**Tests.** `BusyMemberTest.AnAlwaysBusy*`, `ShardTest.ADeletionPrecedesTheLaterChangesOfBusyShards`, and the tester's scripts.

@@ -14,7 +14,7 @@ capsule_add_test(allocator_test
           lease_end_test.cc grantor_sets_test.cc fleet_query_test.cc shard_test.cc
           command_relay_test.cc committed_plan_test.cc consolidator_test.cc elastic_test.cc
           room_churn_test.cc room_plan_test.cc switch_choice_test.cc switch_session_test.cc
-          large_configure_test.cc large_move_group_test.cc
+          large_configure_test.cc large_move_group_test.cc busy_member_test.cc
   DEPENDS capsule_allocator_test_support)
 
 # Too slow for the sanitizers, under which the simulator runs the same jobs.

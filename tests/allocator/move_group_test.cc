@@ -282,55 +282,6 @@ TEST(MoveGroupTest, ADrainMovesAGroupOfWhichAMemberIsAlwaysBusy) {
   for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
 }
 
-// Keeps the allocation busy for over a second.
-std::vector<std::shared_ptr<Call>> SubmitRotations(TestFleet& fleet,
-                                                   const proto::Allocation& allocation) {
-  std::vector<std::shared_ptr<Call>> calls;
-  while (calls.size() < 500) {
-    proto::LedgerRequest request = MakeUpdate(allocation);
-    request.mutable_update()->set_rotate_token(true);
-    calls.push_back(fleet.Submit(request));
-  }
-  return calls;
-}
-
-TEST(MoveGroupTest, AnAlwaysBusyPeerVacatesItsRackForAnAlwaysBusyMember) {
-  RunningFleet fleet({.switches_per_cell = 3});
-  std::vector<proto::Allocation> members;
-  for (const SwitchId switch_id : {1, 2}) {
-    proto::LedgerRequest request = MakeCreate(100);
-    proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
-    racks.set_anti_affinity_group("group");
-    for (uint32_t rack = 0; rack <= switch_id; ++rack) racks.add_allowed_racks(rack);
-    const proto::Allocation created = fleet.RunChange(request).allocation();
-    members.push_back(fleet.RunChange(MakeMove(created, switch_id)).allocation());
-  }
-  const auto member_calls = SubmitRotations(fleet, members[0]);
-  fleet.Step();
-  const auto peer_calls = SubmitRotations(fleet, members[1]);
-
-  fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1));
-
-  fleet.RunFor(milliseconds(300));
-  EXPECT_EQ(fleet.Get(members[0]).switch_id(), 2);
-  EXPECT_FALSE(peer_calls.back()->response.has_value());
-  for (const auto& call : peer_calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
-  for (const auto& call : member_calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
-}
-
-TEST(MoveGroupTest, AnAlwaysBusyMemberMovesToARackWithRoomForALostOne) {
-  GroupFleet fleet({.switches_per_cell = 4, .switches_per_rack = 2}, {1, 2});
-  fleet.RunChange(MakeResize(fleet.members[0], {kStageCount * kStageWords * 3 / 5}));
-  fleet.CreateInRack(0, kStageWords * 3 / 5, kStageCount);
-  const auto calls = SubmitRotations(fleet, fleet.members[1]);
-
-  fleet.KillSupervisedSwitch(1);
-
-  EXPECT_EQ(fleet.WaitUntilServing(fleet.members[0], 2).rack(), 1);
-  EXPECT_FALSE(calls.back()->response.has_value());
-  for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
-}
-
 TEST(MoveGroupTest, AGroupWhoseSwitchesFailInTurnGetsARackWithRoomForAllMembers) {
   for (const int gap_ms : {350, 850}) {
     RunningFleet fleet({.switches_per_rack = 2});
@@ -382,6 +333,29 @@ TEST(MoveGroupTest, NoGrowthOrCreateChoosesTheRackOfALostGroup) {
         << is_create;
 
     for (const proto::Allocation& member : members) fleet.WaitUntilServing(member, 2);
+  }
+}
+
+TEST(MoveGroupTest, AQueueTimeoutHoldsInALostGroupThatFitsNoRack) {
+  for (const auto& [is_create, member_count] : {std::pair(false, 2), {true, 2}, {true, 1}}) {
+    GroupFleet fleet({.switches_per_cell = 3}, std::vector<SwitchId>(member_count, 1));
+    for (const SwitchId id : {2, 3}) fleet.CreateOn(id, kStageWords, kStageCount);
+    fleet.KillSupervisedSwitch(1);
+    fleet.RunFor(seconds(3));
+    proto::LedgerRequest request =
+        is_create ? MakeCreate(1) : MakeResize(fleet.members[0], {kStageWords});
+    if (is_create) {
+      request.mutable_create()->mutable_spec()->mutable_racks()->set_affinity_group("group");
+      request.mutable_create()->set_queue_timeout_ms(200);
+    } else {
+      request.mutable_resize()->set_queue_timeout_ms(200);
+    }
+
+    const auto call = fleet.Submit(request);
+    fleet.RunFor(milliseconds(400));
+
+    ASSERT_TRUE(call->response.has_value()) << is_create << member_count;
+    EXPECT_THAT(GetStatus(*call->response).message(), testing::HasSubstr("queue timeout expired"));
   }
 }
 

@@ -45,11 +45,13 @@ AttemptResult WaitForClock(const Context& context, const Record& record) {
 // The first member to get a switch decides the rack of a lost affinity group, and only the
 // Relocator plans for all members. Absent if `change` may place `record`.
 std::optional<AttemptResult> WaitForRackChoice(const Context& context, const LedgerState& state,
+                                               const BlockedGroups& blocked_groups,
                                                PendingChange& change, const Record& record) {
   // It covers the fencing of the members' former switches.
   constexpr Duration kRackChoiceTimeout = std::chrono::seconds(2);
   constexpr Duration kRackChoiceCheckInterval = std::chrono::milliseconds(50);
-  if (change.plan || !IsAffinityGroupLost(state, record)) return std::nullopt;
+  if (change.plan || !IsAffinityGroupLost(state, record) || blocked_groups.Contains(record))
+    return std::nullopt;
   if (!change.rack_choice_deadline) change.rack_choice_deadline = context.now + kRackChoiceTimeout;
   if (context.now >= *change.rack_choice_deadline) return std::nullopt;
   AttemptResult result = WaitFor(change.request.has_create() ? kRetryTimeOnlyId : record.id());
@@ -119,7 +121,8 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::PlaceShards(PendingChange& change, const Record& record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  if (auto wait = WaitForRackChoice(context_, state_, change, record)) return *std::move(wait);
+  if (auto wait = WaitForRackChoice(context_, state_, blocked_groups_, change, record))
+    return *std::move(wait);
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
                            MakeDemand(change, record, record.spec().tables()));
   absl::StatusOr<std::vector<placement::Plan>> plans = PlanShards(state_.memory(), record, demand);
@@ -344,7 +347,8 @@ AttemptResult ChangeHandler::Update(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   CAPSULE_RETURN_IF_ERROR(CheckNotRecovering());
-  if (auto wait = WaitForRackChoice(context_, state_, change, record)) return *std::move(wait);
+  if (auto wait = WaitForRackChoice(context_, state_, blocked_groups_, change, record))
+    return *std::move(wait);
   CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
                            MakeDemand(change, record, record.spec().tables()));
   auto plan = placement::PlanCreate(state_.memory(), demand);

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "scheduling/blocked_groups.h"
 #include "scheduling/placer.h"
 #include "scheduling/room_maker.h"
 
@@ -23,6 +24,7 @@ class ChangeHandler {
   bool CanResizeInPlace(const PendingChange& change) const;
 
   RoomMaker& room_maker() { return room_maker_; }
+  BlockedGroups& blocked_groups() { return blocked_groups_; }
 
  private:
   // These take the idle record, with the operation of `change` already in it.
@@ -60,6 +62,7 @@ class ChangeHandler {
   LedgerState& state_;
   RequestLog& requests_;
   RoomMaker room_maker_;
+  BlockedGroups blocked_groups_{state_};
   const absl::flat_hash_set<Address> fleet_addresses_{context_.options.fleet_addresses.begin(),
                                                       context_.options.fleet_addresses.end()};
 };

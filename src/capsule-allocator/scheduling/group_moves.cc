@@ -343,7 +343,9 @@ RecordPointer MovePeer(LedgerState& state, const Record& record, GroupAction act
       if (!peer ||
           !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack(), action))
         continue;
-      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack(), action)) return peer;
+      // The search passes a busy peer that fits no other rack, like an idle one.
+      if (IsChangingRack(*peer) || MoveToOneRack(state, *peer, peer->primary().rack(), action))
+        return peer;
       chain.push_back(std::exchange(peer, nullptr));
     }
   }

@@ -101,7 +101,7 @@ void Relocator::PlaceLostAllocations() {
     return;
   // The serving member of an affinity group has no reservation in the rack that its lost members
   // wait for, so it moves before a request can take the room of a returning switch.
-  blocked_affinity_groups_.clear();
+  blocked_groups_.Clear();
   MoveGroupsToReservedRacks(state_);
 }
 
@@ -116,17 +116,15 @@ void Relocator::RetryLostAllocations() {
 }
 
 bool Relocator::MoveWholeGroup(const Record& record) {
-  const std::tuple group(record.tenant().id(), record.spec().racks().affinity_group(),
-                         IsAffinityGroupLost(state_, record));
   // Each member of a large group would otherwise plan for all of them.
-  if (blocked_affinity_groups_.contains(group)) return false;
+  if (blocked_groups_.Contains(record)) return false;
   const AllocationIdSet& unplaced_ids = state_.allocations().unplaced_ids();
   const size_t unplaced_count = unplaced_ids.size();
   const uint64_t start_count = context_.work.count();
   std::optional<DeferredPlans> plans = MoveAffinityGroup(state_, record);
   tick_work_.cost += kGroupWorkCost * (context_.work.count() - start_count);
   if (!plans) {
-    blocked_affinity_groups_.insert(group);
+    blocked_groups_.Insert(record);
     return false;
   }
   // PlaceLostAllocations counts `record`.

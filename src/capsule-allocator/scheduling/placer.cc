@@ -11,11 +11,6 @@ namespace {
 
 using GroupKind = AllocationIndex::GroupKind;
 
-bool IsChangingRack(const Record& record) {
-  return record.move().has_destination() &&
-         record.move().destination().rack() != record.primary().rack();
-}
-
 // The rack that `record` must respect for a lost `member` of its group. A create also leaves a
 // member that fits nowhere else the rack of a switch that may return.
 std::optional<uint32_t> FindRackOfLostMember(const LedgerState& state, const Record& record,
@@ -123,6 +118,11 @@ absl::StatusOr<placement::Demand> MakeDemand(const LedgerState& state, const Rec
   placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
   CAPSULE_RETURN_IF_ERROR(ApplyAffinity(state, record, demand.racks));
   return demand;
+}
+
+bool IsChangingRack(const Record& record) {
+  return record.move().has_destination() &&
+         record.move().destination().rack() != record.primary().rack();
 }
 
 bool AcceptsPlacements(const LedgerState& state, SwitchId switch_id) {

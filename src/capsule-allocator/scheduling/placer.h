@@ -22,6 +22,9 @@ placement::Demand MakeDemandWithoutAffinity(const LedgerState& state, const Reco
 
 bool AcceptsPlacements(const LedgerState& state, SwitchId switch_id);
 
+// Whether a move of `record` to another rack is in progress.
+bool IsChangingRack(const Record& record);
+
 // Drained switches do not count, because their return makes no room.
 bool IsSwitchDown(const LedgerState& state, SwitchId switch_id);
 bool IsAnySwitchDown(const LedgerState& state);

@@ -62,7 +62,7 @@ void Relocator::Tick() {
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
   state_.switch_failures().UpdateMarks(context_.GetSteadyTimeMs());
-  blocked_affinity_groups_.clear();
+  blocked_groups_.Clear();
   if (state_.allocations().unplaced_ids().empty()) replacement_switch_ids_.clear();
   if (priority_ids_.empty() || state_.allocations().unplaced_ids().empty()) deferred_plans_.clear();
 }
@@ -162,6 +162,8 @@ void Relocator::Relocate(AllocationId id) {
   const absl::Status refusal =
       demand.ok() ? RelocateToFreeMemory(*record, *demand) : demand.status();
   if (refusal.ok()) return;
+  if (!record->has_primary() && GetAffinityGroup(state_, *record).size() == 1)
+    blocked_groups_.InsertAsLost(*record);
   if (!demand.ok()) plans_.Erase(id);
   if (demand.ok() && AdvancePlan(*record, *demand)) return;
   if (record->has_operation()) {

@@ -15,7 +15,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "request_handling/request_log.h"
@@ -34,7 +33,8 @@ class Relocator {
         state_(state),
         requests_(requests),
         group_mover_(context, state, scheduler),
-        member_holds_(context, scheduler) {}
+        member_holds_(context, scheduler),
+        blocked_groups_(scheduler.blocked_groups()) {}
 
   // Starts a bounded number of steps.
   void Tick();
@@ -133,6 +133,8 @@ class Relocator {
   RequestLog& requests_;
   GroupMover group_mover_;
   MemberHolds member_holds_;
+  // Since the last cleanup.
+  BlockedGroups& blocked_groups_;
   AllocationId lost_cursor_ = 0;
   std::optional<Pass> pass_;
   // When a pass was last interrupted. Requests wait for a run of them only until the deadline.
@@ -165,9 +167,6 @@ class Relocator {
   WorkSlice slice_{context_.options, context_.work};
   // A drain must not use up `slice_`, or the search for its allocation would never start.
   WorkSlice drain_slice_{context_.options, context_.work};
-  // Those that no rack had room for since the last cleanup, by tenant ID, name and
-  // IsAffinityGroupLost: a group that loses its last switch can choose among all racks again.
-  std::set<std::tuple<uint32_t, std::string, bool>> blocked_affinity_groups_;
   // What is left of this tick's work.
   size_t step_budget_ = 0;
   // By then a new leader has heard every healthy switch.

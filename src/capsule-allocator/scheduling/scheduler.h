@@ -65,6 +65,7 @@ class Scheduler {
 
   RoomMaker& room_maker() { return handler_.room_maker(); }
   CommittedPlans& committed_plans() { return room_maker().committed_plans(); }
+  BlockedGroups& blocked_groups() { return handler_.blocked_groups(); }
   size_t queued_count() const { return queue_.size(); }
 
  private:
