@@ -110,6 +110,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The origin as a state machine, with concurrent store calls](cache-origin-core.md)
 - [One origin generation in the allocation's record](cache-origin-generation.md)
 - [Letting the origin choose a key's row](cache-seeds.md)
+- [Large values wait for room at the origin](cache-transfer-queue.md)
 - [Cache admission](cache-admission.md)
 - [Estimating a cache's hit ratio at other sizes](cache-hit-ratios.md)
 - [Replacing a cache origin without a time limit](cache-takeover.md)

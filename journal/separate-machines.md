@@ -200,3 +200,14 @@ At 0.48 M/s afterwards, 99.8% were verified at a p50 of 8 ms. The p99 over those
 ### After the last fixes
 
 **The question for a cluster.** The fix of B1227 changes the credits of every allocation that forwards, and B1300's changes the set-up of lanes. Does the main job between machines lose anything by them?
+
+It does not. Three runs of 8c45c949 alternated with a23d0f5f on new hosts, whose median switch host had 4 to 14% steal, and whose allocators had 4 vCPUs. No answer was wrong, and both verified 100.00% up to 7.2 M/s.
+
+| At 14.4 M/s | Verified, M/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 8c45c949 | 14.30, 14.36, 14.40 | 15, 14, 12 | 376, 229, 135 |
+| a23d0f5f | 14.36, 14.39, 14.31 | 13, 13, 18 | 247, 133, 386 |
+| Bare links at 66 MB/s | | 2.7, 3.1, 2.2 | 96, 53, 103 |
+
+On these hosts the p99 is 1.3 to 4.3 times a bare round trip's, and the p50 about twice the limit of 6 to 8 ms. One run of 8c45c949 from a cold start verified 14.2, 18.6, 32.3 and 37.9 M/s of the same four rates as above.
+These generators were slower, and did not send a third of the last.
