@@ -124,7 +124,7 @@ Each entry has the problem, the options with their measurements, and the choice.
 - [The deterministic simulator](simulator.md)
 - [The history checker, and what it found](history-checker.md)
 - [Why the history check missed lost writes, and what it checks now](history-gaps.md)
-- [The independent check of the promises](independent-check.md)
+- [The independent check of the promises](independent-check.md), and [its repetition after the last fixes](independent-check.md#the-check-after-the-last-fixes)
 - [Checking every answer at 14 M capsules/s](benchmark-checks.md)
 - [The generator's own cost, and its default cores](generator-cost.md)
 - [The generator's cost for each capsule](client-working-set.md)

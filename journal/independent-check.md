@@ -78,3 +78,91 @@ After the last fix, an author ran the unchanged scenarios and checkers on `a811a
 - Four rules were wrong, and were corrected after reading the records. One took a later notice for the first. One ignored that each replaced token has its own deadline.
   One forbade the documented `UNKNOWN` for a repeated clear of a deleted allocation. One required a notice within 2 s of two allocator faults, which led to B691.
 - One scenario offered a slow store more than its capacity outside the overload. Its base rate was lowered.
+
+## The check after the last fixes
+
+A tester who wrote none of the product repeated the check on `0ff5e582`, with other scenarios and checkers than those above.
+
+**No acknowledged allocation or write was lost without a notice, and no answer was wrong. Not every promise held:** 96 of 106 runs passed, and 10 reported something.
+The 47 runs of the general history checker recorded 12,077,660 capsules, 120,681 control calls, 9,789 crash notices and 981 faults, over lanes, agents and UDP.
+The finds came too late for a change of the product, so no fix was tried.
+
+| Find | Promise | Evidence | Outcome |
+|---|---|---|---|
+| [B1328](bugs/B1328-notice-waits-for-move-destination.md): a loss notice takes 2.4 to 2.6 s | P5 | Seed 73005, and 2 of 2 by a script | Open |
+| [B1326](bugs/B1326-refused-sharded-create-has-served.md): shards of a refused create have served | Such a record is "deleted without having served" | Seeds 71003 and 74000, and 2 of 2 by a script | Open |
+| [B1327](bugs/B1327-slow-failover-after-healed-partition.md): a failover takes 1.7 s | Under 1 s | Seed 71003. Not reproduced in 40 tries | Open |
+| [B1329](bugs/B1329-late-capsule-timeout.md): a capsule times out after 4.3 s | At most twice `timeout`, here 2 s | Seed 73008. Not reproduced in one try | Open |
+| [B1325](bugs/B1325-hedge-delay-documented-differently.md): a memory command takes 4 s | The checker's 1.2 s for a call | Seed 71002, and one run of a script | The manual is corrected |
+
+### The other reports
+
+| Seed | Report | Cause |
+|---|---|---|
+| 72003, 73010 | A move took 1.32 and 1.37 s | It waited behind other moves of its allocation. Each took about 0.65 s while a switch was down, probably for the lease of a former switch |
+| 71001 | A clear took 1.47 s | A leader and a switch lost power. It waited behind a move, and then for 1 s more, which was not traced |
+| 71003 | A memory command took 2.0 s | Its allocation was lost and waited for room, which has no deadline |
+| 71003 | Two memory commands took 1.4 and 1.9 s | One allocator received nothing and a switch was down. Not traced, so a regression by `02d28bb7` is not excluded |
+| 73020 | A snapshot of epoch 2 took 16.6 s, and succeeded | The fleet was 100% full, so it probably waited for room. Not confirmed: that script keeps no record |
+| 71032 | After `decr`, memcached gave `"8 "` and the front end `"8"` | memcached's protocol leaves that padding unspecified. It did not repeat with the same seed, and plain memcached did not give the unpadded form in one try |
+
+### The 106 runs
+
+Each had 25 to 60 s of faults, on 2 to 4 cores with at most 3% steal. No failed run was replaced. Trial runs on earlier commits do not count.
+
+| Scenario | Faults | Requests of all runs | Passed |
+|---|---|---|---|
+| `lossy` | every kind, with loss, delay and duplicates | 1,014,913 capsules | 4 of 4 |
+| `concurrent` | every kind, three at once | 1,391,772 capsules | 3 of 5 (reported: 73005, 74000) |
+| `all_faults` | every kind, one at a time | 1,422,444 capsules | 6 of 6 |
+| `harmless` | one allocator + client or agent + short pause or drain | 614,927 capsules | 2 of 3 (reported: 71002) |
+| `groups_queues_ttls` | switch + allocator faults; tight fleet, many groups, shards, TTLs, queues | 935,742 capsules | 2 of 4 (reported: 71003, 72003) |
+| `crashes` | switch, rack and leader crashes, faults within moves | 458,487 capsules | 3 of 4 (reported: 71001) |
+| `switches` | 24 switch kinds | 433,718 capsules | 2 of 2 |
+| `allocators` | 24 allocator kinds | 433,189 capsules | 2 of 2 |
+| `cells` | every kind; 12 switches, 3 cells, 5 allocators | 434,525 capsules | 2 of 2 |
+| `staggered_pauses` | many pauses under 1 s, failovers | 470,048 capsules | 1 of 2 (reported: 73010) |
+| `clients` | agents, clients and moves; 5 times the rate | 2,115,830 capsules | 2 of 3 (reported: 73008) |
+| `no_faults` | none (control) | 424,733 capsules | 2 of 2 |
+| `external_etcd` | etcd kills and pauses, crashes | 470,155 capsules | 2 of 2 |
+| `rollback` | restore or old disks, then recover | 476,690 capsules | 2 of 2 |
+| `disks_removals` | full, empty and old disks; forced removals | 466,638 capsules | 2 of 2 |
+| `upgrade` | restarts from 0.3.0 | 513,849 capsules | 2 of 2 |
+| `ledger` | 1 to 3 node faults at once | 4,282 counted calls | 2 of 2 |
+| `leader_faults` | 9 leader faults, each with a switch's power loss | 18 faults | 2 of 2 |
+| `bypass_udp` | endpoint and switch restart, pause; loss | 130,975 endpoint replies | 2 of 2 |
+| `bypass_agent` | the same, and agent kills | 226,358 endpoint replies | 3 of 3 |
+| `cache` | origin, switch and allocator faults; resize, move, clear | 203,351 operations | 4 of 4 |
+| `group_drains` | drains with crash, pause, cut, failover | Not totalled | 2 of 2 |
+| `queues` | failovers, switch faults, drains; 16 full switches | 5,075 granted creates | 4 of 4 |
+| `lanes_pauses` | switch and tenant pauses | 29,945,809 replies | 2 of 2 |
+| `tenant_restores` | restores and recoveries | Not totalled | 2 of 2 |
+| `lanes` | switch kill, pause, partition; tenant pause | 56,031,759 replies | 4 of 4 |
+| `agents` | agent kill, stop, pause; TCP block, reset; moves | 28,473,277 replies | 4 of 4 |
+| `tokens_ttls` | 10 kinds, with quorum loss | 251 creates | 4 of 4 |
+| `memcached_compare` | those of `memcached`; answers compared with plain memcached | 78,466 requests | 1 of 2 (reported: 71032) |
+| `memory` | drain, crash, failover, pause; full fleet | 1,359 final allocations | 2 of 3 (reported: 73020) |
+| `held_ttl_reports` | TCP of two switches stops | Not totalled | 2 of 2 |
+| `cache_shards_udp` | 3 shards on UDP; silence, takeover, loss, switch faults | 49,736 operations | 3 of 3 |
+| `memcached` | switch kill, pause; front end restart; resize, move, delete | 2,237,739 requests | 4 of 4 |
+| `proxy` | proxy, server, switch and allocator faults | 69,786 datagrams | 4 of 4 |
+| `balancer` | resize, move, clear, loss, allocator kill | 1,027,330 packets | 3 of 3 |
+| `heavy_hitters` | resize, move, loss, switch pause, allocator faults | 57,716,143 of acknowledged weight | 3 of 3 |
+
+### Limits of the checkers
+
+- A passing history was falsified in 27 ways, and all were reported in each of 4 records. The cache checker reported 4 of 4 falsifications in each of 7 records. The other checkers were not tested in this way.
+- The history checker allows 1.2 s for a call, 3.2 s for a capsule whose promise is 2 s, and 2.03 s for a notice. It excuses time limits during a stall of the host or without a quorum,
+  and every failed capsule of an allocation whose TTL later ends. The `ledger` scenario only logs late notices, and logged none.
+- After a rollback, only the rules that survive one apply. `rollback` passes two overrides to `capsule recover`, so it does not test that command's refusals.
+
+### What was not checked
+
+- P4's 1 ms, rates and floods, and any fleet above 16 switches.
+- Real disks, because the history fleets use tmpfs, and separate machines, NAT and DPDK.
+- Security, apart from the rotation of tokens.
+- The C, Go and asyncio clients, and several rules of the client library, programs, placement, overload, the store, cells, elastic allocations and shards.
+- Hit ratios and error bounds, monitoring, packaging and most operator tools.
+- The order of queued requests and the times of bypasses. Their answers were checked.
+
+Leads that remain: B1327 under real load, B1329 on release 0.3.0, the two untraced memory commands, and B1328 with a destination that is paused or loses power.

@@ -84,5 +84,70 @@ TEST(KnownIssueTest, AResizeShiftsALargeTableOverItsOwnBlocks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "shrink first");
 }
 
+// Switch 1 loses power, and a move of its allocation to switch 2 starts before the failure is
+// declared. Returns the time from the power loss until watchers see the next epoch.
+int64_t MeasureLossNoticeDelayMs(bool isolates_destination) {
+  RunningFleet fleet({.switches_per_cell = 8});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.RunFor(seconds(6));
+  const TimePoint crash_time = fleet.now();
+  fleet.KillSwitch(1);
+  fleet.RunFor(milliseconds(800));
+  fleet.Submit(MakeMove(allocation, 2));
+  fleet.RunFor(milliseconds(300));
+  EXPECT_EQ(fleet.Get(allocation).move_destination_switch_id(), 2);
+  fleet.GetSwitch(2).is_isolated = isolates_destination;
+
+  EXPECT_TRUE(fleet.RunUntil(
+      [&] { return fleet.watched_allocations[allocation.id()].epoch() > allocation.epoch(); }));
+  return (fleet.now() - crash_time) / milliseconds(1);
+}
+
+// B1328.
+TEST(KnownIssueTest, ALossNoticeIsTimelyIfTheDestinationOfAMoveIsIsolated) {
+  constexpr int64_t kMaxNoticeDelayMs = 2000;
+  ASSERT_LE(MeasureLossNoticeDelayMs(/*isolates_destination=*/false), kMaxNoticeDelayMs);
+
+  const int64_t delay_ms = MeasureLossNoticeDelayMs(/*isolates_destination=*/true);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ms, kMaxNoticeDelayMs), "delay_ms");
+}
+
+struct ShardedCreateOutcome {
+  StatusCode code = StatusCode::kUnknown;
+  uint32_t acknowledged_write_count = 0;
+};
+
+// Creates 3 shards on 3 switches. After 500 ms, sends a capsule to each shard that is listed.
+ShardedCreateOutcome WriteToShardsDuringCreate(bool kills_switch) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  if (kills_switch) fleet.KillSwitch(3);
+  proto::LedgerRequest create = MakeCreate(100);
+  create.mutable_create()->mutable_spec()->set_shard_count(3);
+  const auto call = fleet.Submit(create);
+  fleet.RunFor(milliseconds(500));
+
+  ShardedCreateOutcome outcome;
+  const proto::AllocationList list = fleet.List();
+  for (const proto::Allocation& shard : list.allocations()) {
+    if (fleet.Increment(shard)) ++outcome.acknowledged_write_count;
+  }
+  outcome.code = GetStatus(fleet.Wait(call)).code();
+  return outcome;
+}
+
+// B1326.
+TEST(KnownIssueTest, NoShardOfARefusedCreateHasServed) {
+  const ShardedCreateOutcome control = WriteToShardsDuringCreate(/*kills_switch=*/false);
+  ASSERT_EQ(control.code, StatusCode::kOk);
+  ASSERT_EQ(control.acknowledged_write_count, 3);
+
+  const ShardedCreateOutcome outcome = WriteToShardsDuringCreate(/*kills_switch=*/true);
+
+  ASSERT_EQ(outcome.code, StatusCode::kResourceExhausted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.acknowledged_write_count, 0),
+                          "acknowledged_write_count");
+}
+
 }  // namespace
 }  // namespace capsule::allocator
