@@ -1,8 +1,35 @@
 # The figures of the releases
 
+## Release 0.3.1
+
+Commit 0ff5e582, on fresh 32-vCPU virtual machines, in three runs that alternated with 5569e67e. No run had a wrong answer or a violation, and only `faults` had loss.
+[performance.md](../docs/performance.md) has the new figures, and [separate-machines.md](separate-machines.md#the-last-table) those between machines. These are the rest of the comparison:
+
+| Case | Figure | 0.3.1 | 0.3.0 |
+|---|---|---|---|
+| `main:150000` | Resize p99, ms | 32, 36, 30 | 39, 32, 75 |
+| `main:300000` | p50, us | 165, 168, 151 | 442, 179, 131 |
+| | Resize p99, ms | 82, 52, 38 | 49, 54, 44 |
+| | Worst bystander's added p99, ms | 0.51, 0.40, 0.69 | 2.67, 0.31, 0.23 |
+| `main:700000` | Resize p99, ms | 82, 85, 63 | 115, 38, 58 |
+| `churn:300000` | Resize p99, ms | 163, 104, 65 | 96, 89, 67 |
+| `hosts:100000` | Resize p99, ms | 46, 53, 44 | 50, 63, 38 |
+| | Worst bystander's added p99, ms | 1.38, 0.89, 0.73 | 0.64, 0.59, 0.49 |
+| `faults:300000` | Loss, ppm | 1,036, 1,593, 779 | 1,470, 1,219, 837 |
+| | Last notice, ms | 1,356, 1,311, 1,340 | 1,328, 1,341, 1,376 |
+| | Healthy p99 when a rack and the leader are killed, ms | 19, 47, 9.7 | 38, 12, 5.3 |
+| | Longest gap then, ms | 437, 259, 264 | 229, 522, 463 |
+
+**What the fixes cost on one machine.** The ranges of the two releases overlap in the rates, the p99 latencies and the resizes. So the slower resizes of e5de49ea did not recur.
+The bystanders' added p99 through agents is higher in all three pairs, and once above promise 4's 1 ms; the benchmark proved no violation. Its cause was not sought.
+An earlier series of four runs found [B1300](bugs/B1300-descriptor-count-collapses-a-full-process.md). In it 5569e67e died twice of B752's SIGFPE.
+
+Against the [baseline](baseline.md), `tollgate.toml` for 5 s saturated at 21.5, 21.4 and 18.8 M/s, and e635483 at 9.6, 9.4 and 9.5: 2.3 times by the medians.
+At 14.4 M/s the resize p99 was 18, 27 and 25 ms against 13, 15 and 12, and at saturation 214, 218 and 264 against 13, 14 and 14.
+
 ## Release 0.3.0
 
-These are the runs of [performance.md](../docs/performance.md), in their order. Each series had a fresh 32-vCPU virtual machine. Slashes separate a workload's phases.
+These are that release's runs, in their order. Each series had a fresh 32-vCPU virtual machine. Slashes separate a workload's phases.
 
 | Field | Meaning |
 |---|---|
